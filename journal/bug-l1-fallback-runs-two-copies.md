@@ -55,6 +55,9 @@ So a destination's power cut between the last page and the resume leaves the sou
 With no bar, an escort whose proxy had died took a source that it promptly found ended for one that had left. If the agent stood still while libvirt resumed the source and root ended it, the destination's stale copy was resumed
 (`lost-finish.py frozen`, which failed before). It now reads the domain's log instead, and `orphan` shows that a guest that has left still runs.
 
+**Second reader, of the log.** The escort also believed `shut off (migrated)`, which does not say by which migration. With no bar and the agent down, libvirt resumed the source, and root sent it to a third host.
+The next agent then resumed the first destination's stale copy, and **two ran** (`lost-finish.py elsewhere`, which failed before). The state now counts only where the domain has no log.
+
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).

@@ -18,3 +18,6 @@
 **Under the proxy** an old destination dropped checkpoints, and so did every move that was left to libvirt. The source now first tries a route that such a destination lacks, and fails the call.
 After libvirt's move the destination's agent restores them; a caller that is not peer to peer is refused. `proxy/uncopied-disks.py` and `l12_a_destination_that_lacks_the_later_routes_is_found_out` show it,
 and so does `proxy/old-destination.py` with a build of 1d217ea, which `make test` does not make.
+
+**Second reader, of the proxy's escort.** A domain that was destroyed and started in libvirt's precopy lost its autostart link, though libvirtd went on showing autostart (`proxy/left-behind.py restarted`, which failed before).
+It now gets the link back, unless its log says that it had left.

@@ -16,3 +16,6 @@ If the source's QEMU ends in mid-move, as in a power cut, a file in `/var/lib/li
 **Second reader.** On 1d217ea `after-confirm` leaves the definition on the source, so it does test this. It also failed once under load: libvirt rewrites the definition when it has copied a disk, and an agent that missed that
 kept the definition as newer than the move. One with the same text, written before QEMU ended, now goes (`unseen-confirm`). The controller's word to a rebooted source was sent once, even if it never arrived; it is now repeated
 (`a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_has_moved_on`).
+
+**Second reader, of the proxy's escort.** If the guest had left and moved on before the agent looked, its absence from the destination gave the source its autostart back (`proxy/left-behind.py onward`, which failed before).
+A source that is known to have left now never gets it back.

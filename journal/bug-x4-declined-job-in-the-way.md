@@ -15,3 +15,6 @@ The agent ends the job itself before it answers the proxy, because another threa
 It now ends that QEMU with a cancelled Finish (`proxy/declined-after-prepare.py`, which failed before). A Prepare that times out is still left to libvirtd.
 `proxy/declined-job.py` now has a destination that refuses the engine in place of one with no agent, which the proxy no longer sends a disk to. Its assertions are the same, and both moves are still declined after Begin.
 It still shows the bug on 1d217ea. By hand, thirteen other moves passed under the escort: peer to peer or not, live or not, tunnelled, parallel, compressed, paused and with postcopy.
+
+**Second reader, of the proxy's refusals.** A caller that is not peer to peer opens the job itself, and sends no Confirm after a failed Perform, which ends that job. A Perform that the proxy refused did not,
+so the domain could not be changed or moved until that caller hung up (`proxy/left-behind.py refused`, which failed before). The proxy now cancels the job first, on the caller's own connection.

@@ -29,3 +29,7 @@ Only read: the agent takes sockets from root alone, and holds four descriptors f
 The agent now stands by for such a caller too. It aborts a precopy and says so (`early`). In postcopy it answers with success, and with a cookie of its own that has the domain's definition, which is all that Finish needs.
 That cookie lacks the job's statistics and Open vSwitch's port data. An agent that was restarted during the move has none, so the destination then takes the running configuration for the definition.
 If libvirtd itself dies in that moment, the caller still hears of a failure, as it would with no proxy. That was only read.
+
+**Second reader, of that cookie.** Finish needed more. Without `<nbd/>` the destination never stopped the server through which disks had been copied, so whoever reached its port could write to the running guest's disk
+(`proxy/left-behind.py copied`, which failed before). The cookie now always has it, also from a restarted agent; with no such server libvirt only logs a warning.
+Stock libvirt 11.3 does not take `--xml` for the definition, and neither does the cookie.

@@ -7,7 +7,8 @@
 `answer` is `direct`, and asks that the caller be told the truth. `postcopy` is `reply` after libvirt's own postcopy.
 In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that.
 In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`.
-`frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost."""
+`frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost.
+`elsewhere` is `stale`, but the resumed source is sent to c by libvirtd's own socket, and keeps its definition."""
 from rig import *
 
 FINISH = 306
@@ -31,7 +32,7 @@ def relay(listener):
                             broken.append(sink.sendall(message))
                             continue
                         hosts["a"].signal("agent", signal.SIGSTOP)
-                    part = {"agent": "agent", "stale": "agent", "restart": "libvirtd"}.get(CASE)
+                    part = {"agent": "agent", "stale": "agent", "elsewhere": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
                 if procedure == FINISH and not is_reply and CASE.startswith("refused"):
@@ -67,12 +68,12 @@ def age_qemu(listener, upstream):
 
 def test():
     a, b, said = Host("a", agent=False), Host("b"), []
-    if CASE in ("old", "stale", "restart", "frozen", "orphan"):
+    if CASE in ("old", "stale", "elsewhere", "restart", "frozen", "orphan"):
         open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
         ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
         threading.Thread(target=age_qemu, args=ends, daemon=True).start()
     a.start("agent")
-    CASE == "onward" and Host("c")
+    CASE in ("onward", "elsewhere") and Host("c")
     threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
@@ -91,16 +92,16 @@ def test():
         if wait(lambda: runs(a) and runs(b), 2):
             return ["two copies run"]
         a.start("agent")
-    if CASE in ("stale", "frozen"):
+    if CASE in ("stale", "frozen", "elsewhere"):
         wait(lambda: runs(a), 60, "libvirt to resume the source")
-        a.virsh("destroy web")
-        a.start("agent") if CASE == "stale" else a.signal("agent", signal.SIGCONT)
+        a.virsh("migrate --live --p2p web qemu+tcp://c/system" if CASE == "elsewhere" else "destroy web")
+        a.signal("agent", signal.SIGCONT) if CASE == "frozen" else a.start("agent")
     CASE == "restart" and a.start("libvirtd")
     wait(lambda: said, 100, "the answer")
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
     if runs(a) and runs(b):
         return ["two copies run"]
-    if CASE in ("stale", "frozen"):
+    if CASE in ("stale", "frozen", "elsewhere"):
         return ["b runs a copy that is older than its disk"] * runs(b)
     if CASE in ("late", "soon", "onward"):
         return ["a runs a copy that is older than its disk"] * runs(a)

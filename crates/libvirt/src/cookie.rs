@@ -1,8 +1,8 @@
 //! The notes that a source's libvirt leaves for the destination's, which are XML too.
 
+use crate::Error;
 use crate::writer::{Edits, escaped};
 use crate::xml::{is_named, parse_document};
-use crate::{Domain, Error};
 
 /// What Begin writes for a live migration. libvirt names in `<feature>` whatever else it insists on.
 const NOTES: [&str; 9] = [
@@ -30,13 +30,19 @@ pub fn rewrite_cookie(cookie: &str) -> Result<String, Error> {
     Ok(edits.write(root) + "\0")
 }
 
-/// Stands in for the cookie of a Perform whose reply is lost. Finish needs only the definition from it.
-pub fn perform_cookie(Domain { name, uuid }: &Domain, definition: &str) -> Result<String, Error> {
-    let definition = Edits::default().write(parse_document(definition, "domain")?.root_element());
+/// Stands in for the cookie of a Perform whose reply is lost.
+///
+/// Finish takes the definition from it. And only with `<nbd/>` does it stop the server through which
+/// disks were copied, and through which anyone could write to them. With no such server it only logs.
+pub fn perform_cookie(name: &str, uuid: &str, definition: Option<&str>) -> String {
+    // libvirt has refused a definition that does not parse.
+    let definition = definition.and_then(|it| parse_document(it, "domain").ok());
+    let definition = definition.map(|it| Edits::default().write(it.root_element()));
     // The destination only checks that the host is not itself.
-    Ok(format!(
+    format!(
         "<qemu-migration><name>{}</name><uuid>{uuid}</uuid><hostname>decant</hostname>\
-         <hostuuid>{uuid}</hostuuid>{definition}</qemu-migration>\0",
-        escaped(name)
-    ))
+         <hostuuid>{uuid}</hostuuid>{}<nbd/></qemu-migration>\0",
+        escaped(name),
+        definition.unwrap_or_default()
+    )
 }

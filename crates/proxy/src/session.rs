@@ -29,6 +29,9 @@ use crate::replies::{self, Event, Refusal};
 /// `MigrateGetMaxSpeed`, which needs the right to migrate the domain.
 const PROBE: Procedure = Procedure::remote(242);
 
+/// `MigrateConfirm3Params`.
+const CONFIRM: Procedure = Procedure::remote(307);
+
 /// Each holds a call and a thread. As libvirtd's `max_client_requests`.
 const MAX_PROBES: usize = 5;
 
@@ -386,6 +389,12 @@ impl Session {
     /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
     fn escort(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
         let (id, is_followed) = (MigrationId(rand::random()), unserved.uri.is_some());
+        // Only a caller that is not peer to peer has a cookie from its destination.
+        let has_begun = unserved.destination.is_some();
+        let refuse = |call: Message, why: String| match has_begun {
+            true => self.cancel_and_refuse(handle, call, why),
+            false => self.refuse(&call, Refusal::Failed, &why),
+        };
         let consent = self.jobs.agent.escort(id, unserved).and_then(|(escorted, connection)| {
             let paused = escorted.arrives_paused.then(|| call::leave_paused(&mut call));
             paused.transpose().map(|_| (escorted, connection)).map_err(|it| it.to_string())
@@ -394,11 +403,11 @@ impl Session {
             Ok(consent) => consent,
             Err(why) => {
                 tracing::warn!(vm = handle.domain.name, why, "refusing a migration");
-                return self.refuse(&call, Refusal::Failed, &why);
+                return refuse(call, why);
             }
         };
         let Ok(thread) = Reserved::new("escort") else {
-            return self.refuse(&call, Refusal::Failed, "decant's proxy cannot start a thread");
+            return refuse(call, "decant's proxy cannot start a thread".into());
         };
         let domain = handle.domain.uuid;
         self.insure(domain, id, &call);
@@ -423,6 +432,15 @@ impl Session {
                 drop(connection);
             })
         });
+    }
+
+    /// Ends the job that the caller's Begin has opened. A failed Perform does, so no Confirm will come.
+    fn cancel_and_refuse(self: &Arc<Self>, handle: &Handle, call: Message, why: String) {
+        // No parameters, cookie or flags, and cancelled.
+        let body = handle.domain.encode().u32(0).bytes([]).u32(0).u32(1).finish();
+        let confirm =
+            Message { procedure: CONFIRM, kind: Message::CALL, serial: 0, status: 0, body };
+        self.ask(confirm, move |this, _| this.refuse(&call, Refusal::Failed, &why));
     }
 
     fn steer(&self, job: &Job, steer: Steer, call: &Message) {

@@ -99,7 +99,7 @@ struct Status {
     order: Option<bool>,
     is_held: bool,
     /// For a caller that loses Perform's reply. It may hold passwords, so it is in no record.
-    cookie: String,
+    definition: Option<String>,
     ending: Option<Ending>,
     is_done: bool,
 }
@@ -123,7 +123,9 @@ enum Here {
     Intact,
     Sent,
     Ended,
-    /// The domain has been started anew.
+    /// It has ended without leaving, and the domain has been booted here since.
+    Restarted,
+    /// The domain has another QEMU for any other reason, or a later escort.
     Replaced,
 }
 
@@ -149,7 +151,7 @@ enum Action {
 fn next(here: Here, there: There, is_prompt: bool, order: Option<bool>) -> Action {
     match (here, there, order) {
         (Here::Migrating, ..) => Action::Wait,
-        (Here::Intact, ..) => Action::Keep,
+        (Here::Intact | Here::Restarted, ..) => Action::Keep,
         (Here::Replaced, ..) => Action::Forget,
         (Here::Sent, There::Whole, _) | (Here::Sent, _, Some(false)) => Action::End,
         (Here::Sent, _, Some(true)) => Action::Keep,
@@ -293,15 +295,11 @@ impl Escorts {
             stays_paused: call.stays_paused,
             log_bytes: domain_log::length(&domain),
         };
-        let mut cookie = String::new();
-        if call.uri.is_none() && call.persists {
-            let definition = match &call.persistent_xml {
-                Some(xml) => xml.clone(),
-                None => connection.xml(&domain, XmlView::Definition)?,
-            };
-            // libvirt will say what is wrong with it.
-            cookie = perform_cookie(&domain, &definition).unwrap_or_default();
-        }
+        let definition = match &call.persistent_xml {
+            _ if call.uri.is_some() || !call.persists => None,
+            Some(xml) => Some(xml.clone()),
+            None => Some(connection.xml(&domain, XmlView::Definition)?),
+        };
         let mut all = self.all.lock();
         if is_busy(&all) {
             return Err(busy.into());
@@ -309,7 +307,7 @@ impl Escorts {
         record.save()?;
         let escort = self.watch(&mut all, record, true);
         drop(all);
-        escort.status.lock().cookie = cookie;
+        escort.status.lock().definition = definition;
         leftover::forget(&domain);
         let mut guard = || {
             // Or a reboot of this host could start a second copy.
@@ -361,7 +359,12 @@ impl Escorts {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         loop {
             match has_committed() {
-                Ok(Some(true)) => return Outcome::Performed(escort.status.lock().cookie.clone()),
+                Ok(Some(true)) => {
+                    let (Record { name, uuid, .. }, status) =
+                        (&escort.record, escort.status.lock());
+                    let cookie = perform_cookie(name, uuid, status.definition.as_deref());
+                    return Outcome::Performed(cookie);
+                }
                 Ok(None) | Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
                 _ => return Outcome::Failed(EXITED.into()),
             }
@@ -470,11 +473,6 @@ impl Escorts {
         }
         let mut local = self.open(record)?;
         let (domain, mut here) = (local.domain.clone(), look(&mut local, record)?);
-        if here == Here::Ended {
-            seen.has_left |=
-                record.log_bytes.is_some_and(|it| domain_log::says_migrated(&domain, it))
-                    || local.state()? == Some(State::ShutOff { has_migrated: true });
-        }
         let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
         let ask = || self.peers.ask(&record.destination, &record.host, None, ask);
         let there = match here {
@@ -489,6 +487,11 @@ impl Escorts {
                 seen.is_prompt &= state.is_ok();
                 // That may have taken long.
                 here = look(&mut local, record)?;
+                seen.has_left |= match record.log_bytes {
+                    // The state does not say which migration ended it.
+                    Some(from) => domain_log::says_migrated(&domain, from),
+                    None => local.state()? == Some(State::ShutOff { has_migrated: true }),
+                };
                 // With no bar, libvirt may have resumed this copy, which then ran on until it ended.
                 let may_be_stale = here == Here::Ended && !record.is_barred && !seen.has_left;
                 match state.as_ref().map(Option::as_deref) {
@@ -509,7 +512,12 @@ impl Escorts {
             // It may have run, and been deleted or moved on, while libvirt waited for Finish's reply.
             seen.is_prompt = ask().is_ok_and(|it| it.never_ran == Some(record.id));
         }
-        let action = next(here, there, seen.is_prompt, status.order);
+        let action = match next(here, there, seen.is_prompt, status.order) {
+            // It may have moved on, or be leaving again. Autostart would then boot a second copy.
+            Action::Keep if here == Here::Ended && seen.has_left => Action::Forget,
+            Action::Keep if !is_latest(&self.all.lock()) => Action::Forget,
+            action => action,
+        };
         let undefines = record.undefines && there == There::Whole;
         match action {
             Action::Wait | Action::Forget => {}
@@ -634,7 +642,11 @@ fn is_in_postcopy(state: State) -> bool {
 fn look(local: &mut Local, record: &Record) -> Result<Here, Trouble> {
     let (state, qemu) = (local.state()?, DomainQemu::find(&local.domain)?);
     match (state, qemu) {
-        (_, Some(qemu)) if qemu.identity != record.qemu => return Ok(Here::Replaced),
+        (_, Some(qemu)) if qemu.identity != record.qemu => {
+            let has_stayed = |from| !domain_log::says_migrated(&local.domain, from);
+            let is_restart = !qemu.is_incoming && record.log_bytes.is_some_and(has_stayed);
+            return Ok(if is_restart { Here::Restarted } else { Here::Replaced });
+        }
         (None | Some(State::ShutOff { .. }), _) => return Ok(Here::Ended),
         (Some(state), _) if is_in_postcopy(state) => {
             return Ok(Here::Migrating);
@@ -683,7 +695,7 @@ fn keep(local: &mut Local, record: &Record, here: Here) -> Result<(), Trouble> {
     if record.autostart {
         definition::set_autostart(connection, domain, true)?;
     }
-    if here == Here::Ended {
+    if matches!(here, Here::Ended | Here::Restarted) {
         return Ok(());
     }
     if record.is_barred {

@@ -1,0 +1,72 @@
+#!/usr/bin/env -S python3 -B
+"""left-behind.py CASE: what a move through the proxy leaves on its hosts.
+
+`refused`: a caller that is not peer to peer, and stays connected, is refused. The domain's job must end.
+`restarted`: the domain is destroyed and started in libvirt's precopy. It must keep its autostart.
+`onward`: a's proxy dies, and its agent stands still while the guest goes to b, and on to c. a must not get autostart back.
+`copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop."""
+from rig import *
+
+def migrate(host, words):
+    said = []
+    threading.Thread(target=lambda: said.append(host.virsh(f"migrate --live {words} || echo FAILED", proxied=True, check=False)), daemon=True).start()
+    wait(lambda: said or '"active"' in host.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
+    assert not said, said
+    return said
+
+def test():
+    a, b = Host("a"), Host("b")
+    CASE == "onward" and Host("c")
+    a.allow_postcopy(), b.allow_postcopy()
+    a.boot_guest(mib=64)
+    a.virsh("autostart web")
+    if CASE == "refused":
+        library = C.CDLL("libvirt.so.0")
+        library.virDomainMigrate3.restype = library.virDomainMigrate.restype = C.c_void_p
+        domain, peer = a.connect().domain(), b.connect(proxied=False)
+        calls = (lambda: library.virDomainMigrate3(domain.handle, peer.handle, None, 0, LIVE),
+                 lambda: library.virDomainMigrate(domain.handle, peer.handle, C.c_ulong(LIVE), None, None, C.c_ulong(0)))
+        b.kill("agent")
+        for call in calls:
+            assert not call() and "needs a running agent" in str(error := LibvirtError()), "it was not refused"
+            say(error)
+            if domain.job()[0] != "NONE":
+                return ["the refused move keeps the domain's job"]
+        b.start("agent")
+        return [] if calls[0]() and not Mailbox(b).wrong_pages() else ["the next move fails"]
+    a.slow(20)
+    if CASE in ("restarted", "onward"):
+        migrate(a, "--p2p --listen-address 0.0.0.0 web qemu+tcp://b/system")
+        a.signal("agent", signal.SIGSTOP)
+        a.virsh("destroy web") if CASE == "restarted" else a.kill("proxy")
+        a.slow(None)
+        if CASE == "restarted":
+            wait(lambda: not b.qemu(), 60, "b's copy to end")
+            a.virsh("start web")
+        else:
+            wait(lambda: a.state() == "shut off (migrated)", 60, "the guest to leave")
+            b.virsh("migrate --live --p2p web qemu+tcp://c/system")
+        a.signal("agent", signal.SIGCONT)
+        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the escort's end")
+        has_autostart = os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml")
+        if CASE == "restarted":
+            return ["the domain has lost its autostart"] * (not has_autostart)
+        return ["a's next boot would start a second copy"] * has_autostart
+    if CASE == "copied":
+        b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")
+        said = migrate(a, "--postcopy --copy-storage-all web qemu+tcp://b/system")
+        assert "mirror" in a.virsh("qemu-monitor-command web query-block-jobs"), "no disk is copied"
+        a.signal("proxy", signal.SIGSTOP)
+        a.virsh("migrate-postcopy web")
+        wait(lambda: "(post-copy)" in a.state(), 60, "postcopy")
+        a.kill("proxy")
+        a.slow(None)
+        wait(lambda: said, 60, "the answer")
+        wait(lambda: b.state() == "running (migrated)", 30)
+        say("on a:", a.state(), "| on b:", b.state())
+        if b.state() != "running (migrated)":
+            return ["the guest is lost"]
+        return ["b still offers the guest's disk to the network"] * ("node-name" in b.virsh("qemu-monitor-command web query-block-exports"))
+
+CASE = sys.argv[1]
+main(test)
