@@ -15,12 +15,18 @@ The next agent leaves that job alone, and ends it by replacing the descriptors.
 
 **Test.** The two `v1_` tests in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/domains/unplug-in-postcopy.sh dimm monitor`. For the job, `changed-in-postcopy.sh` and `unprotected-in-postcopy.sh` in `checks/findings/libvirt`.
 
-**Still open.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down: `unprotected-in-postcopy.sh libvirtd`. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job: `unprotected-in-postcopy.sh resume`.
-libvirt before 9.0 cannot hold the connection.
+**The job has two gaps.** No job outlives libvirtd, so none bars a change if that restarts while the agent is down. Nor can one be open between Finish and the resume, since libvirt refuses a resume under a job. And libvirt before 9.0 cannot hold the connection.
+A vhost-user disk that was plugged in at either of the first two moments had its backend map the RAM's file.
 
-QEMU itself refuses devices only during an outgoing migration. One that never leaves `setup` reads no page, and two were tried by hand, on QEMU 10.0. One whose TLS handshake gets no answer hangs the monitor.
-One that connects to a chardev of QEMU's own, whose backlog three more chardevs have filled, works: devices were refused across a restart of libvirtd, the guest could be resumed, and `migrate_cancel` ended it.
-That could close the first gap, and is left to try. It is not in use, since its connect outlives the cancel and ends in "Illegal migration status", and every move by the engine would take that path.
+**Fix, for those.** A change can still get in there, but no device gets the files. The library that is preloaded into an arriving QEMU (`vmm/src/libvirt/align.c`) refuses to send a file's descriptor, or to give it to iommufd, while QEMU's mapping of that file is registered for minor faults.
+That holds from before the load until the last page, and it is the kernel's own state, so it needs no record, no agent and no libvirtd. Every other use of RAM goes through QEMU's mapping, and waits for its page.
+
+An outgoing migration that is parked in `setup` makes QEMU refuse every device, and worked by hand on 10.0. It was not taken: libvirt passes no monitor command on before Finish, so a gap would remain, and every move would pay for it in its pause.
+
+**Cost.** To QEMU such a device's backend has failed, so it stays dead until it is plugged in again; the domain's log says so. For as long as that QEMU lives, it reads `/proc/self/smaps` whenever it sends a regular file's descriptor, as when a vhost-user device starts.
+
+**Test.** `v1_no_device_gets_…` in `vmm/tests/attach/preload.rs`, and `plugged-in-postcopy.sh resume` and `libvirtd`, with a real backend. Those replace two modes of `unprotected-in-postcopy.sh`, which asked at the same moments that no change at all get in, and would still fail.
+No real VFIO device was tried.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. That was [C14](bug-c14-pause-on-a-full-link.md).

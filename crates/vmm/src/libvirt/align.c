@@ -1,18 +1,28 @@
-/* Preloaded into the QEMU of an arriving libvirt domain, so that its RAM gets huge mappings.
- *
- * QEMU aligns RAM in a file only to that file system's page size, which is 4 KiB on a tmpfs, and no
- * XML asks for more. It first reserves the range and a guard page, with PROT_NONE, and then maps the
- * file over that. So it is enough to align the reservation. */
+/* Preloaded into the QEMU of an arriving libvirt domain. It gives the RAM huge mappings, and keeps the
+ * RAM's files from devices until the last page has come. */
 
 #define _GNU_SOURCE
+#include <errno.h>
+#include <stdarg.h>
 #include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #define HUGE_PAGE ((size_t)2 << 20)
 #define GUARD_PAGE 4096
+#define IOMMU_IOAS_MAP_FILE _IO(';', 0x8f)
 
+/* QEMU aligns RAM in a file only to that file system's page size, which is 4 KiB on a tmpfs, and no
+ * XML asks for more. It first reserves the range and a guard page, with PROT_NONE, and then maps the
+ * file over that. So it is enough to align the reservation. */
 void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64_t offset)
 {
     int is_for_ram = !hint && protection == PROT_NONE && fd == -1 && length > HUGE_PAGE &&
@@ -27,4 +37,67 @@ void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64
         munmap(start, before);
     munmap(start + before + length, slack - before);
     return start + before;
+}
+
+/* In postcopy a RAM file holds pages that are not final, and only QEMU's own mapping hides them. The
+ * kernel marks that mapping "ui" (minor faults) until the agent has the last page. So this needs
+ * no word from the agent or libvirtd, which may both be down. In doubt, it says yes. */
+static int is_in_postcopy(int fd)
+{
+    struct stat file;
+    if (fstat(fd, &file) < 0 || !S_ISREG(file.st_mode))
+        return 0;
+    FILE *mappings = fopen("/proc/self/smaps", "re");
+    if (!mappings)
+        return 1;
+    char *line = NULL;
+    size_t room = 0;
+    int is_that_file = 0, is_hidden = 0;
+    while (!is_hidden && getline(&line, &room, mappings) > 0) {
+        unsigned major, minor;
+        unsigned long inode;
+        if (sscanf(line, "%*x-%*x %*s %*x %x:%x %lu", &major, &minor, &inode) == 3)
+            is_that_file = makedev(major, minor) == file.st_dev && inode == file.st_ino;
+        else
+            is_hidden = is_that_file && !strncmp(line, "VmFlags:", 8) && strstr(line, " ui ");
+    }
+    is_hidden |= !feof(mappings);
+    free(line);
+    fclose(mappings);
+    return is_hidden;
+}
+
+static int refuse(void)
+{
+    fputs("decant: a device cannot have the guest's RAM until its last page has come; "
+          "plug it in again once the migration has ended\n", stderr);
+    errno = EBUSY;
+    return -1;
+}
+
+/* How a vhost-user or vfio-user device gets the files. To QEMU it is a backend that has failed. */
+ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
+{
+    struct msghdr *headers = (struct msghdr *)message;
+    for (struct cmsghdr *it = CMSG_FIRSTHDR(headers); it; it = CMSG_NXTHDR(headers, it)) {
+        if (it->cmsg_level != SOL_SOCKET || it->cmsg_type != SCM_RIGHTS)
+            continue;
+        for (size_t i = 0; CMSG_LEN((i + 1) * sizeof(int)) <= it->cmsg_len; i++)
+            if (is_in_postcopy(((int *)CMSG_DATA(it))[i]))
+                return refuse();
+    }
+    return syscall(SYS_sendmsg, (long)socket, message, (long)flags);
+}
+
+/* How a VFIO device on iommufd gets them. Other devices go through the mapping, and so wait for each page. */
+int ioctl(int fd, unsigned long request, ...)
+{
+    va_list rest;
+    va_start(rest, request);
+    void *argument = va_arg(rest, void *);
+    va_end(rest);
+    const struct { uint32_t size, flags, ioas_id; int32_t fd; } *map = argument;
+    if (request == IOMMU_IOAS_MAP_FILE && is_in_postcopy(map->fd))
+        return refuse();
+    return syscall(SYS_ioctl, (long)fd, request, argument);
 }

@@ -4,6 +4,9 @@
 //! vhost-user device that is plugged in would map the files itself, and read those. libvirt's own
 //! postcopy keeps its job to the end, but Finish has ended ours. So this opens another, as if the
 //! domain were about to leave. libvirtd itself keeps that job's connection open, so it outlives the agent.
+//!
+//! No job can be open round the resume, or outlive libvirtd. A device that gets in then is refused
+//! the files by `align.c`, and so fails where it would have waited.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
