@@ -31,4 +31,6 @@ VFIO's eventfds must not be signalled. So a domain that has both still blocks th
 
 **Second reader, of that.** An `ivshmem-doorbell` holds the eventfds of other guests, so the agent rang all their doorbells, and on a proxy's host after any event. `vfio-user` has no file in `/dev/vfio`.
 Both now count as VFIO does (`no_doorbell_is_rung`). No such device was run, and the rest is reasoned from how QEMU uses its eventfds: a kick or an interrupt of virtio or vhost is harmless, vhost's error eventfd only logs, and postcopy's may block and so is passed over.
-An escaped QEMU could fill an eventfd and make it blocking between the check and the write, and so hold the agent's thread until that eventfd is read. That was not tried.
+
+**An escaped QEMU** could fill an eventfd and make it blocking between the check and the write, and so hold the agent's thread. The agent now has the kernel signal it, as the notice of an empty Linux AIO read, which never waits (`memory/src/eventfd.rs`).
+That costs one AIO context for the agent's life. Where it can get none, as when `fs.aio-max-nr` is used up, it writes as before, and can still be held. The test is `k20_an_eventfd_that_is_full_…`.

@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
@@ -26,11 +26,19 @@ pub fn repeat(connection: &mut Connection, domain: &Domain) -> Result<(), Error>
     if !DomainXml::parse(&xml).is_ok_and(|it| it.has_device_with_io_thread()) {
         return Ok(());
     }
-    let signal = |mut eventfd: File| eventfd.write_all(&1u64.to_ne_bytes());
     if let Err(error) = for_each_eventfd(domain, &xml, signal) {
         tracing::error!(vm = domain.name, %error, "a disk that has an I/O thread may hang");
     }
     Ok(())
+}
+
+/// A guest that has taken QEMU over can make a write wait. That is the lesser risk where Linux AIO is
+/// used up or missing, since an honest guest's disk would hang.
+fn signal(mut eventfd: File) -> io::Result<()> {
+    decant_memory::signal_eventfd(eventfd.as_fd()).or_else(|error| {
+        tracing::debug!(%error, "cannot signal an eventfd through Linux AIO");
+        eventfd.write_all(&1u64.to_ne_bytes())
+    })
 }
 
 /// Why [`repeat`] would fail, if so.
@@ -60,7 +68,7 @@ fn for_each_eventfd(
                 copy.map_err(|errno| io::Error::other(format!("pidfd_getfd fails: {errno}")))?
             }
         };
-        // The number may mean another file by now. QEMU makes no eventfd whose write could wait.
+        // The number may mean another file by now. No queue has an eventfd that blocks.
         let file = fs::read_link(format!("/proc/self/fd/{}", copy.as_raw_fd()))?;
         if file == Path::new(EVENTFD) && fcntl_getfl(&copy)?.contains(OFlags::NONBLOCK) {
             act(copy.into())?;
@@ -86,7 +94,32 @@ fn eventfds_among(descriptors: Vec<(RawFd, PathBuf)>) -> io::Result<Vec<RawFd>> 
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+    use std::time::Duration;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
     use super::*;
+
+    /// As a guest that has taken QEMU over can leave it, just after the agent has looked at its flags.
+    #[test]
+    fn k20_an_eventfd_that_is_full_and_blocks_holds_no_thread() {
+        let mut full = File::from(eventfd(0, EventfdFlags::CLOEXEC).unwrap());
+        full.write_all(&(u64::MAX - 1).to_ne_bytes()).unwrap();
+        let (done, signalled) = std::sync::mpsc::channel();
+        std::thread::spawn(move || done.send(signal(full)));
+        signalled.recv_timeout(Duration::from_secs(30)).expect("the thread is held").unwrap();
+    }
+
+    /// More often than AIO has room for, unless each completion is collected.
+    #[test]
+    fn each_signal_adds_one() {
+        let mut counter = File::from(eventfd(0, EventfdFlags::CLOEXEC).unwrap());
+        (0..20_000).for_each(|_| decant_memory::signal_eventfd(counter.as_fd()).unwrap());
+        let mut count = [0; 8];
+        counter.read_exact(&mut count).unwrap();
+        assert_eq!(u64::from_ne_bytes(count), 20_000);
+    }
 
     #[test]
     fn only_eventfds_are_signalled_and_none_beside_a_vfio_device() {
