@@ -5,15 +5,15 @@ If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a 
 
 **Cause.** The agent itself traces in an injection, with no watchdog. The throttle's watchdog is a `SIGKILL`, which that freezer holds back. Its tracer collects each stop, where an injection only peeks.
 
-**Fix.** The throttle's tracer only peeks too (`WNOWAIT`), so no signal is lost.
+**Fix.** The throttle's tracer only peeks too (`WNOWAIT`), so no signal is lost. And if the agent is in a cgroup of v1's freezer, it moves the tracer to the top of that hierarchy, which is never frozen without the guests.
 
-**Cost.** None.
+**Cost.** On such a host a throttle takes some milliseconds longer to start.
 
-**Test.** `a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal` in `vmm/tests/attach/throttle.rs`.
+**Test.** `a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal` and `a_guest_runs_on_while_cgroup_v1_freezes_its_agent` in `vmm/tests/attach/throttle.rs`.
 
-**Still open.** The two freezes, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows the first; the second was never seen, and has no test.
+**Still open.** The freeze in an injection, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows it.
 Only a tracer's death frees its thread, and `SIGKILL` takes the whole process. So an injection would need a process of its own with a watchdog, which on a stalled host fails moves that now succeed.
-The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits. The throttle's tracer would have to leave the agent's freezer, in a cgroup v1 hierarchy that the agent does not manage.
+The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits. An agent that may not move its tracer logs that.
 
 **Second reader.** No fault found. The tracer was killed at random 1,500 times under 44,000 signals, and none was lost; the old tracer lost none that way either, so only the test shows the bug.
 In 150 runs its process got `SIGKILL`, `SIGTERM` or `SIGSTOP` in mid-slice. The tracer never spun, and left no thread stopped.

@@ -283,6 +283,25 @@ impl Parent {
     }
 }
 
+/// Moves a child out of reach of cgroup v1's freezer, which holds back even a `SIGKILL`: to the top of
+/// that hierarchy, where nothing is frozen without the VMMs.
+pub(crate) fn leave_v1_freezer(pid: u32) -> io::Result<()> {
+    let is_freezer = |list: &str| list.split(',').any(|it| it == "freezer");
+    let memberships = fs::read_to_string("/proc/self/cgroup")?;
+    let mut lines = memberships.lines().filter_map(|it| it.split_once(':')?.1.split_once(':'));
+    if !lines.any(|(list, own)| is_freezer(list) && own != "/") {
+        return Ok(());
+    }
+    let mounts = fs::read("/proc/self/mounts")?;
+    let mounts = String::from_utf8_lossy(&mounts);
+    let top = mounts.lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        [_, mount_point, "cgroup", options, ..] if is_freezer(options) => Some(mount_point),
+        _ => None,
+    });
+    let top = top.ok_or_else(|| io::Error::other("its hierarchy is not mounted"))?;
+    set(top.as_ref(), "cgroup.procs", pid)
+}
+
 /// Whether the kernel's OOM killer has struck in the cgroup of the VMM in `directory`.
 pub fn was_oom_killed(directory: &Path) -> bool {
     let files = recorded(directory).into_iter();

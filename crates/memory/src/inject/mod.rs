@@ -93,7 +93,7 @@ pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
         return Ok(found);
     }
     let (process, device) = (Process::new(process).map_err(refused("find it"))?, open_device()?);
-    tracee::borrow_thread(&process, |thread| {
+    let (userfaultfd, filtered) = tracee::borrow_thread(&process, |thread| {
         let mut temporary = Vec::new();
         let created = create(&process, thread, device.as_fd(), &mut temporary);
         for number in temporary {
@@ -101,16 +101,27 @@ pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
             _ = thread.call(libc::SYS_close, [number]);
         }
         created
-    })
+    })?;
+    // Only now, since a log that waits would keep the thread stopped.
+    if let Err(error) = filtered {
+        tracing::warn!(
+            pid = %process.pid(),
+            %error,
+            "a VMM took no seccomp filter, so a guest that escapes could use its userfaultfd; \
+             restart it with `seccomp_sandbox = 1` in libvirt's qemu.conf"
+        );
+    }
+    Ok(userfaultfd)
 }
 
 /// Adds each descriptor that the VMM gains to `temporary`, but a userfaultfd that is ready.
+/// With that comes the outcome of [`forbid_use`].
 fn create(
     process: &Process,
     thread: &mut Tracee,
     device: BorrowedFd,
     temporary: &mut Vec<u64>,
-) -> Result<OwnedFd, Error> {
+) -> Result<(OwnedFd, io::Result<()>), Error> {
     let copy = |number| pidfd_getfd(process, number as RawFd, PidfdGetfdFlags::empty());
 
     let [ours, theirs] = socketpair(thread).map_err(refused("have it create a socket"))?;
@@ -121,14 +132,14 @@ fn create(
     temporary.push(device);
 
     // The kernel refuses this to a VMM that has no sandbox. Such a one is moved all the same.
-    _ = forbid_use(thread);
+    let filtered = forbid_use(thread);
     let flags = (libc::O_CLOEXEC | libc::O_NONBLOCK) as u64;
     let number = thread.call(libc::SYS_ioctl, [device, USERFAULTFD_IOC_NEW, flags]);
     let number = number.map_err(refused("have it create a userfaultfd"))?;
     let set_up = || {
         let userfaultfd = copy(number)?;
         Userfault::new(userfaultfd.try_clone()?)?.enable()?;
-        io::Result::Ok(userfaultfd)
+        io::Result::Ok((userfaultfd, filtered))
     };
     set_up().inspect_err(|_| temporary.push(number)).map_err(refused("set up its userfaultfd"))
 }
@@ -163,7 +174,10 @@ fn forbid_use(thread: &mut Tracee) -> io::Result<()> {
     let program = [filter.len() as u64, thread.scratch() + 16];
     thread.write_scratch(&[&program[..], &filter].concat())?;
     let (mode, all_threads) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_TSYNC);
-    thread.call(libc::SYS_seccomp, [mode.into(), all_threads, thread.scratch()]).map(drop)
+    match thread.call(libc::SYS_seccomp, [mode.into(), all_threads, thread.scratch()])? {
+        0 => Ok(()),
+        other => Err(io::Error::other(format!("its thread {other} has other filters"))),
+    }
 }
 
 fn socketpair(thread: &mut Tracee) -> io::Result<[u64; 2]> {

@@ -68,6 +68,19 @@ fn k37_a_sandboxed_process_cannot_use_the_userfaultfd_that_it_keeps() {
     assert_eq!(use_userfaultfd(true), "0");
 }
 
+#[test]
+fn k37_a_process_that_takes_no_filter_is_logged() {
+    let is_logged = |is_sandboxed| {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+        tracing::subscriber::with_default(subscriber, || use_userfaultfd(is_sandboxed));
+        fs::read_to_string(log).unwrap().contains("took no seccomp filter")
+    };
+    // While there is only one subscriber, another test's thread could turn the statement off for all.
+    let _second = tracing::Dispatch::new(tracing_subscriber::fmt().finish());
+    assert_eq!([true, false].map(is_logged), [false, true]);
+}
+
 /// It takes a filter only with `no_new_privs`, which would break a helper that is setuid.
 #[test]
 #[should_panic(expected = "the process can use its userfaultfd")]

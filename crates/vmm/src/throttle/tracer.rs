@@ -44,7 +44,11 @@ impl Tracer {
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(Stdio::null());
-        Ok(Self { child: command.spawn()?, socket: socket.into() })
+        let child = command.spawn()?;
+        if let Err(error) = crate::cgroup::leave_v1_freezer(child.id()) {
+            tracing::warn!(%error, "freezing this agent's cgroup could stop a throttled guest");
+        }
+        Ok(Self { child, socket: socket.into() })
     }
 
     /// Keeps the threads stopped for `time`, and returns once they run again.

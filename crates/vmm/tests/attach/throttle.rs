@@ -152,6 +152,29 @@ fn a_guest_runs_on_while_the_tracer_is_frozen_too_and_is_throttled_again_after_t
     await_slice(&*vmm);
 }
 
+/// K27. That freezer holds back the `SIGKILL` of the tracer's watchdog.
+#[test]
+fn a_guest_runs_on_while_cgroup_v1_freezes_its_agent() {
+    decant_nested::test("", || {
+        let mount = "mkdir /run/freezer; mount -t cgroup -o freezer cgroup /run/freezer
+                     mkdir /run/freezer/agent";
+        assert!(Command::new("sh").args(["-ec", mount]).status().unwrap().success());
+        let write = |file, text| fs::write(format!("/run/freezer/{file}"), text).unwrap();
+        let home = Home::new();
+        let vmm = home.launch(false);
+        write("agent/cgroup.procs", "0");
+        let _agent = Agent::start(&home);
+        write("cgroup.procs", "0");
+        for _ in 0..5 {
+            await_slice(&*vmm);
+            write("agent/freezer.state", "FROZEN");
+            let runs_on = (0..300).any(|_| !is_ever_stopped(&*vmm));
+            write("agent/freezer.state", "THAWED");
+            assert!(runs_on, "the guest is frozen with its agent");
+        }
+    });
+}
+
 /// A slice and the run after it take 20 ms, so the kills fall all over them.
 #[test]
 fn a_guest_runs_on_whenever_its_agent_is_killed() {
