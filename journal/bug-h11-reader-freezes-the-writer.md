@@ -13,6 +13,6 @@ so at least one of the two finds the other. Only a file that is open for writing
 
 **Test.** `a_reader_that_forbids_writes_is_found_before_the_pause`, `h11_a_reader_that_starts_in_the_pause_…`, and `host/h11-reader-freezes-writer.sh` in `checks/findings`.
 
-A reader that no agent of this release boots knows nothing of claims, and a libvirt domain loses its own in the pause: that is [K26](bug-k26-disk-locked-in-the-handover.md).
+A reader that no agent of this release boots knows nothing of claims: that is [K26](bug-k26-disk-locked-in-the-handover.md).
 
 **Second reader.** Before the claim was added, the tests were read and rerun under load, and pass. The claim was read later: its bytes are clear of those by which a destination proves its disks. K26 has what was found.

@@ -6,16 +6,18 @@
 
 **Fix.** For the VMs that decant boots: the source [claims](bug-h11-reader-freezes-the-writer.md) its disks before it gives up their locks, and no agent boots a reader or a writer on a claimed image.
 
-**Cost.** See H11. A boot on a disk that has a writer is refused after 2 s, where QEMU refused it at once.
+A libvirt domain lost that claim in its pause. Its images have `auto-read-only`, so QEMU closes the open file that has the claim as it gives up its locks. So when a domain's move begins, by the engine or by libvirt, a small process
+opens each image that the domain writes, and holds a second claim until QEMU has exited or has closed that image. It outlives the agent.
 
-**Test.** `k26_no_vm_is_booted_…` and `known_issue_k26_…` in `vmm/tests/qemu/disks.rs`, and `known_issue_k26_…` in `vmm/src/disks/handover.rs`.
+**Cost.** See H11. A boot on a disk that has a writer is refused after 2 s, where QEMU refused it at once. After a failed move a domain keeps one idle `decant-storage` process for each such image, which the next move reuses.
+
+**Test.** `k26_no_vm_is_booted_…` and `known_issue_k26_…` in `vmm/tests/qemu/disks.rs`, and the two `k26_` tests in `vmm/src/disks/handover.rs`.
 
 **Still open.** Any other program, such as `qemu-img` or a QEMU that libvirt starts. No safe fix is possible. Such a writer makes the same test as the destination's QEMU, which ignores only the locks of its own open file. So the gap can be closed in only two ways:
 
 - The destination's open file takes the locks before the source gives them up. Then a source whose move fails cannot resume until the destination lets go, and one that is frozen or cut off never does. That breaks the third promise at any cut in the pause.
 - QEMU runs with `locking=off`, and the agent takes the locks. Then nothing but decant keeps two copies from writing to one disk, and a peer of an earlier release could not resume at all.
 
-Nor does a libvirt domain keep its claim. Its images have `auto-read-only`, so QEMU closes the open file that has the claim as it gives up its locks. A copy of that file would keep those locks too, and the destination could not resume.
-Not tried: a child process that opens the image itself, and holds the claim for the length of the move.
+A domain's second claim is for files only, and not for a block device.
 
 **Second reader.** Found, with a QEMU that was started as libvirt does, that a domain loses its claim. The adapted tests assert what they did before.

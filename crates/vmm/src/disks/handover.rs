@@ -2,6 +2,8 @@
 
 use std::{fs, io};
 
+use rustix::fs::{FileType, OFlags};
+
 use crate::storage::{Locked, Storage, open_files};
 
 // QEMU locks a byte for each permission: see `RAW_LOCK_PERM_BASE` in its `block/file-posix.c`.
@@ -61,6 +63,26 @@ pub fn check_locks(pid: i32) -> io::Result<()> {
     Ok(())
 }
 
+/// Claims the images that a domain's QEMU writes, through open files of their own. With
+/// `auto-read-only`, as libvirt has it, QEMU closes its own as it gives up its locks.
+pub fn keep_claims(pid: i32) -> io::Result<()> {
+    let storage = Storage::spawn()?;
+    for (fd, _) in open_files(pid)? {
+        let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
+        if has_lock(&info, WRITES)
+            && let Some(image) = storage.find_open(pid, fd)?
+            && storage.cached_stat(image)?.kind == FileType::RegularFile
+            // `O_EXCL` means nothing to such a file, but lets the helper open it as its owner.
+            && let Ok(file) = storage.open(image, OFlags::RDWR | OFlags::EXCL)
+            // This fails if an earlier move's claim is still there.
+            && storage.lock_to_write(file, CLAIMS + (1 << 32) + i64::from(pid)).is_ok()
+        {
+            storage.keep(file, pid)?;
+        }
+    }
+    Ok(())
+}
+
 /// Whether a descriptor's `fdinfo` shows a lock on `byte`. Each line ends with its first and last.
 fn has_lock(info: &str, byte: i64) -> bool {
     info.lines().filter(|line| line.starts_with("lock:")).any(|line| {
@@ -74,43 +96,62 @@ mod tests {
     use std::process::{Command, Stdio};
     use std::time::Duration;
 
-    use rustix::fs::OFlags;
     use serde_json::json;
 
     use super::*;
     use crate::Monitor;
 
-    /// With `auto-read-only`, as libvirt has it, QEMU opens an image anew as it gives up its locks.
-    #[test]
-    #[should_panic(expected = "the claim has gone")]
-    fn known_issue_k26_a_domain_loses_its_claim_as_it_is_saved() {
+    /// Saves a QEMU that was started as libvirt does, and then gives it the commands `ending`.
+    fn assert_claim_lasts_until(ending: &[(&str, serde_json::Value)]) {
         let home = tempfile::tempdir().unwrap();
         let (image, socket) = (home.path().join("image"), home.path().join("qmp"));
         fs::write(&image, [0; 512]).unwrap();
         let mut qemu = Command::new("qemu-system-x86_64");
-        qemu.args(["-nodefaults", "-display", "none", "-device", "virtio-blk,drive=disk"]);
+        qemu.args(["-nodefaults", "-display", "none", "-device", "virtio-scsi"]);
         qemu.args(["-blockdev", "file,filename=image,node-name=disk,auto-read-only=on"]);
+        qemu.args(["-device", "scsi-hd,drive=disk,id=device"]);
         qemu.args(["-qmp", "unix:qmp,server=on,wait=off"]).current_dir(&home);
         let mut qemu = qemu.stdin(Stdio::null()).spawn().unwrap();
         let (pid, storage) = (qemu.id().cast_signed(), Storage::spawn().unwrap());
-        let is_claimed =
-            || storage.has_write_lock(storage.open(storage.find(&image)?, OFlags::RDONLY)?, CLAIMS);
+        let file = storage.find(&image).and_then(|it| storage.open(it, OFlags::RDONLY)).unwrap();
+        let is_claimed = || storage.has_write_lock(file, CLAIMS);
         let connect = |_| {
             std::thread::sleep(Duration::from_millis(10));
             Monitor::connect(&socket, Duration::from_secs(60)).ok()
         };
         let save = || {
             let mut monitor = (0..6000).find_map(connect).ok_or(io::ErrorKind::TimedOut)?;
-            check_locks(pid)?;
+            keep_claims(pid).and_then(|()| check_locks(pid))?;
             let before = is_claimed()?;
             monitor.call("stop", json!({}))?;
             monitor.call("xen-save-devices-state", json!({ "filename": "state", "live": true }))?;
-            io::Result::Ok((before, is_claimed()?))
+            // Longer than the claim's keeper takes to end.
+            std::thread::sleep(Duration::from_secs(1));
+            let after = is_claimed()?;
+            let is_released = (0..6000).any(|_| {
+                // QEMU may exit before it answers, and takes a while to let go of a device.
+                ending.iter().for_each(|(command, with)| _ = monitor.call(command, with.clone()));
+                std::thread::sleep(Duration::from_millis(10));
+                is_claimed().is_ok_and(|it| !it)
+            });
+            io::Result::Ok((before, after, is_released))
         };
         let claims = save();
         qemu.kill().and_then(|()| qemu.wait()).unwrap();
-        let (before, after) = claims.unwrap();
+        let (before, after, is_released) = claims.unwrap();
         assert!(before, "it was never claimed");
         assert!(after, "the claim has gone");
+        assert!(is_released, "the claim outlasts QEMU's use of the image");
+    }
+
+    #[test]
+    fn k26_a_domain_keeps_its_claim_as_it_is_saved_and_until_it_exits() {
+        assert_claim_lasts_until(&[("quit", json!({}))]);
+    }
+
+    #[test]
+    fn k26_a_domains_claim_goes_with_a_disk_that_is_detached() {
+        let unplug = ("device_del", json!({ "id": "device" }));
+        assert_claim_lasts_until(&[unplug, ("blockdev-del", json!({ "node-name": "disk" }))]);
     }
 }

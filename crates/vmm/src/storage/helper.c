@@ -2,6 +2,7 @@
  * It decides nothing. `mod.rs` says why it is a process, and what each operation is for. */
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
@@ -20,10 +21,11 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
+#define KEEP_INTERVAL_MS 250
 
 static struct { int64_t operation, fd, number; char path[4096]; } request;
 static struct { int64_t result; uint64_t words[11]; } reply;
@@ -159,6 +161,35 @@ static long test_write_locks(int fd, int64_t first)
     return fcntl(fd, F_OFD_GETLK, &lock) < 0 ? -1 : lock.l_type != F_UNLCK;
 }
 
+static int has_open(pid_t pid, int fd)
+{
+    char link[32], ours[4096], theirs[4096];
+    sprintf(link, "/proc/self/fd/%d", fd);
+    long length = readlink(link, ours, sizeof ours);
+    sprintf(link, "/proc/%d/fd", pid);
+    DIR *all = length > 0 ? opendir(link) : NULL;
+    if (!all)
+        return 0;
+    int is_found = 0;
+    for (struct dirent *it; !is_found && (it = readdir(all));)
+        is_found = readlinkat(dirfd(all), it->d_name, theirs, sizeof theirs) == length && !memcmp(ours, theirs, length);
+    closedir(all);
+    return is_found;
+}
+
+/* One look can miss a file that is being opened anew, so it takes two. */
+static long keep(int fd, pid_t pid)
+{
+    struct pollfd process = { syscall(SYS_pidfd_open, pid, 0), POLLIN };
+    pid_t keeper = process.fd < 0 ? -1 : fork();
+    if (keeper)
+        return keeper;
+    dup2(fd, 0), process.fd = dup2(process.fd, 1), close_range(2, ~0U, 0);
+    for (int misses = 0; misses < 2 && poll(&process, 1, KEEP_INTERVAL_MS) <= 0;)
+        misses = has_open(pid, 0) ? 0 : misses + 1;
+    _exit(0);
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
@@ -178,6 +209,7 @@ static long serve(int fd, int64_t number, char *path)
     case TAKE: return (fd = syscall(SYS_pidfd_open, fd, 0)) < 0 ? -1 : syscall(SYS_pidfd_getfd, fd, number, 0);
     case SEND: return send_descriptor(fd, number);
     case COPY: return copy(fd, number);
+    case KEEP: return keep(fd, number);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

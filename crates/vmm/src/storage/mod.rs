@@ -51,6 +51,7 @@ enum Operation {
     Copy,
     Chown,
     CachesWrites,
+    Keep,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -208,6 +209,12 @@ impl Storage {
     /// Whether another open file has an exclusive lock on any byte from `first` on.
     pub fn has_write_lock(&self, file: Handle, first: i64) -> io::Result<bool> {
         self.on(Operation::TestWriteLocks, file, first).map(|found| found != 0)
+    }
+
+    /// Leaves an open file, and so its locks, with a process of its own. That ends once the process
+    /// `pid` has exited, or has closed the file of that path.
+    pub fn keep(&self, file: Handle, pid: i32) -> io::Result<()> {
+        self.on(Operation::Keep, file, pid.into()).map(drop)
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.
