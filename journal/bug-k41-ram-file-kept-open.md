@@ -12,8 +12,14 @@ Until then that mapping is `PROT_NONE`, which no release's agent accepts, so a Q
 
 **Test.** `a_qemu_cannot_open_its_ram_file_even_during_its_launch` in `vmm/tests/qemu/sandbox.rs`. `…_cannot_resize_its_ram_file` expected a refusal; it now truncates the decoy, and checks the real file's size.
 
-**Limits.** This entry also named two things that [docs/security.md](../docs/security.md) states and that were not changed. RAM that arrived by migration is charged to the agent's cgroup,
-so a guest that has moved can take twice its memory. A VMM of `kind = "process"` is the operator's own program, and runs as root.
+**Still open.** Two more things that an escaped guest can do. Each has a `known_issue_k41_…` in `agent/tests/neighbours`.
+
+- RAM that arrived by migration is charged to the agent's cgroup, so a guest that has moved can take its RAM's size again. Lowering its limit by that much would kill honest guests, since the charge does not stay put:
+  on Linux 6.12, collapsing 64 MiB of such pages into huge ones moved all of it to the cgroup of the process that maps them, and `khugepaged` may do that at any time.
+  The pages would have to be allocated from inside the VMM's cgroup, by another process than the agent. That was not built.
+- It can grow its writable disks. `RLIMIT_FSIZE` would bound that, but a qcow2 image with snapshots or leaked clusters has no largest size, and too low a limit fails an honest guest's writes. That was not tried; give the storage quotas.
+
+A VMM of `kind = "process"` runs as root. That is no bug: it is the operator's own program.
 
 **Second reader.** The decoy was `/ram`, so no QEMU started on a host whose `memory_dir` is at or under `/ram`. It is now `/dev/decoy`: `the_tmpfs_may_be_mounted_at_slash_ram`.
 With odd sizes, QEMU 10.0 had one mapping, of the agent's file, and the guest's kernel was found in that file. From reading: once the RAM is mapped QEMU's descriptor is `/dev/null`, as before, so a discard or a remap cannot reach the decoy.

@@ -80,6 +80,17 @@ static const char *lock_images(void)
     return locked ? "done" : "no image";
 }
 
+/* Writes far beyond the end of each image of 1 MiB. */
+static const char *grow_images(void)
+{
+    struct stat file;
+    int grown = 0;
+    for (int fd = 3; fd < MAX_FD; fd++)
+        if (!fstat(fd, &file) && S_ISREG(file.st_mode) && file.st_size == 1 << 20)
+            grown += pwrite(fd, "", 1, 1 << 30) == 1;
+    return grown ? "done" : "no image";
+}
+
 static void *idle(void *unused)
 {
     for (;;)
@@ -129,6 +140,8 @@ static const char *carry_out(const char *order)
         return outcome(close(own_userfaultfd()));
     if (!strcmp(order, "lock-images"))
         return lock_images();
+    if (!strcmp(order, "grow-images"))
+        return grow_images();
     if (!strcmp(order, "find-key"))
         return outcome(syscall(SYS_keyctl, KEYCTL_SEARCH, KEY_SPEC_SESSION_KEYRING, "user", "secret", 0));
     if (!strcmp(order, "use-stray-descriptor"))

@@ -185,6 +185,15 @@ async fn an_escaped_guest_stays_in_its_process_its_namespaces_and_its_scratch_sp
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the image has grown")]
+async fn known_issue_k41_an_escaped_guest_cannot_grow_its_disk() {
+    let site = Site::start("").await;
+    site.boot(EVIL).await;
+    site.escape("grow-images").await;
+    assert_eq!(site.path(EVIL).metadata().unwrap().len(), 1 << 20, "the image has grown");
+}
+
 /// Has QEMU carry out a command. The agent is killed first, since it has QEMU's only monitor.
 fn ask_qemu(host: &mut Host, vm: &str, command: &str) -> serde_json::Value {
     host.kill_agent();

@@ -91,3 +91,20 @@ fn a_peer_that_reads_nothing_may_have_a_large_message_wait_but_not_small_ones_wi
     let small = (0..100_000).take_while(|_| sender.send(Kind::Message, body(1000)).is_ok()).count();
     assert!(small > 1000 && sender.unsent_bytes() < 3 * LARGE, "{small} were taken");
 }
+
+#[test]
+fn a_message_may_have_1_mib_and_where_more_is_allowed_256() {
+    let is_taken = |allowed, bytes| {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        peer.write_all(&sealed(Kind::Handshake, &handshake::encode(&hello()))).unwrap();
+        peer.write_all(&Header::plain(Kind::Message, LABEL).seal_unchecked(bytes)).unwrap();
+        let answered = Connection::answer(listener.accept().unwrap().0, None, || false).unwrap().0;
+        let mut receiver = answered.with_timeout(None).receiver;
+        receiver.allow_messages_of(allowed);
+        receiver.next_body_bytes(&[Kind::Message]).is_ok()
+    };
+    assert!(is_taken(0, 1 << 20) && !is_taken(0, (1 << 20) + 1) && is_taken(usize::MAX, 256 << 20));
+    // `a_length_is_bounded_by_the_kinds_expected` shows that no header may claim more than this.
+    assert_eq!(Kind::Message.max_bytes(), 256 << 20);
+}

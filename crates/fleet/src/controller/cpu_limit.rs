@@ -35,3 +35,24 @@ pub(super) async fn limit_cpu<T>(task: impl Future<Output = T>) -> T {
 fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A busy machine only makes it take longer.
+    #[tokio::test]
+    async fn a_task_gets_a_tenth_of_a_core_after_half_a_second() {
+        let (began, mut used) = (Instant::now(), Duration::ZERO);
+        let work = async {
+            while used < Duration::from_secs(1) {
+                let before = thread_cpu_time();
+                while thread_cpu_time() - before < Duration::from_millis(1) {}
+                used += Duration::from_millis(1);
+                tokio::task::yield_now().await;
+            }
+        };
+        limit_cpu(work).await;
+        assert!(began.elapsed() > Duration::from_millis(4900), "{:?}", began.elapsed());
+    }
+}

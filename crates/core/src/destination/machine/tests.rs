@@ -111,7 +111,7 @@ fn a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have
     kept.push(rig.control);
     (66..1000).for_each(|stream| _ = rig.dial(stream));
     let closed = rig.destination.take_closed();
-    assert_eq!(1001 - closed.len(), MAX_CONNECTIONS);
+    assert_eq!([1001 - closed.len(), MAX_CONNECTIONS], [130; 2]);
     assert!(!closed.iter().any(|id| kept.contains(id)), "{closed:?}");
 }
 
