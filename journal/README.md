@@ -123,7 +123,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*
 - [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
-- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open.
+- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open. *Open.*
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
 - [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova.
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
@@ -185,7 +185,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
-- [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
+- [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM.
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*

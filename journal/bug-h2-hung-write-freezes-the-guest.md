@@ -15,6 +15,9 @@
 No fix is possible from outside a stock QEMU that opens its images itself, as a domain's does. The pause itself must flush the disks once the vCPUs have stopped, so there is always a request that begins after any check, and holding the guest's own requests back would not help.
 QEMU waits for it with its big lock held, which a vCPU needs in order to start, and so does every monitor command but four: in 10.0, `query-qmp-schema` allows only `migrate-recover`, `migrate-pause`, `yank` and `query-yank` out of band, and none of them ends a request to a file.
 The guest runs again when the storage answers.
-Not tried: to serve the disks of decant's own QEMUs over NBD from another process, whose requests `yank` does end. That process would have to keep an abandoned write from landing after a later one.
+
+Serving the disks over NBD from another process was tried by hand on QEMU 10.0, with a write held back in the server. `yank` did end the hung `stop`, and `cont` worked. But the write failed with `EIO`, where it would only have waited.
+The node never reconnected, in spite of `reconnect-delay`, so every later write failed too. And once a new node had written the same block and had its answer, the abandoned write landed on top of it.
+So that turns a stall into I/O errors or a lost write, unless the server holds each later request back until the hung one has ended. Every request of every guest would also cross a socket, and no libvirt domain would gain. It was not built.
 
 **Second reader.** The tests were read and rerun under load, and pass. No new attack was run. The argument that no fix is possible was read later: it holds only for images that QEMU opens itself, and now says so.
