@@ -195,7 +195,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [W5](bug-w5-huge-pages-needed-to-serve.md). Serving a ballooned hugetlbfs guest needed free huge pages.
 - [W6](bug-w6-freed-page-arrives-stale.md). A clean page that the balloon freed arrived with its older contents (K12).
 - [W7](bug-w7-too-many-holes.md). A huge guest with scattered holes overflowed a message.
-- [W9](bug-w9-nested-guests.md). The engine took domains that run guests of their own, and destinations that were untested. *Open.*
+- [W9](bug-w9-nested-guests.md). The engine took domains that run guests of their own, and destinations that were untested.
 - [W10](bug-w10-mapping-split-while-opened.md). A mapping that changed while a new agent opened it cost the VM.
 - [X1](bug-x1-lost-host-never-reported.md). Under the proxy, a host that was lost after the commit was never reported.
 - [X2](bug-x2-held-copy-needs-controller.md). Nothing could resume a whole, paused copy.

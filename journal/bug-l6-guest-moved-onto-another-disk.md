@@ -20,7 +20,11 @@ That costs two runs of `virsh` before the move, four new routes, and such moves 
 `proxy/other-disk.py libvirt` and `proxy/uncopied-disks.py` show it. `proxy/declined-job.py` had a destination with no agent, and now has one that refuses the engine.
 
 **Still open.** One of decant's own QEMUs gets no proof on its way to an old destination, from an old source or by an old controller (`host/l6-old-peer.sh OLD a b`). An old source makes no marker and an old controller asks for none. An old destination looks at no lock, and its waiting QEMU takes none that the source could look for. Refusing all those moves would break the promise that VMs move between releases.
-A refusal that depends on the destination's storage shows in no dry run and no doctor (`libvirt/promised-in-vain.sh storage`). Those plan from the hosts' reports, and the proof is an exchange between two hosts that writes to the storage, for each VM and destination. Adding it to them was not tried.
+
+**Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
+and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
+That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.
+`libvirt/dry-run-asks.sh storage` and `l6_a_dry_run_says_that_it_does_not_know_…` show it.
 
 **Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.
 

@@ -16,7 +16,8 @@ After Prepare, the destination vets the domain as its own libvirt runs it, and c
 within the same `vm migrate` or drain (`destination-adds.sh apparmor fallback`). The cost is one failed attempt in the list.
 AppArmor and SELinux hold for the whole host, so its agent asks libvirt for those beforehand (`destination-adds.sh apparmor dry-run`, with a stand-in for AppArmor).
 
-**Still open.** For the other two, a dry run names the engine until that first attempt. If the source has no fallback, it thus promises a move that is refused: `destination-adds.sh vhost-net dry-run`.
-They depend on the domain and on its emulator. Only Prepare shows what libvirt makes of those, and a dry run must not start a QEMU on the shared disks.
+**Dry runs** promised the engine for the other two until that first attempt. They now [ask the destination](bug-l6-guest-moved-onto-another-disk.md), which starts the domain's emulator with no machine and checks it as it would after Prepare.
+It foresees vhost-net by libvirt's rule: the host has `/dev/vhost-net`, and a KVM guest has a virtio card whose driver is not `qemu`. That costs a QEMU for a moment for each planned move.
+`dry-run-asks.sh qemu` and `vhost-net`, and `destination-adds.sh vhost-net dry-run`, show it with stand-ins. The rule was not run against a real vhost-net.
 
 **Second reader.** Ran a real inner guest under KVM, on an emulated AMD processor: the count rose. But after QEMU's own migration the count was 0 while the vCPU still ran that inner guest, so `guest_mode` is now asked too. The destination's refusals of vhost-net and AppArmor fire, with stand-ins for both.

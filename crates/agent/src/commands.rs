@@ -5,6 +5,7 @@
 mod disks;
 mod domains;
 mod proxied;
+mod rehearsal;
 mod stop;
 
 use std::collections::BTreeMap;
@@ -107,6 +108,7 @@ impl Agent {
                 _ = changes.changed() => self.host.lock().refresh(),
                 _ = seconds.tick() => {
                     self.totals.lock().update();
+                    self.expire_marks();
                     BACKGROUND.retry();
                 }
             }

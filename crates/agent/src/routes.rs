@@ -9,9 +9,10 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Delta, DomainState, FEATURES_HEADER,
+    Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Consent, Delta, DomainState, FEATURES_HEADER,
     FallbackOffer, FallbackOrder, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain,
-    Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Report, Resolve, Tidy, Watermark,
+    Needs, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Rehearsal, Report, Resolve, Tidy,
+    Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -46,6 +47,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
         .on(route::UNLOCKED_FILES, unlocked_files)
+        .on(route::REHEARSE_OUTGOING, rehearse_outgoing)
+        .on(route::REHEARSE_INCOMING, rehearse_incoming)
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
@@ -230,6 +233,14 @@ async fn unlocked_files(
     Json(it): Json<IncomingDisks>,
 ) -> Reply<Vec<String>> {
     access.run(move |agent| agent.unlocked_files(&it)).await
+}
+
+async fn rehearse_outgoing(access: CommandAccess, Json(it): Json<Rehearsal>) -> Reply<Needs> {
+    access.run(move |agent| agent.rehearse_outgoing(&it)).await
+}
+
+async fn rehearse_incoming(access: CommandAccess, Json(it): Json<Needs>) -> Reply<Consent> {
+    access.run(move |agent| agent.rehearse_incoming(&it)).await
 }
 
 async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {

@@ -264,6 +264,36 @@ pub struct IncomingDisks {
     pub images: Vec<Image>,
 }
 
+/// Asks a source what a destination would need for one of its VMs. Nothing is started or claimed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rehearsal {
+    /// Names the marks, as an attempt's ID does.
+    pub id: MigrationId,
+    /// The VM.
+    pub vm: VmSpec,
+}
+
+/// What a destination would need for a VM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Needs {
+    /// The VM.
+    pub vm: VmSpec,
+    /// What its source has marked.
+    pub images: Vec<Image>,
+    /// For a domain that decant's engine would move.
+    pub offer: Option<Offer>,
+    /// See [`FallbackOffer::images_with_bitmaps`].
+    #[schema(value_type = Vec<String>)]
+    pub images_with_bitmaps: Vec<std::path::PathBuf>,
+}
+
+/// The answer of a destination that would take a VM.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Consent {
+    /// Why the domain could come only by libvirt's own migration.
+    pub engine_refusal: Option<String>,
+}
+
 /// Tells the destination to prepare for a domain that decant's engine will move.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IncomingDomain {

@@ -71,6 +71,27 @@ pub struct DrainPlan {
     /// The VMs that would be left, and why.
     #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,
+    /// The moves that their hosts would refuse, and that the plan avoids.
+    #[serde(default)]
+    pub refusals: Vec<Refusal>,
+}
+
+/// A move that one of its hosts has said, in a dry run, that it would refuse.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    /// The VM.
+    pub vm: String,
+    /// The host that it cannot go to; none if its source would send it nowhere.
+    pub destination: Option<String>,
+    /// The cause and the remedy.
+    pub reason: String,
+    /// Whether libvirt's own migration would do.
+    pub is_of_engine: bool,
+}
+
+/// The doubt about any move that a controller of an earlier release proposes.
+pub(crate) fn unasked() -> Option<String> {
+    Some("the controller is of an earlier release, and asks no host".into())
 }
 
 /// A move that a dry run would have made.
@@ -90,6 +111,9 @@ pub struct ProposedMove {
     /// Why that is not decant's engine.
     #[serde(default)]
     pub why: Option<String>,
+    /// Why it is not known whether its hosts would make the move. Null if both have said so.
+    #[serde(default = "unasked")]
+    pub doubt: Option<String>,
 }
 
 impl ProposedMove {
@@ -102,6 +126,7 @@ impl ProposedMove {
             destination: destination.into(),
             engine: vm.engine().unwrap_or_default(),
             why: vm.why_not_decant(),
+            doubt: None,
         }
     }
 }

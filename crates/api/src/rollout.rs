@@ -164,6 +164,9 @@ pub struct Forecast {
     pub moves: Vec<PlannedMove>,
     /// Hosts that could not be emptied.
     pub blocked: Vec<Member>,
+    /// The moves that their hosts would refuse, and that the forecast avoids.
+    #[serde(default)]
+    pub refusals: Vec<crate::controller::Refusal>,
 }
 
 /// When one host would be patched. Times count from the rollout's start.
@@ -188,4 +191,7 @@ pub struct PlannedMove {
     pub source: String,
     /// The host that the VM goes to.
     pub destination: String,
+    /// See [`ProposedMove::doubt`](crate::controller::ProposedMove::doubt).
+    #[serde(default = "crate::controller::unasked")]
+    pub doubt: Option<String>,
 }

@@ -168,6 +168,20 @@ async fn a_controller_without_threads_refuses_a_dry_run_and_leads_on() {
 }
 
 #[tokio::test]
+async fn l6_a_dry_run_says_that_it_does_not_know_what_an_old_agent_would_do() {
+    let (api, _agents, _store) = start().await;
+    let request = serde_json::json!({ "rollout": {}, "link_rate": 1 << 30, "patch_ms": 1 });
+    let doubts = [
+        api.drain_plan("a").await.unwrap().moves.remove(0).doubt,
+        api.plan_move("vm", &MigrateVm::default()).await.unwrap().doubt,
+        api.dry_run(&serde_json::from_value(request).unwrap()).await.unwrap().moves.remove(0).doubt,
+    ];
+    for doubt in doubts {
+        assert!(doubt.as_ref().is_some_and(|it| it.contains("earlier release")), "{doubt:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_host_cannot_use_up_the_terms() {
     let (api, [_, b], _store) = start().await;
     b.report.lock().watermark.term = u64::MAX;

@@ -100,6 +100,21 @@ impl<'a> DomainXml<'a> {
         self.root().attribute("type") == Some("kvm")
     }
 
+    /// The program that runs it.
+    pub fn emulator(&self) -> Result<String, Error> {
+        self.text("devices/emulator")
+    }
+
+    /// Whether libvirt gives one of its network cards to vhost-net, on a host that has that.
+    pub fn would_use_vhost_net(&self) -> bool {
+        let would = |card| {
+            let value = |name, attribute| child(card, name)?.attribute(attribute);
+            value("model", "type").is_some_and(|it| it.starts_with("virtio"))
+                && value("driver", "name") != Some("qemu")
+        };
+        self.uses_kvm() && self.all("devices/interface").any(would)
+    }
+
     /// The bridges that its network cards are plugged into.
     pub fn bridges(&self) -> impl Iterator<Item = &str> {
         self.all("devices/interface/source").filter_map(|it| it.attribute("bridge"))

@@ -10,7 +10,7 @@ use decant_api::disks::{Image, REFUSAL};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_libvirt::disks::Disk;
 use decant_vmm::disks::Marks;
-use decant_vmm::libvirt::{DiskPlan, Libvirt};
+use decant_vmm::libvirt::{DiskPlan, Libvirt, Purpose};
 use parking_lot::Mutex;
 
 use super::Agent;
@@ -34,6 +34,8 @@ pub struct Pending {
     completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
     /// When the disks of each domain that is not announced yet were verified, by its UUID.
     verified: Mutex<BTreeMap<String, Instant>>,
+    /// The marks of dry runs, and when they were made. A move's own are not disturbed.
+    pub rehearsed: Mutex<BTreeMap<MigrationId, (Instant, Marks)>>,
 }
 
 /// A VM's disks, as they were marked for its latest attempt.
@@ -51,9 +53,23 @@ impl Agent {
         let _vm_lock = self.vm_locks.lock(name);
         self.check_host_name(&attempt.source)?;
         Self::admit_outgoing(&self.fresh_host(), attempt)?;
-        let (plan, marks, images) = if vm.vmm == LIBVIRT {
+        let (plan, marks, images) = self.mark(vm, Purpose::Move)?;
+        let entries = self.host.lock().inventory.entries.clone();
+        let mut marked = self.disks.marked.lock();
+        marked.retain(|name, _| entries.contains_key(name));
+        marked.insert(name.clone(), Marked { attempt: attempt.id, marks: Some(marks), plan });
+        Ok(images)
+    }
+
+    pub(super) fn mark(
+        &self,
+        vm: &VmSpec,
+        purpose: Purpose,
+    ) -> Result<(Option<DiskPlan>, Marks, Vec<Image>), Problem> {
+        let name = &vm.name;
+        Ok(if vm.vmm == LIBVIRT {
             let (plan, marks, images) =
-                self.libvirt()?.mark_disks(&handle_of(vm)?).map_err(refusal)?;
+                self.libvirt()?.mark_disks(&handle_of(vm)?, purpose).map_err(refusal)?;
             (Some(plan), marks, images)
         } else {
             let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));
@@ -69,15 +85,11 @@ impl Agent {
             };
             let images = all.map(mark).collect::<Result<_, String>>();
             (None, marks, images.map_err(refusal)?)
-        };
-        let entries = self.host.lock().inventory.entries.clone();
-        let mut marked = self.disks.marked.lock();
-        marked.retain(|name, _| entries.contains_key(name));
-        marked.insert(name.clone(), Marked { attempt: attempt.id, marks: Some(marks), plan });
-        Ok(images)
+        })
     }
 
     pub fn unmark_disks(&self, id: MigrationId) {
+        self.disks.rehearsed.lock().remove(&id);
         let mut marked = self.disks.marked.lock();
         marked.values_mut().filter(|it| it.attempt == id).for_each(|it| it.marks = None);
     }
@@ -135,7 +147,7 @@ impl Agent {
         self.disks.verified.lock().extend(vm.domain().map(|it| (it.uuid, Instant::now())));
         match vm.vmm == LIBVIRT {
             _ if images.is_empty() => Ok(()),
-            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images),
+            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move),
             false => self.launcher(vm)?.verify_disks(&vm.settings, images),
         }
         .map_err(refusal)
@@ -145,6 +157,11 @@ impl Agent {
     pub(super) fn note_announced(&self, vm: &VmSpec) {
         self.disks.completed.lock().remove(&vm.name);
         vm.domain().and_then(|it| self.disks.verified.lock().remove(&it.uuid));
+    }
+
+    /// Removes the marks of dry runs whose controller never came back.
+    pub(super) fn expire_marks(&self) {
+        self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
     }
 
     pub(super) fn seal_places(&self, libvirt: &Libvirt) {

@@ -20,7 +20,7 @@ use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State};
 use decant_trust::{Identity, Principal};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover};
+use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose};
 
 use super::Agent;
 use super::disks::refusal;
@@ -110,8 +110,10 @@ impl Agent {
                 departure.keep_definition().map_err(internal)?;
             }
             // libvirt's own migration would take the guest to the wrong disk all the same.
-            let marked =
-                libvirt.mark_disks(&domain).map_err(refusal).map_err(StartError::Failed)?;
+            let marked = libvirt
+                .mark_disks(&domain, Purpose::Move)
+                .map_err(refusal)
+                .map_err(StartError::Failed)?;
             let (disks, _marks, mut images) = marked;
             disks.redirect(&mut images, &offer.xml).map_err(internal)?;
             let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();

@@ -117,8 +117,9 @@ impl Command {
 
 async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
-    session.output.result(&plan, |DrainPlan { moves, blockers }| {
-        format!("{}\n{}", show::planned(moves), show::blockers(blockers, "\n")).trim_end().into()
+    session.output.result(&plan, |DrainPlan { moves, blockers, refusals }| {
+        let moves = show::planned(moves) + &show::refusals(refusals);
+        format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
     });
     match plan.blockers[..] {
         [] => Ok(()),

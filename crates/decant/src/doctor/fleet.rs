@@ -12,10 +12,11 @@ use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
 
 use super::{Finding, Outcome, Severity, check_expiry, failed, ok, probe_port, warning};
-use crate::Error;
 use crate::session::SessionArgs;
+use crate::{Error, show};
 
 const HOSTS_AT_ONCE: usize = 64;
+const DRAINS_AT_ONCE: usize = 8;
 
 /// Checks the controllers and their hosts. There are no findings unless a controller was named.
 pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
@@ -36,9 +37,11 @@ pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
         });
         findings.push(outcome.of(format!("controller {address}")));
     }
-    match ControllerClient::any_of(&session.controller, identity).hosts().await {
+    let controller = ControllerClient::any_of(&session.controller, identity);
+    match controller.hosts().await {
         Ok(all) => {
             findings.extend(hosts(&all, identity).await);
+            findings.extend(drains(&controller, &all).await);
             if let Some(identity) = identity {
                 findings.extend(revocations(&session.controller, &all, identity).await);
             }
@@ -80,6 +83,23 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         findings.push(warning(format!("{one} and {other}: {advice}")).of("stream features"));
     }
     findings
+}
+
+/// The moves that a dry run of each host's drain finds refused, as for a missing mount.
+async fn drains(controller: &ControllerClient, all: &[Host]) -> Vec<Finding> {
+    let check = async |host: &Host| {
+        let outcomes = match controller.drain_plan(&host.name).await {
+            Ok(plan) => {
+                let doubts = show::doubts(plan.moves.iter().map(|it| (&*it.vm, &it.doubt)));
+                let lines = doubts + &show::refusals(&plan.refusals);
+                lines.lines().skip(1).map(warning).collect()
+            }
+            Err(error) => vec![warning(format!("its dry run failed: {error}"))],
+        };
+        Vec::from_iter(outcomes.into_iter().map(|it| it.of(format!("drain of {}", host.name))))
+    };
+    let occupied = all.iter().filter(|host| host.reachable && host.vms > 0);
+    stream::iter(occupied).map(check).buffered(DRAINS_AT_ONCE).concat().await
 }
 
 /// Names the daemons that lack the newest revocation list, if there is a list.
@@ -127,7 +147,7 @@ async fn revocations(
 
 async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcome> {
     if !host.reachable {
-        return Err(failed(crate::show::unreachable_reason(host)));
+        return Err(failed(show::unreachable_reason(host)));
     }
     let not_from_here = |error: &dyn Display| {
         warning(format!("{error}; the controller reaches it, so check from there"))
@@ -155,7 +175,7 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     if certificate.severity != Severity::Ok {
         return Err(certificate);
     }
-    crate::show::unbelieved_room(host).map_or(Ok(report), |advice| Err(warning(advice)))
+    show::unbelieved_room(host).map_or(Ok(report), |advice| Err(warning(advice)))
 }
 
 async fn check_connection(

@@ -4,11 +4,12 @@ pub mod migration;
 pub mod progress;
 pub mod rollout;
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use comfy_table::{Table, presets::NOTHING};
 use decant_api::MigrationEngine;
-use decant_api::controller::{Blocker, Host, ProposedMove};
+use decant_api::controller::{Blocker, Host, ProposedMove, Refusal};
 pub use decant_api::word;
 use serde::Serialize;
 
@@ -71,6 +72,34 @@ pub fn planned(moves: &[ProposedMove]) -> String {
         ]
     };
     table(["VM", "MEMORY", "FROM", "TO", "ENGINE"], moves.iter().map(row))
+        + &doubts(moves.iter().map(|it| (&*it.vm, &it.doubt)))
+}
+
+/// A line for each reason for which it is not known whether these VMs' moves would work.
+pub fn doubts<'a>(moves: impl Iterator<Item = (&'a str, &'a Option<String>)>) -> String {
+    let mut by_doubt = BTreeMap::<_, Vec<_>>::new();
+    for (vm, doubt) in moves {
+        doubt.iter().for_each(|doubt| by_doubt.entry(doubt).or_default().push(vm));
+    }
+    let line = |(doubt, vms): (_, Vec<_>)| {
+        let vms = match vms.split_at_checked(10) {
+            Some((some, rest @ [_, ..])) => format!("{} and {} more", some.join(", "), rest.len()),
+            _ => vms.join(", "),
+        };
+        format!("\nIt is not known whether {vms} would be let move: {doubt}")
+    };
+    by_doubt.into_iter().map(line).collect()
+}
+
+pub fn refusal(Refusal { vm, destination, reason, is_of_engine }: &Refusal) -> String {
+    let to = destination.as_ref().map_or("anywhere".into(), |host| format!("to {host}"));
+    let by = if *is_of_engine { " by decant's engine" } else { "" };
+    format!("`{vm}` cannot go {to}{by}: {reason}")
+}
+
+/// A line for each move that a plan has had to avoid.
+pub fn refusals(refusals: &[Refusal]) -> String {
+    refusals.iter().map(|it| format!("\n{}", refusal(it))).collect()
 }
 
 /// Which engine would move a VM, and why if that is not decant's.

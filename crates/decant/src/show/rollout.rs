@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
 
-use super::{blockers, table};
+use super::{blockers, doubts, refusals, table};
 use crate::units;
 
 pub fn headline(rollout: &Rollout) -> String {
@@ -58,7 +58,7 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     };
     format!(
         "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.\n\
-         This assumes {} links, {} to patch, and that each VM's memory crosses once.{}",
+         This assumes {} links, {} to patch, and that each VM's memory crosses once.{}{}{}",
         table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.patches.iter().map(row)),
         time(forecast.duration_ms),
         forecast.patches.len(),
@@ -66,6 +66,8 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         forecast.peak_unavailable,
         units::rate(request.link_rate),
         time(request.patch_ms),
+        doubts(forecast.moves.iter().map(|it| (&*it.vm, &it.doubt))),
+        refusals(&forecast.refusals),
         members(forecast.blocked.iter()),
     )
 }

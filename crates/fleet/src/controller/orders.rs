@@ -267,7 +267,7 @@ impl Leader {
     }
 
     /// Calls an agent. Its errors name its host, and are fit to be shown and stored.
-    async fn ask<T>(
+    pub(super) async fn ask<T>(
         &self,
         host: &str,
         call: impl AsyncFnOnce(AgentClient) -> Result<T, Error>,

@@ -51,6 +51,10 @@ impl<'a> CapacityTable<'a> {
                 failed.reason
             );
         }
+        let mut refusals = self.snapshot.refusals.get(&subject.vm.spec.name).into_iter().flatten();
+        if let Some(refusal) = refusals.find(|it| it.destination.is_none()) {
+            return refusal.reason.clone();
+        }
         let examples: Vec<_> = (self.roomiest(EXAMPLES))
             .filter(|&host| Some(host) != subject.source)
             .filter_map(|host| self.why_not(subject, host))

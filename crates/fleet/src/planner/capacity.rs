@@ -67,6 +67,8 @@ pub(super) enum Unsuitable<'a> {
     SameGroup(&'a str),
     #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
     NoEngine(&'a str),
+    #[error("would not get it: {0}")]
+    Refused(&'a str),
     #[error("is incompatible: {0}")]
     Incompatible(&'a str),
     #[error("will be tried again after this failure: {0}")]
@@ -259,6 +261,13 @@ impl<'a> CapacityTable<'a> {
                 host.engines.refusal_of(spec).filter(|_| !source.engines.can_fall_back)
             {
                 return Err(Unsuitable::NoEngine(why));
+            }
+            match self.snapshot.refusal(spec, host.name) {
+                Some(it) if !it.is_of_engine => return Err(Unsuitable::Refused(&it.reason)),
+                Some(it) if !source.engines.can_fall_back => {
+                    return Err(Unsuitable::NoEngine(&it.reason));
+                }
+                _ => {}
             }
             let applies = |known: &&Compatibility| {
                 known.only.as_ref().is_some_and(|only| *only == [source.name, host.name])

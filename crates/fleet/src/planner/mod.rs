@@ -26,8 +26,8 @@ use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
-    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Service, Snapshot, TOO_OLD,
-    Transfer, Vm, why_refused,
+    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Refusals, Service,
+    Snapshot, TOO_OLD, Transfer, Vm, fall_back, why_refused,
 };
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the
@@ -97,11 +97,16 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
             [assignment.source, assignment.destination].map(|it| &snapshot.hosts[it]);
         let vm =
             source.engines.as_sent(assignment.vm.spec, (destination.name, destination.engines));
+        let vm = match snapshot.refusal(&vm, destination.name) {
+            Some(refusal) => fall_back(&vm, destination.name, &refusal.reason),
+            None => vm,
+        };
         ProposedMove::new(&vm, source.name, destination.name)
     };
     DrainPlan {
         moves: assignment.iter().map(named).collect(),
         blockers: table.blockers(host, stuck),
+        refusals: Vec::new(),
     }
 }
 

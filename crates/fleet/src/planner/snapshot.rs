@@ -1,6 +1,9 @@
 //! The planner's input: a snapshot of the fleet.
 
+use std::collections::BTreeMap;
+
 use decant_api::agent::{EngineRefusal, MemoryStats};
+use decant_api::controller::Refusal;
 use decant_api::{MigrationEngine, VmSpec};
 
 use super::PathRates;
@@ -32,7 +35,12 @@ pub struct Snapshot<'a> {
     pub compatibility: &'a [Compatibility],
     /// What a rollout may do.
     pub limits: Limits,
+    /// What hosts have said in this dry run, if it is one.
+    pub refusals: &'a Refusals,
 }
+
+/// The moves that hosts have said they would refuse, by the VM's name.
+pub type Refusals = BTreeMap<String, Vec<Refusal>>;
 
 /// What a rollout may do. The default is for when there is none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,7 +53,12 @@ pub struct Limits {
     pub moves_out: Option<usize>,
 }
 
-impl Snapshot<'_> {
+impl<'a> Snapshot<'a> {
+    pub(super) fn refusal(&self, vm: &VmSpec, destination: &str) -> Option<&'a Refusal> {
+        let applies = |it: &&Refusal| it.destination.as_ref().is_none_or(|it| it == destination);
+        self.refusals.get(&vm.name)?.iter().find(applies)
+    }
+
     pub(super) fn find(&self, host: &str) -> Option<usize> {
         self.hosts.binary_search_by_key(&host, |host| host.name).ok()
     }
@@ -111,9 +124,14 @@ impl<'a> Engines<'a> {
     /// A VM as it would go from this host to `destination`.
     pub fn as_sent(&self, vm: &VmSpec, (destination, its): (&str, Self)) -> VmSpec {
         let refusal = its.refusal_of(vm).filter(|_| self.can_fall_back);
-        let why = refusal.map(|why| format!("host `{destination}` refuses decant's engine: {why}"));
-        why.and_then(|why| vm.by_libvirt(why)).unwrap_or_else(|| vm.clone())
+        refusal.map_or_else(|| vm.clone(), |why| fall_back(vm, destination, why))
     }
+}
+
+/// A VM as it would go to a destination that refuses the engine.
+pub fn fall_back(vm: &VmSpec, destination: &str, why: &str) -> VmSpec {
+    let why = format!("host `{destination}` refuses decant's engine: {why}");
+    vm.by_libvirt(why).unwrap_or_else(|| vm.clone())
 }
 
 /// What operators want of a host.

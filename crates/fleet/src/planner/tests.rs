@@ -70,7 +70,18 @@ impl HostCapacity {
         let (hosts, limits) = (hosts.collect(), Limits::default());
         let (transfers, rates, compatibility) =
             (self.transfers(), &self.rates, &self.compatibility);
-        plan(&Snapshot { now_ms: 1000, hosts, transfers, rates, compatibility, limits }, earlier)
+        plan(
+            &Snapshot {
+                now_ms: 1000,
+                hosts,
+                transfers,
+                rates,
+                compatibility,
+                limits,
+                refusals: &Default::default(),
+            },
+            earlier,
+        )
     }
 
     fn transfers(&self) -> Vec<Transfer<'_>> {

@@ -8,6 +8,7 @@ use decant_api::agent::{Attempt, Report};
 use decant_api::rollout::{DryRun, Forecast, PlannedMove, PlannedPatch, Stage};
 
 use super::{FleetSimulator, Work};
+use crate::planner::Refusals;
 use crate::state::{Error, Intent, Order};
 
 /// A tick is about this fraction of one host's turn, which bounds both the error and the number of
@@ -20,6 +21,16 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Simulates a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
 pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
+    forecast_with(intent, reports, request, Refusals::new())
+}
+
+/// The same, once hosts have refused these moves.
+pub fn forecast_with(
+    intent: Intent,
+    reports: Vec<Report>,
+    request: DryRun,
+    refusals: Refusals,
+) -> Result<Forecast, Error> {
     let DryRun { mut rollout, link_rate, patch_ms } = request;
     if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms.min(MAX_PATCH_MS) {
         let advice = "give a link of at least 10mbit, and a time to patch that is below the timeout and a year";
@@ -32,6 +43,7 @@ pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result
 
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut simulator = FleetSimulator::new(intent, reports, link_rate, once);
+    simulator.fleet.refusals = refusals;
     simulator.fleet.start_rollout(rollout, 0)?;
     play(simulator, tick_ms, patch_ms)
 }
@@ -58,6 +70,7 @@ fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Fo
                         vm: vm.name,
                         source,
                         destination,
+                        doubt: None,
                     });
                 }
                 Order::Patch { host } => {

@@ -17,7 +17,7 @@ use decant_api::{Vm, VmSpec};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::state::{Fleet, Intent, Order, Repair};
-pub use forecast::forecast;
+pub use forecast::{forecast, forecast_with};
 use hosts::Hosts;
 pub use hosts::Work;
 

@@ -5,7 +5,7 @@ use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
 
 use super::moves::MoveRecord;
 use super::{Error, Fleet, HostRecord};
-use crate::planner;
+use crate::planner::{self, Refusals, Snapshot};
 
 impl Fleet {
     /// Closes a host to further VMs.
@@ -54,10 +54,21 @@ impl Fleet {
         Ok(())
     }
 
-    /// What a drain of one host would do.
+    /// What a drain of one host would do, by the hosts' reports.
     pub fn drain_plan(&self, name: &str, now_ms: u64) -> Result<DrainPlan, Error> {
+        self.drain_plan_with(name, now_ms, &Refusals::new())
+    }
+
+    /// The same, once hosts have refused these moves.
+    pub fn drain_plan_with(
+        &self,
+        name: &str,
+        now_ms: u64,
+        refusals: &Refusals,
+    ) -> Result<DrainPlan, Error> {
+        let snapshot = Snapshot { refusals, ..self.snapshot(now_ms) };
         let unlisted = self.known(name)?.unlisted();
-        let mut plan = planner::preview(self.snapshot(now_ms), &self.plan.reservations, name);
+        let mut plan = planner::preview(snapshot, &self.plan.reservations, name);
         let blocker = unlisted.map(|reason| Blocker { vm: None, reason: reason.into() });
         let blocker = blocker.filter(|it| !plan.blockers.contains(it));
         plan.blockers.extend(blocker);

@@ -48,7 +48,7 @@ use decant_api::agent::{Delta, Report};
 use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
 use rand::rngs::StdRng;
 
-use crate::planner::{self, Mobility, PathRates, Plan, Snapshot};
+use crate::planner::{self, Mobility, PathRates, Plan, Refusals, Snapshot};
 use backoff::Backoff;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
@@ -89,6 +89,8 @@ pub struct Fleet {
     due_hooks: Vec<HookRun>,
     moves: MoveRecords,
     backoff: Backoff,
+    /// Empty but in a rollout's dry run.
+    pub(crate) refusals: Refusals,
     rates: PathRates,
     /// The repairs that were ordered, and are not finished.
     repairing: Vec<Order>,
@@ -123,6 +125,7 @@ impl Fleet {
             due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             backoff: Backoff::default(),
+            refusals: Refusals::new(),
             rates: PathRates::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
@@ -396,6 +399,7 @@ impl Fleet {
             rates: &self.rates,
             compatibility: &self.backoff.compatibility,
             limits: self.limits(),
+            refusals: &self.refusals,
         }
     }
 

@@ -121,6 +121,22 @@ impl Fleet {
         self.hosts[source].engines().as_sent(vm, (destination, self.hosts[destination].engines()))
     }
 
+    /// A VM as it would be sent now, and whether its source can fall back. `None` unless it runs there.
+    pub fn for_rehearsal(
+        &self,
+        vm: &str,
+        source: &str,
+        destination: &str,
+    ) -> Option<(VmSpec, bool)> {
+        let host = self.hosts.get(source).filter(|_| self.hosts.contains_key(destination))?;
+        let copy = host.live_copy(vm).filter(|copy| copy.state == VmState::Running)?;
+        let version =
+            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.parameters_version);
+        let parameters = copy.spec.parameters.known_to(version(source).min(version(destination)));
+        let spec = VmSpec { parameters, ..self.as_sent(&copy.spec, source, destination) };
+        Some((spec, host.engines().can_fall_back))
+    }
+
     /// Whether an attempt that did not start would now be made by libvirt's own migration instead.
     pub fn would_fall_back(&self, Attempt { vm, source, destination, .. }: &Attempt) -> bool {
         [source, destination].iter().all(|host| self.hosts.contains_key(*host))

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Delta, DomainState, FallbackOffer, FallbackOrder, FencingToken,
-    GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Offer, Outgoing, Report, Resolve,
-    Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FallbackOffer, FallbackOrder,
+    FencingToken, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer,
+    Outgoing, Rehearsal, Report, Resolve, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -65,6 +65,12 @@ routes! {
     /// Verify that this host has the marked disks, or places to copy them to
     VERIFY_DISKS = POST "/v2/incoming-disks",
         fn verify_disks(; takes IncomingDisks) gives_nothing;
+    /// For a dry run: mark a VM's disks, and say what its destination would need
+    REHEARSE_OUTGOING = POST "/v2/dry-run/outgoing",
+        fn rehearse_outgoing(; takes Rehearsal) gives Needs;
+    /// For a dry run: fail if this host would refuse that VM
+    REHEARSE_INCOMING = POST "/v2/dry-run/incoming",
+        fn rehearse_incoming(; takes Needs) gives Consent;
     /// Expect a VM
     INCOMING = POST "/v2/incoming", fn incoming(; takes Attempt) gives Migration;
     /// Describe a libvirt domain for its destination

@@ -128,6 +128,21 @@ impl Arrival {
         Ok(this)
     }
 
+    /// For a dry run: fails if [`Self::prepare`] would, as far as can be told with no QEMU. Says why
+    /// the engine would be refused, if only that would.
+    pub fn rehearse(
+        libvirt: &Libvirt,
+        domain: (&Domain, u64),
+        offer: &Offer,
+    ) -> Result<Option<String>, Error> {
+        if let Err(refusal) = libvirt.check_destination() {
+            return Ok(Some(refusal));
+        }
+        let untested = Accepted::new(libvirt, domain, offer).and_then(|it| it.foresee());
+        let untested = untested.map_err(|reason| Error::failed("be prepared", reason))?;
+        Ok(untested.map(|why| Error::Untested(why).to_string()))
+    }
+
     pub(super) fn recover(
         libvirt: &Libvirt,
         file: &Path,

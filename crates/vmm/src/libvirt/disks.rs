@@ -32,6 +32,15 @@ struct Located {
     is_compared: bool,
 }
 
+/// Why a domain's disks are marked or verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A move follows.
+    Move,
+    /// Nothing follows, so no place is made, claimed or given up.
+    DryRun,
+}
+
 /// The images that a move of a domain has to account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskPlan {
@@ -160,7 +169,11 @@ impl Libvirt {
     }
 
     /// On the source: marks the shared images, and says what the destination must find.
-    pub fn mark_disks(&self, domain: &Domain) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
+    pub fn mark_disks(
+        &self,
+        domain: &Domain,
+        purpose: Purpose,
+    ) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
         let text = |error: &dyn ToString| error.to_string();
         let mut libvirt = self.connect().map_err(|it| text(&it))?;
         let plan = self.plan_disks(&mut libvirt, domain).map_err(|it| text(&it))?;
@@ -168,7 +181,9 @@ impl Libvirt {
         let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
         let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
         // A disk that it has had here and no longer has is no copy that may be overwritten.
-        Places::release_all(domain).map_err(|it| text(&it))?;
+        if purpose == Purpose::Move {
+            Places::release_all(domain).map_err(|it| text(&it))?;
+        }
         for Located { target, source, path, copied_as, is_compared } in plan.images.iter().cloned()
         {
             let expected = match copied_as {
@@ -176,7 +191,9 @@ impl Libvirt {
                 None => marks.add(&path)?,
                 Some(format) => {
                     // So that the domain may come back to the copy that it leaves behind.
-                    Places::new(&marks.storage).claim(&path, domain).map_err(|it| text(&it))?;
+                    if purpose == Purpose::Move {
+                        Places::new(&marks.storage).claim(&path, domain).map_err(|it| text(&it))?;
+                    }
                     let bytes = libvirt.capacity(domain, &target).map_err(|it| text(&it))?;
                     Expected::Vacant { format, bytes }
                 }
@@ -196,7 +213,12 @@ impl Libvirt {
     }
 
     /// On the destination: proves the shared images, and then claims places for the others.
-    pub fn verify_disks(&self, domain: &Domain, images: &[Image]) -> Result<(), String> {
+    pub fn verify_disks(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        purpose: Purpose,
+    ) -> Result<(), String> {
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let mut libvirt = self.connect().map_err(|error| error.to_string())?;
         let mut copies = Vec::new();
@@ -217,8 +239,13 @@ impl Libvirt {
             }
         }
         copies.into_iter().try_for_each(|(path, format, bytes)| {
-            let reserved =
-                Places::new(&storage).reserve(&mut libvirt, domain, &path, format, bytes);
+            let reserved = Places::new(&storage).reserve(
+                &mut libvirt,
+                domain,
+                &path,
+                (format, bytes),
+                purpose,
+            );
             reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
         })
     }

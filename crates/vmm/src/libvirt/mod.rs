@@ -55,7 +55,7 @@ pub use self::arrival::Arrival;
 pub use self::belongings::BELONGINGS_EXTENSION;
 pub use self::departure::Departure;
 pub use self::disk_owners::DiskOwner;
-pub use self::disks::{DiskPlan, check_for_bitmaps};
+pub use self::disks::{DiskPlan, Purpose, check_for_bitmaps};
 pub use self::job::JOB_AGAIN;
 pub(crate) use self::job::job_label;
 use self::record::{Record, Side};
@@ -69,6 +69,9 @@ pub const STATUS_DIR: &str = "/run/libvirt/qemu";
 const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
 /// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.
 pub const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
+
+const VHOST_NET: &str = "/dev/vhost-net";
+const VHOST_NET_UNTESTED: &str = "vhost-net is untested with decant's engine";
 
 /// The `[vmm.libvirt]` table of an agent's configuration.
 #[derive(Clone, Debug, Deserialize)]
@@ -302,11 +305,11 @@ fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
 /// libvirt uses it wherever the host has it, and the XML does not say. In doubt, this refuses.
 fn check_no_vhost_net(qemu: &Process) -> Result<(), String> {
     let is_vhost_net = |it: io::Result<fs::DirEntry>| {
-        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new("/dev/vhost-net"))
+        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new(VHOST_NET))
     };
     match fs::read_dir(format!("/proc/{}/fd", qemu.pid())).map(|mut all| all.any(is_vhost_net)) {
         Ok(false) => Ok(()),
-        _ => Err("vhost-net is untested with decant's engine".into()),
+        _ => Err(VHOST_NET_UNTESTED.into()),
     }
 }
 

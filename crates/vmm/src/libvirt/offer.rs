@@ -2,8 +2,11 @@
 //! goes to libvirt, which is root.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -14,11 +17,15 @@ use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cooki
 use parking_lot::Mutex;
 
 use super::resolved::Resolved;
-use super::{ALIGN_LIBRARY, Libvirt, check_no_vhost_net, check_qemu_version};
+use super::{
+    ALIGN_LIBRARY, Libvirt, VHOST_NET, VHOST_NET_UNTESTED, check_no_vhost_net, check_qemu_version,
+};
 use crate::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// An offer that has passed every check.
 pub struct Accepted {
@@ -84,6 +91,20 @@ impl Accepted {
             .and_then(|()| check_no_vhost_net(qemu))
             .and_then(|()| check_qemu_version(version));
         self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
+    }
+
+    /// What [`Self::check_started`] would find untested, by what libvirt makes of a domain here.
+    pub fn foresee(&self) -> Result<Option<String>, String> {
+        let xml = parse(&self.offer.xml)?;
+        if xml.would_use_vhost_net() && Path::new(VHOST_NET).exists() {
+            return Ok(Some(VHOST_NET_UNTESTED.into()));
+        }
+        // Vetting has found it among `emulators`.
+        let emulator = xml.emulator().map_err(|error| error.to_string())?;
+        probe(&emulator, |qemu| {
+            let version = version_of(qemu)?;
+            Ok(check_no_vhost_net(qemu).and_then(|()| check_qemu_version(version)).err())
+        })
     }
 
     fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
@@ -153,6 +174,26 @@ pub fn check_files(
 
 fn parse(text: &str) -> Result<DomainXml<'_>, String> {
     DomainXml::parse(text).map_err(|error| error.to_string())
+}
+
+/// Looks at an emulator that runs with no machine. It may be a script, and only the QEMU that it starts tells.
+fn probe<T>(emulator: &str, look: impl FnOnce(&Process) -> Result<T, String>) -> Result<T, String> {
+    let run = || {
+        let (mut monitor, theirs) = UnixStream::pair()?;
+        monitor.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        let mut child = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL", emulator, "-machine", "none", "-S", "-nodefaults"])
+            .args(["-no-user-config", "-display", "none", "-qmp", "stdio"])
+            .stdin(OwnedFd::from(theirs.try_clone()?))
+            .stdout(OwnedFd::from(theirs))
+            .stderr(Stdio::null())
+            .spawn()?;
+        let qemu = monitor.read_exact(&mut [0]).and_then(|()| Process::adopt(child.id()));
+        let seen = qemu.and_then(|it| Ok(look(&it.ok_or(io::ErrorKind::NotFound)?)));
+        _ = child.kill();
+        child.wait().and(seen)
+    };
+    run().map_err(|error| format!("{emulator} does not start: {error}"))?
 }
 
 /// libvirt keeps the monitor of an arriving domain to itself, so this asks its program.

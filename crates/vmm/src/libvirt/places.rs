@@ -20,8 +20,8 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::Libvirt;
 use super::resolved::read_header;
+use super::{Libvirt, Purpose};
 use crate::disks::{READ_TIMEOUT, find_image, place_id};
 use crate::storage::{Handle, Stat, Storage};
 
@@ -96,8 +96,8 @@ impl<'a> Places<'a> {
         libvirt: &mut Connection,
         domain: &Domain,
         path: &Path,
-        format: &str,
-        bytes: u64,
+        (format, bytes): (&str, u64),
+        purpose: Purpose,
     ) -> io::Result<()> {
         let refuse = |reason: String| Err(io::Error::other(reason));
         let found = match find_image(self.0, path) {
@@ -109,6 +109,10 @@ impl<'a> Places<'a> {
             return refuse(format!("the domain `{name}` uses it; give one of them another path"));
         }
         let Some((file, stat)) = found else {
+            check_creatable(path, format, bytes)?;
+            if purpose == Purpose::DryRun {
+                return self.0.find(path.parent().unwrap_or(path)).map(drop);
+            }
             create(path, format, bytes)?;
             return self.claim(path, domain);
         };
@@ -131,6 +135,7 @@ impl<'a> Places<'a> {
             Some(other) if !is_own(&claims) => {
                 refuse(format!("it is kept for the domain {other}; if that is gone, remove it"))
             }
+            _ if purpose == Purpose::DryRun => Ok(()),
             _ => record(claims, (path, &stat, now), domain),
         }
     }
@@ -285,10 +290,14 @@ fn fingerprint(storage: &Storage, path: &Path) -> io::Result<u64> {
     Ok(start.iter().fold(0xcbf2_9ce4_8422_2325, mix))
 }
 
-fn create(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
+fn check_creatable(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
     if path.starts_with("/dev") || !["raw", "qcow2"].contains(&format) {
         return Err(io::Error::other(format!("it does not exist; make it, with {bytes} bytes")));
     }
+    Ok(())
+}
+
+fn create(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
     File::options().write(true).create_new(true).mode(0o600).open(path)?;
     let (name, size) = (path.to_string_lossy(), bytes.to_string());
     match qemu_img(&["create", "-q", "-f", format, &name, &size]) {

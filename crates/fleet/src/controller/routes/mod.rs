@@ -136,7 +136,7 @@ async fn host_migrations(
 }
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
-    Ok(Json(leader.read(|fleet| fleet.drain_plan(&name, leader.term.steady_ms()))?))
+    Ok(Json(leader.rehearse_drain(&name).await?))
 }
 
 async fn add_host(
@@ -276,7 +276,8 @@ async fn plan_move(
     Json(request): Json<MigrateVm>,
 ) -> Reply<ProposedMove> {
     wait_until_settled(&leader, &name).await;
-    Ok(Json(leader.read(|fleet| fleet.plan_move(&name, request.destination.as_deref()))?))
+    let planned = leader.read(|fleet| fleet.plan_move(&name, request.destination.as_deref()))?;
+    Ok(Json(leader.rehearse_move(planned).await?))
 }
 
 /// A move ends at one host's report, so the next may be asked for before the other host's has come.

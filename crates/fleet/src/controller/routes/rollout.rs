@@ -4,14 +4,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::Response;
-use decant_api::ProblemKind;
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
 use decant_http::routes::controller as route;
 use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
 
 use super::{CurrentLeader, Leading, watch};
 use crate::controller::term::now_ms;
-use crate::simulator::forecast;
 use crate::state::{Error, Fleet};
 
 /// A rollout's view covers every host, and every host reports. So the more hosts, the less often it
@@ -59,7 +57,5 @@ async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), 
 }
 
 async fn dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Reply<Forecast> {
-    let (intent, reports) = leader.read(Fleet::at_rest);
-    let outcome = decant_http::blocking("dry-run", || forecast(intent, reports, request)).await;
-    Ok(Json(outcome.map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??))
+    Ok(Json(leader.rehearse_rollout(request).await?))
 }

@@ -1,0 +1,67 @@
+//! The checks with which a move begins, for a dry run. They start, claim and reserve nothing.
+
+use std::time::Instant;
+
+use decant_api::agent::{Consent, Needs, Rehearsal};
+use decant_api::{LIBVIRT, MigrationEngine, Problem, VmSpec};
+use decant_vmm::libvirt::{Arrival, Departure, Purpose, check_for_bitmaps, definition};
+
+use super::Agent;
+use super::disks::refusal;
+use crate::domains::handle_of;
+use crate::moving::internal;
+
+impl Agent {
+    pub fn rehearse_outgoing(&self, Rehearsal { id, vm }: &Rehearsal) -> Result<Needs, Problem> {
+        let mut needs = Needs {
+            vm: vm.clone(),
+            images: Vec::new(),
+            offer: None,
+            images_with_bitmaps: Vec::new(),
+        };
+        if !vm.may_have_disks() {
+            return Ok(needs);
+        }
+        let (plan, marks, images) = self.mark(vm, Purpose::DryRun)?;
+        needs.images = images;
+        if let Some(plan) = plan {
+            let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
+            let bitmaps = libvirt.connect().and_then(|mut it| plan.with_bitmaps(&mut it, &domain));
+            if vm.engine() == Some(MigrationEngine::Decant) {
+                needs.offer = Some(Departure::offer(libvirt, &domain).map_err(internal)?);
+                // The engine does not ask for them.
+                needs.images_with_bitmaps = bitmaps.unwrap_or_default();
+            } else {
+                needs.images_with_bitmaps = bitmaps.map_err(internal)?;
+            }
+        }
+        self.disks.rehearsed.lock().insert(*id, (Instant::now(), marks));
+        Ok(needs)
+    }
+
+    pub fn rehearse_incoming(&self, needs: &Needs) -> Result<Consent, Problem> {
+        let Needs { vm, images, offer, images_with_bitmaps } = needs;
+        if vm.vmm != LIBVIRT {
+            let settings = decant_vmm::with_backing(&vm.settings, images);
+            let vm = VmSpec { settings, ..vm.clone() };
+            let launcher = self.launcher(&vm)?;
+            if vm.may_have_disks() {
+                launcher.verify_disks(&vm.settings, images).map_err(refusal)?;
+            }
+            return Ok(Consent::default());
+        }
+        let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
+        libvirt.verify_disks(&domain, images, Purpose::DryRun).map_err(refusal)?;
+        definition::check_no_managed_save(&domain).map_err(internal)?;
+        let engine_refusal = match offer {
+            Some(offer) => {
+                Arrival::rehearse(libvirt, (&domain, vm.memory_mib), offer).map_err(internal)?
+            }
+            None => None,
+        };
+        if offer.is_none() || engine_refusal.is_some() {
+            check_for_bitmaps(images_with_bitmaps).map_err(internal)?;
+        }
+        Ok(Consent { engine_refusal })
+    }
+}

@@ -1,0 +1,197 @@
+//! Dry runs. A plan rests on reports, which cannot say whether two hosts share a disk. So the hosts of
+//! each planned move are asked, and the plan is made again without the moves that they refuse.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use decant_api::agent::Rehearsal;
+use decant_api::controller::{DrainPlan, ProposedMove, Refusal};
+use decant_api::rollout::{DryRun, Forecast};
+use decant_api::{MigrationId, ProblemKind};
+use decant_http::{Error, ErrorResponse};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, timeout_at};
+
+use super::leader::Leader;
+use crate::planner::{Refusals, fall_back};
+use crate::simulator::forecast_with;
+use crate::state::{self, Fleet};
+
+/// Half of what a caller waits.
+const TIMEOUT: Duration = Duration::from_secs(60);
+const MOVES_AT_ONCE: usize = 16;
+
+/// A VM, the host that it is on now, and a destination.
+type Question = (String, String, String);
+
+enum Answer {
+    Consent,
+    Refusal(Refusal),
+    Doubt(String),
+}
+
+/// What one dry run has learnt.
+struct Inquiry<'a> {
+    leader: &'a Arc<Leader>,
+    deadline: Instant,
+    /// Each question that has been put, and the doubt that is left.
+    doubts: BTreeMap<Question, Option<String>>,
+    refusals: Refusals,
+}
+
+impl Leader {
+    pub async fn rehearse_drain(self: &Arc<Self>, host: &str) -> Result<DrainPlan, state::Error> {
+        let mut inquiry = Inquiry::new(self);
+        loop {
+            let now_ms = self.term.steady_ms();
+            let mut plan = self.read(|it| it.drain_plan_with(host, now_ms, &inquiry.refusals))?;
+            if inquiry.finds_refusals(plan.moves.iter().map(question).collect()).await {
+                continue;
+            }
+            plan.moves.iter_mut().for_each(|it| it.doubt = inquiry.doubt(&question(it)));
+            return Ok(DrainPlan { refusals: inquiry.into_refusals(), ..plan });
+        }
+    }
+
+    /// Unlike a drain, a single move tries no second destination.
+    pub async fn rehearse_move(
+        self: &Arc<Self>,
+        planned: ProposedMove,
+    ) -> Result<ProposedMove, state::Error> {
+        let ProposedMove { vm, source, destination, .. } = &planned;
+        let sent = self.read(|fleet| fleet.for_rehearsal(vm, source, destination));
+        match (Inquiry::new(self).ask(question(&planned)).await, sent) {
+            (Answer::Consent, _) => Ok(planned),
+            (Answer::Doubt(doubt), _) => Ok(ProposedMove { doubt: Some(doubt), ..planned }),
+            (Answer::Refusal(it), Some((vm, true))) if it.is_of_engine => {
+                Ok(ProposedMove::new(&fall_back(&vm, destination, &it.reason), source, destination))
+            }
+            (Answer::Refusal(Refusal { vm, reason, .. }), _) => {
+                Err(state::Error::Refused { vm, reason })
+            }
+        }
+    }
+
+    pub async fn rehearse_rollout(
+        self: &Arc<Self>,
+        request: DryRun,
+    ) -> Result<Forecast, ErrorResponse> {
+        let mut inquiry = Inquiry::new(self);
+        loop {
+            let (intent, reports) = self.read(Fleet::at_rest);
+            let (request, refusals) = (request.clone(), inquiry.refusals.clone());
+            let simulate = || forecast_with(intent, reports, request, refusals);
+            let mut forecast = (decant_http::blocking("dry-run", simulate).await)
+                .map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??;
+            // For a VM's second move, only the host that it is on now can be asked.
+            let mut origins = BTreeMap::new();
+            let questions = Vec::from_iter(forecast.moves.iter().map(|it| {
+                let origin = origins.remove(&(&it.vm, &it.source)).unwrap_or(&it.source);
+                origins.insert((&it.vm, &it.destination), origin);
+                (it.vm.clone(), origin.clone(), it.destination.clone())
+            }));
+            if inquiry.finds_refusals(questions.iter().cloned().collect()).await {
+                continue;
+            }
+            for (planned, question) in forecast.moves.iter_mut().zip(&questions) {
+                planned.doubt = inquiry.doubt(question);
+            }
+            return Ok(Forecast { refusals: inquiry.into_refusals(), ..forecast });
+        }
+    }
+
+    async fn rehearse(&self, (name, source, destination): &Question) -> Answer {
+        let Some((vm, _)) = self.read(|fleet| fleet.for_rehearsal(name, source, destination))
+        else {
+            return Answer::Doubt(format!("it is not at rest on host `{source}`"));
+        };
+        let refusal = |destination: Option<&String>, reason, is_of_engine| {
+            let (vm, destination) = (name.clone(), destination.cloned());
+            Answer::Refusal(Refusal { vm, destination, reason, is_of_engine })
+        };
+        let judge = |host: &String, error: Error| match &error {
+            Error::Refused(it) if it.kind == ProblemKind::NotFound => {
+                Answer::Doubt(format!("host `{host}` cannot tell, as with an earlier release"))
+            }
+            Error::Refused(it) if it.kind != ProblemKind::Unavailable => {
+                refusal(Some(host).filter(|it| *it == destination), error.to_string(), false)
+            }
+            _ => Answer::Doubt(error.to_string()),
+        };
+        let rehearsal = Rehearsal { id: MigrationId(rand::random()), vm };
+        let needs = match self.ask(source, async |it| it.rehearse_outgoing(&rehearsal).await).await
+        {
+            Ok(needs) => needs,
+            Err(error) => return judge(source, error),
+        };
+        let consent = self.ask(destination, async |it| it.rehearse_incoming(&needs).await).await;
+        if rehearsal.vm.may_have_disks() {
+            // They also go by themselves, after a while.
+            _ = self.ask(source, async |agent| agent.unmark_disks(rehearsal.id).await).await;
+        }
+        match consent.map(|it| it.engine_refusal) {
+            Ok(None) => Answer::Consent,
+            Ok(Some(mut why)) => {
+                why = why.chars().take(1000).collect();
+                state::make_printable(&mut why);
+                refusal(Some(destination), why, true)
+            }
+            Err(error) => judge(destination, error),
+        }
+    }
+}
+
+impl<'a> Inquiry<'a> {
+    fn new(leader: &'a Arc<Leader>) -> Self {
+        let (doubts, refusals) = Default::default();
+        Self { leader, deadline: Instant::now() + TIMEOUT, doubts, refusals }
+    }
+
+    /// Puts the questions that are new, and says whether the plan must be made again.
+    async fn finds_refusals(&mut self, mut questions: BTreeSet<Question>) -> bool {
+        questions.retain(|it| !self.doubts.contains_key(it));
+        let this = &*self;
+        let ask = async |it: Question| (it.clone(), this.ask(it).await);
+        let answers = stream::iter(questions).map(ask).buffer_unordered(MOVES_AT_ONCE);
+        let mut has_found = false;
+        for (question, answer) in answers.collect::<Vec<_>>().await {
+            let doubt = match answer {
+                Answer::Consent => None,
+                Answer::Doubt(doubt) => Some(doubt),
+                Answer::Refusal(refusal) => {
+                    self.refusals.entry(refusal.vm.clone()).or_default().push(refusal);
+                    has_found = true;
+                    None
+                }
+            };
+            self.doubts.insert(question, doubt);
+        }
+        has_found
+    }
+
+    async fn ask(&self, question: Question) -> Answer {
+        let late = || Answer::Doubt(format!("its hosts had not answered after {TIMEOUT:?}"));
+        if question.1 == question.2 {
+            return Answer::Consent;
+        } else if Instant::now() >= self.deadline {
+            return late();
+        }
+        // A task of its own removes the marks, also if the caller has gone.
+        let leader = self.leader.clone();
+        let task = tokio::spawn(async move { leader.rehearse(&question).await });
+        timeout_at(self.deadline, task).await.ok().and_then(Result::ok).unwrap_or_else(late)
+    }
+
+    fn doubt(&self, question: &Question) -> Option<String> {
+        self.doubts[question].clone()
+    }
+
+    fn into_refusals(self) -> Vec<Refusal> {
+        self.refusals.into_values().flatten().collect()
+    }
+}
+
+fn question(planned: &ProposedMove) -> Question {
+    (planned.vm.clone(), planned.source.clone(), planned.destination.clone())
+}
