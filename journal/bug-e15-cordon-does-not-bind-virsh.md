@@ -1,11 +1,17 @@
-# E15. `virsh` can start a domain on a drained host
+# E15. `virsh` could start a domain on a drained host
 
 **Showed.** In [the independent check](independent-check.md), by hand: `host drain` said that the host may be rebooted, and `virsh start` then worked there.
 
 **Cause.** A cordon is the controller's record. libvirt asks nobody before it starts a domain.
 
-**Fix.** None. libvirt's event takes the host out of `drained` at once, and the domain is moved off. A reboot that is already ordered still kills it.
+**Fix.** The package gives libvirt a hook, which refuses a start while the agent holds a lock on `/run/libvirt/decant-drained`. It calls neither libvirt nor decant.
+The controller has the agent take that lock once a draining host is empty, and says `drained` only then. The agent locks first and then asks libvirt for its domains, so a start that had passed the hook is seen.
+The lock goes when the host is uncordoned or removed, or is sent a domain.
 
-**Test.** `checks/findings/libvirt/started-on-drained.sh`, which is expected to fail.
+**Cost.** Two routes, one field in the report, a round trip at the end of a drain, and a reload of libvirtd as the package is installed. libvirt runs a shell at each step of a domain's life.
+With every controller lost, a drained host starts no domain until that file is removed, as the refusal says.
 
-**Still open.** Only a hook script in `/etc/libvirt/hooks` can refuse a start. That was not tried: agents would have to be told of cordons, and to keep them on a disk, and a stale one would keep every domain of a host from starting.
+**Test.** `libvirt/started-on-drained.sh`, which now installs the hook, and `e15_a_host_is_drained_only_once_libvirt_refuses_starts_there`.
+
+**Limits.** Nothing is refused while the agent is down, or after a reboot until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
+Nor is it without the hook, or before libvirtd has been reloaded. Such a start takes the host out of `drained` at once, as before.

@@ -1,10 +1,27 @@
 #!/bin/bash
-# `virsh start` on a host that was called drained, and so may be rebooted at any moment.
+# `virsh start` on a host that was called drained, and so may be rebooted at any moment. Everywhere else it must work.
 . "$(dirname "$0")/lib/hosts.sh"
-host a; define a web; fleet a
-timeout 60 decant host drain a || fail "the empty host is not drained"
-v a start web || fine "libvirt refused to start it"
-await 60 grep -q tick "$W/a/var/log/libvirt/qemu/web.console" || fail "web did not boot"
-is_blocked() { decant host list | grep -q '^a .*blocked'; }
-await 60 is_blocked || bug "the host stays drained"
-bug "a guest runs on a host that was called drained"
+host a; host b; define a web; boot a db
+# As the package does.
+install -D packaging/libvirt-hook "$W/a/etc/libvirt/hooks/qemu.d/decant"; kill -HUP "${LIBVIRTD[a]}"
+await 60 advances a db || bug "the reload has harmed a domain"
+fleet a b
+timeout 60 decant host drain a || fail "the host is not drained"
+starts() { v a start web >"$W/said" 2>&1 && v a destroy web >/dev/null; }
+refuses() {
+    ! starts || bug "a guest runs on a host that was called drained$1"
+    grep -q 'decant has drained' "$W/said" || fail "it did not start for another reason: $(cat "$W/said")"
+}
+is_drained() { decant host list | grep -Eq '^a +drained +0'; }
+refuses
+end "${LIBVIRTD[a]}"; start_libvirtd a; refuses ", once libvirtd has restarted"
+end "${AGENT[a]}"; starts || bug "a dead agent keeps a domain from starting"
+is_silent() { ! is_drained; }; await 60 is_silent || fail "the agent is not missed"
+start_agent a; await 60 is_drained || fail "the host is not drained again"
+refuses ", once its agent has restarted"
+decant host uncordon a; starts || bug "a domain cannot start on an open host"
+migrate db a; runs a db || bug "a domain cannot come to an open host"
+await 60 listed db; timeout 60 decant host drain a || fail "the host is not drained a second time"
+refuses " a second time"
+await 60 decant host remove a || fail "host remove"; starts || bug "a domain cannot start on a host that was removed"
+fine "libvirt refused to start it, and only while the host was drained"

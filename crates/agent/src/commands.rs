@@ -25,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::proxied::StartError;
 use crate::config::Config;
-use crate::domains::{Engines, Fallbacks};
+use crate::domains::{Engines, Fallbacks, StartLock};
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
@@ -60,6 +60,7 @@ pub struct Agent {
     strangers: Strangers,
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
+    pub start_lock: StartLock,
     pub totals: Mutex<Totals>,
     pub gate: Arc<FenceGate>,
     pub changes: watch::Sender<()>,
@@ -82,6 +83,12 @@ impl Agent {
         Self {
             strangers: Strangers::new(config.vmm.libvirt.clone(), config.ignored_guests.clone()),
             is_stopping: false.into(),
+            start_lock: config
+                .vmm
+                .libvirt
+                .as_ref()
+                .map(|_| StartLock::recover())
+                .unwrap_or_default(),
             config,
             host,
             engine,
@@ -168,7 +175,8 @@ impl Agent {
 
     pub fn report(&self) -> Report {
         let mut watermark = self.gate.watermark();
-        let scanned_us = *self.scanned_us.lock();
+        let (scanned_us, refuses_starts) =
+            (*self.scanned_us.lock(), self.start_lock.refuses_starts());
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let host = self.fresh_host();
@@ -195,6 +203,7 @@ impl Agent {
             verifies_disks: true,
             can_fall_back,
             engine_refusals,
+            refuses_starts,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

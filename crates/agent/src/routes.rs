@@ -43,6 +43,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::DESTROY_VM, destroy)
         .on(route::RESOLVE_VM, resolve)
         .on(route::CONSOLE, console)
+        .on(route::REFUSE_STARTS, refuse_starts)
+        .on(route::ALLOW_STARTS, allow_starts)
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
@@ -211,6 +213,14 @@ async fn resolve(
     Json(resolve): Json<Resolve>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.resolve(&name, resolve)).await.map(drop)
+}
+
+async fn refuse_starts(access: CommandAccess) -> Result<(), ErrorResponse> {
+    access.run(Agent::refuse_starts).await.map(drop)
+}
+
+async fn allow_starts(CommandAccess(agent): CommandAccess) {
+    agent.start_lock.release();
 }
 
 async fn mark_disks(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {

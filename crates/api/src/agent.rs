@@ -69,6 +69,9 @@ pub struct Report {
     /// The domains that the engine cannot bring to this host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub engine_refusals: Vec<EngineRefusal>,
+    /// Whether libvirt refuses to start domains here. Absent if the agent cannot make it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refuses_starts: Option<bool>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale

@@ -47,6 +47,7 @@ impl Agent {
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
             let confinement = survey.as_mut().and_then(|it: &mut Survey| it.confinement().ok()?);
+            agent.start_lock.refresh();
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
                 agent.seal_places(libvirt);
@@ -93,6 +94,16 @@ impl Agent {
     pub(super) fn untidy(&self, inventory: &Inventory) -> Vec<MigrationId> {
         let leftovers = self.leftovers.lock();
         leftovers.iter().filter(|(_, name)| !is_in_hand(inventory, name)).map(|it| it.0).collect()
+    }
+
+    /// Fails unless the host has no domain. libvirt lists one that is starting before it asks the hook.
+    pub fn refuse_starts(&self) -> Result<(), Problem> {
+        let mut connection = self.libvirt()?.connect().map_err(internal)?;
+        self.start_lock.take(|| {
+            let is_empty = connection.active_domains().map_err(internal)?.is_empty()
+                && self.host.lock().inventory.entries.values().all(Entry::has_failed);
+            is_empty.then_some(()).ok_or(Problem::new(ProblemKind::Conflict, "it is not empty"))
+        })
     }
 
     /// Describes a domain for the destination of `attempt`, and remembers what was said.
@@ -197,6 +208,10 @@ impl Agent {
         let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
         drop(host);
         self.note_announced(&attempt.vm);
+        // A controller sends none to a drained host, and its word that this one is open may come later.
+        if attempt.vm.engine().is_some() {
+            self.start_lock.release();
+        }
         // The proxy's moves name no engine, and may have no controller to ask.
         let asked = attempt.vm.engine().is_none().then(|| leftover::Asked {
             destination: attempt.source.clone(),

@@ -8,6 +8,7 @@ mod domain_move;
 mod engines;
 mod fallback;
 pub mod leftover;
+mod start_lock;
 
 use decant_api::{Problem, ProblemKind, VmSpec};
 use decant_libvirt::Domain;
@@ -17,6 +18,7 @@ pub use self::engines::Engines;
 pub use self::fallback::Fallbacks;
 pub use self::fallback::escort::{self, Escorts};
 pub use self::fallback::witness;
+pub use self::start_lock::StartLock;
 
 /// libvirt's handle on a VM that is a domain.
 pub fn handle_of(spec: &VmSpec) -> Result<Domain, Problem> {

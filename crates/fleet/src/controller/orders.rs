@@ -31,6 +31,8 @@ impl Leader {
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Tidy(id, tidy) => agent.tidy(*id, tidy).await,
+                    Repair::RefuseStarts(true) => agent.refuse_starts().await,
+                    Repair::RefuseStarts(false) => agent.allow_starts().await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });
@@ -289,7 +291,7 @@ impl Leader {
         })
     }
 
-    fn agent(&self, host: &str) -> Result<AgentClient, Error> {
+    pub(super) fn agent(&self, host: &str) -> Result<AgentClient, Error> {
         let refuse = |error: state::Error| Error::Refused(error.into());
         let connection =
             self.connection(host).ok_or_else(|| refuse(state::Error::NoSuchHost(host.into())))?;

@@ -556,3 +556,23 @@ fn a_destination_that_asks_loses_its_definition_only_once_the_source_has_the_vm_
         assert_eq!(told, verdict, "{vm_outcome:?}, {on_a:?}");
     }
 }
+
+#[test]
+fn e15_a_host_is_drained_only_once_libvirt_refuses_starts_there() {
+    use decant_api::controller::Drain;
+    let mut script = Script::without_the_vm();
+    let says = |script: &mut Script, refuses| {
+        let report = Report { refuses_starts: Some(refuses), ..script.report("a", None, None) };
+        script.fleet.handle_report(report);
+        script.step()
+    };
+    let order = |it| [Order::Repair { host: "a".into(), repair: Repair::RefuseStarts(it) }];
+    assert_eq!(says(&mut script, false), []);
+    script.drain("a");
+    assert_eq!(says(&mut script, false), order(true));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    assert_eq!(says(&mut script, true), []);
+    assert_eq!(script.progress("a"), Drain::Drained);
+    script.fleet.uncordon("a").unwrap();
+    assert_eq!(script.step(), order(false));
+}

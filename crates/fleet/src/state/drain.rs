@@ -29,6 +29,11 @@ impl Fleet {
         Ok(())
     }
 
+    /// Whether a host that answers has libvirt refuse to start domains.
+    pub fn refuses_starts(&self, name: &str) -> bool {
+        self.hosts.get(name).is_some_and(|it| it.reachable && it.refuses_starts() == Some(true))
+    }
+
     /// Cordons a host and empties it. Asking again retries at once whatever had failed.
     pub fn drain(&mut self, name: &str) -> Result<(), Error> {
         self.drain_with(name, StartDrain::default())
@@ -101,6 +106,9 @@ impl Fleet {
                     Phase::PostcopyActive | Phase::PostcopyPaused
                 )
         };
-        cordon_saved && host.is_empty() && !self.moves.open().any(needs_pages)
+        cordon_saved
+            && host.is_empty()
+            && host.refuses_starts() != Some(false)
+            && !self.moves.open().any(needs_pages)
     }
 }

@@ -123,6 +123,7 @@ impl HostRecord {
             || report.untidy != last.untidy
             || report.can_fall_back != last.can_fall_back
             || report.engine_refusals != last.engine_refusals
+            || report.refuses_starts != last.refuses_starts
             || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
@@ -189,6 +190,21 @@ impl HostRecord {
             | HostIntent { rollout_step: Some(RolloutStep::Draining), .. } => Service::Draining,
             _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
             _ => Service::Open,
+        }
+    }
+
+    /// See [`Report::refuses_starts`].
+    pub fn refuses_starts(&self) -> Option<bool> {
+        self.report.as_ref()?.refuses_starts
+    }
+
+    /// Whether libvirt is to begin or to cease refusing starts, if either is due. While a drain has VMs
+    /// left, an operator may have to restart one.
+    pub fn start_lock_change(&self) -> Option<bool> {
+        let may_reboot = self.service() == Service::Draining || self.is_patching();
+        match self.refuses_starts()? {
+            false => (may_reboot && self.is_empty()).then_some(true),
+            true => (!may_reboot || self.occupants().next().is_some()).then_some(false),
         }
     }
 

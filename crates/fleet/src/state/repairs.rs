@@ -12,7 +12,7 @@ use super::{Fleet, Order};
 /// The most repairs under way at one host. Each costs a task until the host answers.
 const MAX_REPAIRS: usize = 32;
 
-/// A command that clears up after a move.
+/// A command that clears up after a move or a drain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Repair {
     /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
@@ -21,6 +21,8 @@ pub enum Repair {
     Resolve(String, Resolve),
     /// Tell a source whose QEMU ended in a domain's move what became of the VM.
     Tidy(MigrationId, Tidy),
+    /// Have libvirt refuse to start domains on a host that may be rebooted, or allow it again.
+    RefuseStarts(bool),
 }
 
 impl Fleet {
@@ -54,6 +56,9 @@ impl Fleet {
                 Some((&*host, Repair::Tidy(id, tidy)))
             })
         });
+        let locks = (self.hosts.iter()).filter_map(|(name, host)| {
+            Some((name, Repair::RefuseStarts(host.start_lock_change()?)))
+        });
         let mut under_way: HashMap<&str, usize> = HashMap::new();
         for order in &self.repairing {
             if let Order::Repair { host, .. } = order {
@@ -61,7 +66,9 @@ impl Fleet {
             }
         }
         let mut orders = Vec::new();
-        for (host, repair) in orphans.chain(redirected).chain(held).chain(untidy).chain(asked) {
+        for (host, repair) in
+            orphans.chain(redirected).chain(held).chain(untidy).chain(asked).chain(locks)
+        {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;

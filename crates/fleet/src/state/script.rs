@@ -88,6 +88,7 @@ impl Script {
         Report {
             unlisted: None,
             can_fall_back: false,
+            refuses_starts: None,
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),

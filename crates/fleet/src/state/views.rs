@@ -148,7 +148,12 @@ impl Fleet {
         };
         let reports = self.hosts.values().filter(|host| host.reachable).filter_map(|host| {
             let vms = host.copies().iter().filter_map(settle).collect();
-            Some(Report { vms, watermark: Watermark::default(), ..host.report.clone()? })
+            Some(Report {
+                vms,
+                watermark: Watermark::default(),
+                refuses_starts: None,
+                ..host.report.clone()?
+            })
         });
         (intent, reports.collect())
     }

@@ -58,6 +58,11 @@ routes! {
     /// Read a console from an offset
     CONSOLE = GET "/v2/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
 
+    /// Have libvirt refuse to start domains on this host, which must be empty
+    REFUSE_STARTS = POST "/v2/drained", fn refuse_starts() gives_nothing;
+    /// Let it start them again
+    ALLOW_STARTS = DELETE "/v2/drained", fn allow_starts() gives_nothing;
+
     /// Mark a VM's disks, for its destination to verify
     MARK_DISKS = POST "/v2/disks", fn mark_disks(; takes Attempt) lists Image;
     /// Remove those marks

@@ -48,7 +48,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::WATCH_HOST, watch_host)
         .on(route::HOST_MIGRATIONS, host_migrations)
         .on(route::CORDON, |at, name| amend(at, name, Fleet::cordon))
-        .on(route::UNCORDON, |at, name| amend(at, name, Fleet::uncordon))
+        .on(route::UNCORDON, uncordon)
         .on(route::DRAIN_PLAN, drain_plan)
         .on(route::DRAIN, drain)
         .on(route::VMS, vms)
@@ -168,8 +168,22 @@ async fn remove_host(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<(), ErrorResponse> {
+    let locked = leader.agent(&name).ok().filter(|_| leader.read(|it| it.refuses_starts(&name)));
     leader.update(|fleet| fleet.remove_host(&name).map(|()| leader.disconnect(&name)))?;
+    // Nobody would tell it later. If this fails, the hook's refusal says what to do.
+    if let Some(agent) = locked {
+        _ = agent.allow_starts().await;
+    }
     leader.saved().await
+}
+
+/// The caller may start a domain next.
+async fn uncordon(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Host> {
+    leader.update(|fleet| fleet.uncordon(&name))?;
+    leader.saved().await?;
+    let is_open = leader.until(Duration::ZERO, |it| (!it.refuses_starts(&name)).then_some(()));
+    let _ = tokio::time::timeout(SETTLE_TIMEOUT, is_open).await;
+    host(Leading(leader), Path(name)).await
 }
 
 async fn drain(at: Leading, name: Path<String>, request: Option<Json<StartDrain>>) -> Reply<Host> {
