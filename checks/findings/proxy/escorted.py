@@ -3,7 +3,8 @@
 
 `itself` sends a domain that was started paused to its own host. `paused` cancels a move of that domain, and then moves it.
 `postcopy` uses libvirt's own. `direct` does too, for a caller that is not peer to peer, and kills the proxy meanwhile.
-`unanswered` is `direct` with a proxy that dies before it has passed on Perform's reply, and a definition that was edited. In `early` it dies in precopy."""
+`unanswered` is `direct` with a proxy that dies before it has passed on Perform's reply, and a definition that was edited. In `early` it dies in precopy.
+In `libvirtd` it is a's libvirtd that dies before that reply, and in `libvirtd-early` in precopy."""
 from rig import *
 
 def migrate(host, words):
@@ -11,8 +12,37 @@ def migrate(host, words):
     threading.Thread(target=lambda: said.append(host.virsh(f"migrate --live {words} || echo FAILED", proxied=True, check=False)), daemon=True).start()
     return said
 
+def drop_performs_reply(listener, upstream):
+    def pump(source, sink):
+        try:
+            while len(header := source.recv(28, socket.MSG_WAITALL)) == 28:
+                length, _, _, procedure, kind, _, _ = struct.unpack(">7I", header)
+                body = source.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b""
+                (procedure, kind) == (305, 1) or sink.sendall(header + body)
+        except OSError:
+            pass
+        try:
+            sink.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            pass
+    while True:
+        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
+        if ends[1].connect_ex(upstream):
+            ends[0].close()
+            continue
+        for it in ends, ends[::-1]:
+            threading.Thread(target=pump, args=it, daemon=True).start()
+
 def test():
-    a, b = Host("a"), Host("b")
+    a, b = Host("a", proxy=CASE != "libvirtd"), Host("b")
+    if CASE == "libvirtd":
+        ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
+        threading.Thread(target=drop_performs_reply, args=ends, daemon=True).start()
+        open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+        a.start("proxy")
+    def kill():
+        a.kill(part := "libvirtd" if CASE.startswith("libvirtd") else "proxy")
+        part == "libvirtd" and a.start(part)
     if CASE in ("itself", "paused"):
         a.define(mib=2048)
         a.virsh("start --paused web")
@@ -38,8 +68,8 @@ def test():
     said = migrate(a, f"{'--p2p' * (CASE == 'postcopy')} --postcopy --persistent --undefinesource web qemu+tcp://b/system")
     wait(lambda: said or '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
     assert not said, said
-    if CASE == "early":
-        a.kill("proxy")
+    if CASE.endswith("early"):
+        kill()
         say(wait(lambda: said, 60, "the answer")[0])
         has_stayed = "FAILED" in said[0] and wait(lambda: a.state().startswith("running") and not b.qemu(), 30)
         return [] if has_stayed and not Mailbox(a).wrong_pages() else ["the guest has not stayed, or its caller is not told so"]
@@ -48,7 +78,7 @@ def test():
     wait(lambda: "(post-copy)" in a.state(), 60, "postcopy")
     if CASE == "direct":
         wait(lambda: b.state().startswith("running"), 60, "Finish")
-    CASE == "postcopy" or a.kill("proxy")
+    CASE == "postcopy" or kill()
     a.slow(None)
     wait(lambda: said, 60, "the answer")
     if "FAILED" in said[0] and wait(lambda: not b.qemu(), 10):

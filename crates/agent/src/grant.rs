@@ -101,9 +101,7 @@ impl Virsh {
 
     /// A domain's state and its reason, if the libvirtd at `uri` knows the domain.
     pub fn state(self, uri: &str, uuid: &str) -> Result<Option<String>, VirshError> {
-        // `domstate` has the same words for an unknown domain as for a lookup that failed.
-        let is_known = self.run(uri, "list --all --uuid", "")?.contains(uuid);
-        is_known.then(|| self.run(uri, &format!("domstate --reason {uuid}"), "")).transpose()
+        state(uuid, |command| self.run(uri, command, ""))
     }
 
     fn run(self, uri: &str, commands: &str, input: &str) -> Result<String, VirshError> {
@@ -140,6 +138,38 @@ impl Virsh {
     }
 }
 
+/// `domstate` has the same words for an unknown domain as for a lookup that failed. So a list decides,
+/// also afterwards: a transient domain is forgotten as its QEMU ends.
+fn state(
+    uuid: &str,
+    mut run: impl FnMut(&str) -> Result<String, VirshError>,
+) -> Result<Option<String>, VirshError> {
+    const LIST: &str = "list --all --uuid";
+    if !run(LIST)?.contains(uuid) {
+        return Ok(None);
+    }
+    match run(&format!("domstate --reason {uuid}")) {
+        Err(VirshError::Failed(_)) if !run(LIST)?.contains(uuid) => Ok(None),
+        state => state.map(Some),
+    }
+}
+
 fn first_label(output: String) -> String {
     output.split(['.', '\n']).next().unwrap_or_default().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l1_a_domain_that_goes_between_two_runs_of_virsh_is_absent() {
+        let state = |later_list: &str| {
+            let failure = VirshError::Failed("failed to get domain".into());
+            let mut answers = [Ok("7".into()), Err(failure), Ok(later_list.into())].into_iter();
+            state("7", |_| answers.next().unwrap())
+        };
+        assert_eq!(state("").unwrap(), None);
+        state("7").unwrap_err();
+    }
 }
