@@ -28,7 +28,9 @@ Only read: the agent takes sockets from root alone, and holds four descriptors f
 **Second reader, of a lost reply to Perform.** A caller that is not peer to peer cancels its Finish if Perform fails. If the proxy died as libvirt's postcopy began, that ended the guest (`proxy/escorted.py unanswered`, which failed before).
 The agent now stands by for such a caller too. It aborts a precopy and says so (`early`). In postcopy it answers with success, and with a cookie of its own that has the domain's definition, which is all that Finish needs.
 That cookie lacks the job's statistics and Open vSwitch's port data. An agent that was restarted during the move has none, so the destination then takes the running configuration for the definition.
-If libvirtd itself dies in that moment, the caller still hears of a failure, as it would with no proxy. That was only read.
+
+**libvirtd's death as its own postcopy begins** ended the guest in the same way (`escorted.py libvirtd`, which failed before): the proxy hung up on such a caller, as libvirtd itself would. It now has the agent answer that Perform too.
+That costs a wait, with no limit, until libvirtd is back, also for a move that turns out to have been in precopy (`libvirtd-early`).
 
 **Second reader, of that cookie.** Finish needed more. Without `<nbd/>` the destination never stopped the server through which disks had been copied, so whoever reached its port could write to the running guest's disk
 (`proxy/left-behind.py copied`, which failed before). The cookie now always has it, also from a restarted agent; with no such server libvirt only logs a warning.

@@ -65,7 +65,7 @@ pub struct Session {
     /// `None` once the caller has gone.
     own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
     own_job_removed: Condvar,
-    /// The caller's peer-to-peer moves that libvirtd has yet to answer.
+    /// The caller's moves that libvirtd has yet to answer.
     escorted: Mutex<BTreeMap<MigrationId, OpenMove>>,
 }
 
@@ -388,7 +388,7 @@ impl Session {
 
     /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
     fn escort(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
-        let (id, is_followed) = (MigrationId(rand::random()), unserved.uri.is_some());
+        let id = MigrationId(rand::random());
         // Only a caller that is not peer to peer has a cookie from its destination.
         let has_begun = unserved.destination.is_some();
         let refuse = |call: Message, why: String| match has_begun {
@@ -411,12 +411,10 @@ impl Session {
         };
         let domain = handle.domain.uuid;
         self.insure(domain, id, &call);
-        if is_followed {
-            let call = Message { body: Vec::new(), ..call };
-            self.escorted.lock().insert(id, (domain, id, Some(call)));
-        }
+        let header = Message { body: Vec::new(), ..call };
+        self.escorted.lock().insert(id, (domain, id, Some(header)));
         self.ask(call, move |this, reply| {
-            if is_followed && this.escorted.lock().remove(&id).is_none() {
+            if this.escorted.lock().remove(&id).is_none() {
                 return;
             }
             this.run_on(thread, move |this| {

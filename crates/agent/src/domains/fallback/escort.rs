@@ -356,7 +356,7 @@ impl Escorts {
                 here => Some(here == Here::Ended),
             })
         };
-        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        let mut deadline = Instant::now() + ANSWER_TIMEOUT;
         loop {
             match has_committed() {
                 Ok(Some(true)) => {
@@ -364,6 +364,11 @@ impl Escorts {
                         (&escort.record, escort.status.lock());
                     let cookie = perform_cookie(name, uuid, status.definition.as_deref());
                     return Outcome::Performed(cookie);
+                }
+                // Only libvirtd can tell, and a guess of failure could end the guest.
+                Err(_) if self.libvirt.connect().is_err() => {
+                    deadline = Instant::now() + ANSWER_TIMEOUT;
+                    std::thread::sleep(POLL_INTERVAL)
                 }
                 Ok(None) | Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
                 _ => return Outcome::Failed(EXITED.into()),

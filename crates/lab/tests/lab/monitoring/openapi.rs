@@ -210,6 +210,10 @@ fn an_agent_is_as_its_document_says() {
         api.exchange("POST /v2/fallback/outgoing", order(leaving.clone()), 409);
         api.exchange("POST /v2/fallback/incoming", order(coming.clone()), 400);
         api.exchange("POST /v2/migrations/5/tidy", json!({ "is_elsewhere": false }), 400);
+        let needs = api.call("POST /v2/dry-run/outgoing", json!({ "id": "7", "vm": vm["spec"] }));
+        api.call("POST /v2/dry-run/incoming", needs);
+        api.exchange("POST /v2/drained", NONE, 400);
+        api.call("DELETE /v2/drained", NONE);
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
         api.call("POST /v2/incoming-disks", disks.clone());
