@@ -5,11 +5,12 @@
 **Cause.** A new leader took every move that had already ended for old news, since agents list hundreds.
 
 **Fix.** A move whose [order](bug-k34-forgotten-move.md) is still in the store has had no final outcome. The leader that stores one publishes it.
+The proxy's moves have no order. A new leader publishes those that both hosts report as it catches up, and of which the store has no outcome.
 
-**Cost.** None.
+**Cost.** A store that is put back gives a second event for each move that has ended since.
 
-**Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`.
+**Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`, and `e10_the_proxys_move_…`.
 
-**Still open.** There is no event if the proxy ordered that move, if it is `in-doubt`, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
+**Still open.** There is no event if that move is `in-doubt`, if it is the proxy's and one of its hosts is silent, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
 
 **Second reader.** Read it, and saw its test fail without the fix. Found nothing new.

@@ -27,6 +27,7 @@ pub struct EventRecorder {
     rollout: Option<State>,
     /// How many migrations the fleet had heard of.
     migrations: u64,
+    has_polled: bool,
     followed: BTreeMap<MigrationId, TrackedMigration>,
     ended: VecDeque<(MigrationId, Plot)>,
 }
@@ -93,6 +94,11 @@ impl EventRecorder {
     }
 
     fn diff_migrations(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
+        // These ended while nobody led. Later, they would be the history of a host that has been added.
+        if !std::mem::replace(&mut self.has_polled, true) {
+            let missed = fleet.moves.newly_settled();
+            self.followed.extend(missed.map(|it| (it.attempt.id, TrackedMigration::default())));
+        }
         let known = std::mem::replace(&mut self.migrations, fleet.moves.count());
         if known < self.migrations {
             let new = fleet.moves.started_after(known);

@@ -29,6 +29,8 @@ pub(super) struct MoveRecord {
     pub ordered: bool,
     /// An earlier controller did, and saw no final outcome.
     was_ordered_earlier: bool,
+    /// An earlier controller stored its final outcome.
+    was_settled_earlier: bool,
     /// The planner chose the move, not an operator.
     pub planned: bool,
     /// The planner wants the move cancelled, to send the VM down a faster path.
@@ -449,6 +451,11 @@ impl MoveRecords {
         self.all().filter(move |record| record.number > number && is_news(record))
     }
 
+    /// The moves that both hosts report, and whose final outcome no earlier controller had stored.
+    pub fn newly_settled(&self) -> impl Iterator<Item = &MoveRecord> {
+        self.all().filter(|it| it.settled.is_some() && !it.was_settled_earlier && it.is_confirmed())
+    }
+
     pub fn last_epoch(&self, vm: &str) -> u64 {
         self.epochs.get(vm).copied().unwrap_or(0)
     }
@@ -477,6 +484,7 @@ impl MoveRecords {
                 destination: None,
                 ordered: false,
                 was_ordered_earlier,
+                was_settled_earlier: settled.is_some(),
                 planned: false,
                 redirected: false,
                 is_cancelled: false,

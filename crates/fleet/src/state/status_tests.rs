@@ -411,6 +411,21 @@ fn a_move_that_ends_while_nobody_leads_gives_one_event() {
 }
 
 #[test]
+fn e10_the_proxys_move_that_ends_while_nobody_leads_gives_one_event() {
+    // No controller of this fleet has ordered it.
+    let (mut script, attempt) = (Script::new(), Script::draining().1);
+    let mut completed = going(&attempt, Phase::Completed);
+    completed.stats.downtime_us = Some(1);
+    for expected in [1, 0] {
+        script = script.with_a_new_controller();
+        script.says("a", None, Some(completed.clone()));
+        script.says("b", Some((Running, 2)), Some(completed.clone()));
+        let events = EventRecorder::default().poll(&script.fleet).into_iter();
+        assert_eq!(events.filter(|it| matches!(it, EventKind::Migration(_))).count(), expected);
+    }
+}
+
+#[test]
 #[should_panic(expected = "its end gives no event")]
 fn known_issue_e10_an_end_gives_an_event_though_its_leader_dies_just_after_storing_it() {
     let (mut script, attempt) = Script::draining();
