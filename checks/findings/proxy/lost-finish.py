@@ -8,10 +8,12 @@
 In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that.
 In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`.
 `frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost.
-`elsewhere` is `stale`, but the resumed source is sent to c by libvirtd's own socket, and keeps its definition."""
+`elsewhere` is `stale`, but the resumed source is sent to c by libvirtd's own socket, and keeps its definition.
+`defined` is `call` where b has a definition of its own. `unannounced` is `refused` where b's agent gets no event for the end of a QEMU.
+In `belated` it gets that event only during its next call."""
 from rig import *
 
-FINISH = 306
+FINISH, LIFECYCLE, STOPPED = 306, 318, 5
 
 def relay(listener):
     def pump(source, sink, is_reply):
@@ -19,7 +21,7 @@ def relay(listener):
             while len(header := source.recv(16, socket.MSG_WAITALL)) == 16:
                 length, _, _, procedure = struct.unpack(">4I", header)
                 message = header + source.recv(length - 16, socket.MSG_WAITALL)
-                if procedure == FINISH and not CASE.startswith("refused") and is_reply == (CASE not in ("call", "cut", "restart")):
+                if procedure == FINISH and not IS_REFUSED and is_reply == (CASE not in ("call", "defined", "cut", "restart")):
                     if CASE in ("late", "soon", "onward"):
                         onward = "migrate --live --p2p --persistent --undefinesource web qemu+tcp://c/system"
                         broken.append(hosts["b"].virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
@@ -35,7 +37,7 @@ def relay(listener):
                     part = {"agent": "agent", "stale": "agent", "elsewhere": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
-                if procedure == FINISH and not is_reply and CASE.startswith("refused"):
+                if procedure == FINISH and not is_reply and IS_REFUSED:
                     broken.append(os.kill(hosts["b"].qemu(), signal.SIGKILL))
                 sink.sendall(message)
             [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
@@ -50,11 +52,21 @@ def relay(listener):
         for ends in (client, server, False), (server, client, True):
             threading.Thread(target=pump, args=ends, daemon=True).start()
 
-def age_qemu(listener, upstream):
+def age_qemu(message, _):
+    return message.replace(b'"major":10', b'"major": 9')
+
+def hide_end(message, hidden):
+    if message[12:16] == struct.pack(">I", LIFECYCLE) and message[-8:-4] == struct.pack(">I", STOPPED):
+        hidden.append(message)
+        return b""
+    return hidden.pop() + message if hidden and CASE == "belated" else message
+
+def rewrite(listener, upstream, change):
     def pump(source, sink):
         try:
-            while data := source.recv(1 << 20):
-                sink.sendall(data.replace(b'"major":10', b'"major": 9'))
+            hidden = []
+            while len(length := source.recv(4, socket.MSG_WAITALL)) == 4:
+                sink.sendall(change(length + source.recv(int.from_bytes(length, "big") - 4, socket.MSG_WAITALL), hidden))
             sink.shutdown(socket.SHUT_RDWR)
         except OSError:
             pass
@@ -67,19 +79,21 @@ def age_qemu(listener, upstream):
             threading.Thread(target=pump, args=it, daemon=True).start()
 
 def test():
-    a, b, said = Host("a", agent=False), Host("b"), []
-    if CASE in ("old", "stale", "elsewhere", "restart", "frozen", "orphan"):
-        open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
-        ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
-        threading.Thread(target=age_qemu, args=ends, daemon=True).start()
-    a.start("agent")
+    a, b, said = Host("a", agent=False), Host("b", agent=False), []
+    if CASE in ("old", "stale", "elsewhere", "restart", "frozen", "orphan", "unannounced", "belated"):
+        host, change = (b, hide_end) if IS_REFUSED else (a, age_qemu)
+        open(f"{host.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+        ends = socket.create_server(f"{host.dir}/run/relay", family=socket.AF_UNIX), f"{host.dir}/run/libvirt/libvirt-sock"
+        threading.Thread(target=rewrite, args=(*ends, change), daemon=True).start()
+    a.start("agent"), b.start("agent")
+    CASE == "defined" and b.define(mib=32)
     CASE in ("onward", "elsewhere") and Host("c")
     threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
     manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, "--p2p")
-    command = f"migrate --live {manner} {'' if CASE.startswith('refused') else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
+    command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":
         wait(lambda: '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
@@ -126,10 +140,11 @@ def test():
             return ["a runs a guest that may have run on b"]
         a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
     CASE == "refused-direct" and wait(lambda: runs(a), 30)
-    if CASE in ("call", "cut", "refused", "refused-direct"):
+    if CASE in ("call", "defined", "cut") or IS_REFUSED:
         is_as_before = said[0] and runs(a) and "web" in a.virsh("list --autostart") and not Mailbox(a).wrong_pages()
         return [] if is_as_before and not a.virsh("suspend web") + a.virsh("resume web", check=False) else ["the guest is not back as it was"]
     return [] if not said[0] and runs(b) and a.state() == "undefined" else ["the guest has moved, and the answer or the source says otherwise"]
 
 CASE, broken = sys.argv[1], []
+IS_REFUSED = CASE in ("refused", "refused-direct", "unannounced", "belated")
 main(test)

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::connection::DEFAULT_TIMEOUT;
 use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder, Malformed};
-use crate::{Connection, Domain, Error, JobStats, Lifecycle, Parameter, State, Uuid};
+use crate::{Connection, Domain, Error, JobStats, Parameter, State};
 
 const DEFINE_XML: Procedure = Procedure::remote(11);
 const DESTROY: Procedure = Procedure::remote(12);
@@ -32,7 +32,6 @@ const PERFORM3: Procedure = Procedure::remote(305);
 const FINISH3: Procedure = Procedure::remote(306);
 const CONFIRM3: Procedure = Procedure::remote(307);
 const REGISTER_EVENT: Procedure = Procedure::remote(316);
-const LIFECYCLE_EVENT: Procedure = Procedure::remote(318);
 const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
 const CREATE_CHECKPOINT: Procedure = Procedure::remote(411);
 const GET_CHECKPOINT_XML: Procedure = Procedure::remote(412);
@@ -99,25 +98,6 @@ impl Connection {
         [LIFECYCLE, DEVICE_REMOVED, DEVICE_ADDED].into_iter().try_for_each(|event| {
             self.call(REGISTER_EVENT, Encoder::default().u32(event).u32(0)).map(drop)
         })
-    }
-
-    /// Asks for the events of [`Self::next_lifecycle`]. Any later call may drop some.
-    pub fn subscribe_to_lifecycle(&mut self) -> Result<(), Error> {
-        self.call(REGISTER_EVENT, Encoder::default().u32(0).u32(0)).map(drop)
-    }
-
-    /// What has happened next to any domain, if anything does in time.
-    pub fn next_lifecycle(
-        &mut self,
-        timeout: Duration,
-    ) -> Result<Option<(Uuid, Lifecycle)>, Error> {
-        let Some(message) = self.next_message(timeout)? else { return Ok(None) };
-        if message.procedure != LIFECYCLE_EVENT {
-            return Ok(None);
-        }
-        let mut body = Decoder::new(&message.body);
-        let (_callback, domain) = (body.u32()?, Domain::decode(&mut body)?);
-        Ok(Some((domain.uuid, Lifecycle::of(body.u32()?, body.u32()?))))
     }
 
     /// What libvirt knows of a domain's state. It does not ask QEMU.

@@ -11,13 +11,14 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
-use crate::Error;
 use crate::message::{Message, Procedure};
 use crate::xdr::{Decoder, Encoder};
+use crate::{Domain, Error, Lifecycle, Uuid};
 
 const OPEN: Procedure = Procedure::remote(1);
 const AUTH_LIST: Procedure = Procedure::remote(66);
 const AUTH_POLKIT: Procedure = Procedure::remote(70);
+const LIFECYCLE_EVENT: Procedure = Procedure::remote(318);
 const POLKIT: u32 = 2;
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
@@ -33,6 +34,8 @@ pub struct Connection {
     serial: u32,
     /// An event came while a reply was awaited.
     has_event: bool,
+    followed: Option<Uuid>,
+    history: Vec<Lifecycle>,
 }
 
 impl AsFd for Connection {
@@ -46,7 +49,8 @@ impl Connection {
     pub fn open(socket: &Path) -> Result<Self, Error> {
         let socket = UnixStream::connect(socket)
             .map_err(|error| Error::Unreachable(socket.into(), error))?;
-        let mut this = Self { socket, serial: 0, has_event: false };
+        let mut this =
+            Self { socket, serial: 0, has_event: false, followed: None, history: Vec::new() };
         this.set_timeout(Some(DEFAULT_TIMEOUT))?;
         let methods = this.call(AUTH_LIST, Encoder::default())?;
         if Decoder::new(&methods).array(Decoder::u32)?.contains(&POLKIT) {
@@ -75,11 +79,14 @@ impl Connection {
         Ok(std::mem::take(&mut self.has_event))
     }
 
-    /// The next message, if one comes in time. It is for a connection that only listens for events.
-    pub(crate) fn next_message(&mut self, timeout: Duration) -> Result<Option<Message>, Error> {
-        let message = self.poll(PollFlags::IN, timeout).then(|| self.receive()).transpose();
-        self.has_event = false;
-        message
+    /// From now on keeps what events say of that domain, also those that come during a call.
+    pub fn follow(&mut self, domain: Uuid) {
+        self.followed = Some(domain);
+    }
+
+    /// What has happened to the [followed](Self::follow) domain, as far as events have been read.
+    pub fn history(&self) -> &[Lifecycle] {
+        &self.history
     }
 
     /// Makes a call, and returns the body of its reply.
@@ -130,6 +137,13 @@ impl Connection {
     fn receive(&mut self) -> Result<Message, Error> {
         let message = Message::read(&self.socket).map_err(|error| self.close(error))?;
         self.has_event |= message.kind == Message::EVENT;
+        if message.procedure == LIFECYCLE_EVENT && self.followed.is_some() {
+            let mut body = Decoder::new(&message.body);
+            let (_callback, domain) = (body.u32()?, Domain::decode(&mut body)?);
+            if self.followed == Some(domain.uuid) {
+                self.history.push(Lifecycle::of(body.u32()?, body.u32()?));
+            }
+        }
         Ok(message)
     }
 

@@ -79,7 +79,9 @@ impl Domain {
 pub enum Lifecycle {
     /// It has a new QEMU.
     Started,
-    /// It was resumed, paused, saved or sent on, or anything else that needs a whole guest.
+    /// Its guest has begun to run.
+    Resumed,
+    /// It was paused, saved or sent on, or anything else that needs a whole guest.
     Used,
     /// Its QEMU has ended, and the guest with it.
     Ended,
@@ -92,6 +94,7 @@ impl Lifecycle {
         match (event, detail) {
             (0 | 1 | 6, _) => Self::Other,
             (2, _) => Self::Started,
+            (4, _) => Self::Resumed,
             // It was shut down or destroyed, or has crashed or failed.
             (5, 0 | 1 | 2 | 5) => Self::Ended,
             _ => Self::Used,

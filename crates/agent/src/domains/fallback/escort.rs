@@ -508,6 +508,10 @@ impl Escorts {
                         seen.is_prompt = false;
                         There::Unclear
                     }
+                    // The witness will say whether it ran.
+                    Ok(Some(state)) if here == Here::Sent && state.starts_with("shut off") => {
+                        There::Absent
+                    }
                     state => state.map_or(There::Unclear, there),
                 }
             }

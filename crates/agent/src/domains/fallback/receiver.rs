@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::{FailureKind, prepare_timeout};
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
-use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
+use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, interrupts};
@@ -82,7 +82,9 @@ impl Receiver {
         action.map(|action| self.act(local, action)).transpose()?;
         if then == Stage::Abandoned {
             DiskOwner::restore_all(&notes.disk_owners);
-            self.fallback.note(|notes| notes.has_ended_unseen = self.is_blind)?;
+            let may_have_run =
+                self.is_blind || local.connection.history().contains(&Lifecycle::Resumed);
+            self.fallback.note(|notes| notes.has_ended_unseen = may_have_run)?;
         }
         if then != stage {
             self.fallback.enter(status::Stage::Destination(then), self.cause(stage))?;

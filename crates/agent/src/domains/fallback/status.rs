@@ -81,7 +81,7 @@ pub struct Notes {
     pub log_bytes: Option<u64>,
     /// Whether the source may have paused the guest, to take its leases again.
     pub is_renewing_leases: bool,
-    /// At the destination, a QEMU may have ended while no agent ran. Root may have resumed it first.
+    /// At the destination, root may have resumed a QEMU that ended while no agent looked.
     pub has_ended_unseen: bool,
 }
 

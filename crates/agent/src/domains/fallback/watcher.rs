@@ -47,6 +47,7 @@ pub fn spawn(
                     None => {
                         let (mut connection, domain) =
                             (libvirt.connect()?, fallback.domain.clone());
+                        connection.follow(domain.uuid);
                         connection.subscribe()?;
                         let (libvirt, unlocked_files) =
                             (libvirt.clone(), fallback.notes().unlocked_files);

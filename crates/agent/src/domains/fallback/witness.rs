@@ -37,7 +37,7 @@ fn next(stage: Stage, event: Lifecycle) -> Option<Stage> {
         (Stage::Expecting, Lifecycle::Started) => Some(Stage::Receiving),
         (Stage::Receiving, Lifecycle::Ended) => Some(Stage::NeverRan),
         (_, Lifecycle::Ended | Lifecycle::Other) => Some(stage),
-        (_, Lifecycle::Started | Lifecycle::Used) => None,
+        (_, Lifecycle::Started | Lifecycle::Resumed | Lifecycle::Used) => None,
     }
 }
 
@@ -47,10 +47,10 @@ pub fn watch(
     (id, uuid): (MigrationId, Uuid),
     is_prepared: bool,
 ) -> Result<(), Trouble> {
-    let (thread, mut events) = (Reserved::new("witness")?, libvirt.connect()?);
-    events.subscribe_to_lifecycle()?;
-    let mut calls = libvirt.connect()?;
-    if is_active(&mut calls, uuid)? != is_prepared {
+    let (thread, mut connection) = (Reserved::new("witness")?, libvirt.connect()?);
+    connection.follow(uuid);
+    connection.subscribe()?;
+    if is_active(&mut connection, uuid)? != is_prepared {
         return Err("the domain has started or ended here meanwhile".into());
     }
     let mut watches = WATCHES.lock();
@@ -58,7 +58,7 @@ pub fn watch(
         return Err("the domain's arrival is watched already".into());
     }
     watches.insert(uuid, (id, if is_prepared { Stage::Receiving } else { Stage::Expecting }));
-    thread.run(move || follow(events, calls, id, uuid));
+    thread.run(move || follow(connection, id, uuid));
     Ok(())
 }
 
@@ -66,40 +66,38 @@ fn is_active(connection: &mut Connection, uuid: Uuid) -> Result<bool, Error> {
     Ok(connection.active_domains()?.iter().any(|it| it.uuid == uuid))
 }
 
-/// libvirt may send no event for a QEMU that dies as Finish begins. So this makes one up.
-fn next_event(
-    (events, calls): (&mut Connection, &mut Connection),
+/// The events after the first `seen`. libvirt may send none for a QEMU that dies as Finish begins, so
+/// this makes one up.
+fn next_events(
+    connection: &mut Connection,
     uuid: Uuid,
-) -> Result<Option<(Uuid, Lifecycle)>, Error> {
-    let event = events.next_lifecycle(POLL_INTERVAL)?;
+    seen: usize,
+) -> Result<Vec<Lifecycle>, Error> {
+    connection.wait_for_event(POLL_INTERVAL)?;
     let is_expected = matches!(WATCHES.lock().get(&uuid), Some((_, Stage::Receiving)));
-    if event.is_some() || !is_expected || is_active(calls, uuid)? {
-        return Ok(event);
+    let is_gone =
+        is_expected && connection.history().len() == seen && !is_active(connection, uuid)?;
+    if is_gone {
+        std::thread::sleep(POLL_INTERVAL);
+        // libvirtd's loop sends what it had queued before it gets round to a second call.
+        connection.active_domains().and_then(|_| connection.active_domains())?;
     }
-    // Its own may be on the way, and a call would drop it.
-    if let Some(event) = events.next_lifecycle(POLL_INTERVAL)? {
-        return Ok(Some(event));
-    }
-    // libvirtd's loop sends what it had queued before it gets round to a second call.
-    events.active_domains().and_then(|_| events.active_domains())?;
-    let has_missed_one = events.wait_for_event(Duration::ZERO)?;
-    Ok(Some((uuid, if has_missed_one { Lifecycle::Used } else { Lifecycle::Ended })))
+    let events = connection.history()[seen..].iter().copied();
+    Ok(events.chain(is_gone.then_some(Lifecycle::Ended)).collect())
 }
 
-fn follow(mut events: Connection, mut calls: Connection, id: MigrationId, uuid: Uuid) {
-    let mut since = Instant::now();
+fn follow(mut connection: Connection, id: MigrationId, uuid: Uuid) {
+    let (mut since, mut seen) = (Instant::now(), 0);
     loop {
-        let event = next_event((&mut events, &mut calls), uuid);
+        let events = next_events(&mut connection, uuid, seen);
+        seen = connection.history().len();
         let mut watches = WATCHES.lock();
         let Some((_, stage)) = watches.get_mut(&uuid).filter(|it| it.0 == id) else { return };
         if *stage == Stage::Receiving {
             since = Instant::now();
         }
-        let then = match event {
-            Ok(Some((domain, event))) if domain == uuid => next(*stage, event),
-            Ok(_) => (since.elapsed() < PATIENCE).then_some(*stage),
-            Err(_) => None,
-        };
+        let events = events.ok().filter(|_| since.elapsed() < PATIENCE);
+        let then = events.and_then(|it| it.into_iter().try_fold(*stage, next));
         CHANGED.notify_all();
         let Some(then) = then else {
             watches.remove(&uuid);
@@ -128,6 +126,7 @@ mod tests {
         assert_eq!(after(&[Started, Other, Ended, Other]), Some(Stage::NeverRan));
         assert_eq!(after(&[Ended]), Some(Stage::Expecting));
         assert_eq!(after(&[Started, Used, Ended]), None);
+        assert_eq!(after(&[Started, Resumed, Ended]), None);
         assert_eq!(after(&[Started, Ended, Started, Ended]), None);
     }
 }
