@@ -34,3 +34,5 @@ Both now count as VFIO does (`no_doorbell_is_rung`). No such device was run, and
 
 **An escaped QEMU** could fill an eventfd and make it blocking between the check and the write, and so hold the agent's thread. The agent now has the kernel signal it, as the notice of an empty Linux AIO read, which never waits (`memory/src/eventfd.rs`).
 That costs one AIO context for the agent's life. Where it can get none, as when `fs.aio-max-nr` is used up, it writes as before, and can still be held. The test is `k20_an_eventfd_that_is_full_…`.
+
+**Second reader, of the doorbells.** `no_doorbell_is_rung` fails without that mend. The rest was only read. The match is on the XML's text, so a description that names such a device counts too, which errs towards refusing.

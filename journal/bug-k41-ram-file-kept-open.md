@@ -24,3 +24,5 @@ A VMM of `kind = "process"` runs as root. That is no bug: it is the operator's o
 **Second reader.** The decoy was `/ram`, so no QEMU started on a host whose `memory_dir` is at or under `/ram`. It is now `/dev/decoy`: `the_tmpfs_may_be_mounted_at_slash_ram`.
 With odd sizes, QEMU 10.0 had one mapping, of the agent's file, and the guest's kernel was found in that file. From reading: once the RAM is mapped QEMU's descriptor is `/dev/null`, as before, so a discard or a remap cannot reach the decoy.
 The adapted test is as strict. QEMU 11.1 was not run.
+
+**Second reader, of the decoy's name.** That test fails with the old name. The rest was only read, and nothing was found.

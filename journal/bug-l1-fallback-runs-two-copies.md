@@ -58,6 +58,15 @@ With no bar, an escort whose proxy had died took a source that it promptly found
 **Second reader, of the log.** The escort also believed `shut off (migrated)`, which does not say by which migration. With no bar and the agent down, libvirt resumed the source, and root sent it to a third host.
 The next agent then resumed the first destination's stale copy, and **two ran** (`lost-finish.py elsewhere`, which failed before). The state now counts only where the domain has no log.
 
+**Second reader, of the witness.** Each of these failed before its mend.
+
+- In the plain fallback, an agent that only stood still vouched for a guest that root had resumed and deleted, and the stale source ran (`fallback-faults.sh deleted-frozen`). It now says `in-doubt` if libvirt has announced a resume.
+  It learns of that only from its own connection, so not if its libvirtd was restarted in that time too.
+- The witness took any event that came during its calls for a use of the guest, even the end that it waited for, and the source was held (`lost-finish.py belated`). A connection now keeps its domain's events, so the witness needs only one.
+- A destination that had a definition of its own showed `shut off (destroyed)`, and the source was held though the witness could vouch (`defined`). The witness now decides for any domain that is shut off.
+
+The made-up end had no test that fails without it, and now has `unannounced`. In 2,528 resumes, libvirt's event always came before the reply to the first later call. `soon`, `onward`, `frozen` and `deleted-unseen` each fail with their mend taken out.
+
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).

@@ -18,3 +18,5 @@ A cancelled Finish ends the job. It must be an offline one, since a live one cra
 - After the clock was set back, an honest Prepare looked older than libvirtd, and could be cancelled before it had a pid. No Prepare is now taken for old while libvirtd's start lies in the future.
 
 **Still open.** A phantom that has a TPM stays (`known_issue_l20_…`), until the host reboots. No way to remove it and keep the state was tried. And the shared disks are root's for a moment after the destroy, or for good if the agent dies just then.
+
+**Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.

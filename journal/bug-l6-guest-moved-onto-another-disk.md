@@ -33,3 +33,5 @@ That costs two routes, three requests for each planned move, a marker for a mome
 **Second reader, of the old peers.** From an old source, the lock of another VM on the destination's own file passed for the source's, and the guest moved onto that file (`host/l6-neighbours-lock.sh`).
 A writer's lock now counts only if none of the destination's VMs names that path, and a reader's only on a mount that a written disk has proven. So a read-only disk on a mount of its own needs the source upgraded, or vouching.
 The probe for markers holds against 1d217ea too, and `upgrade-soak.sh` passes from both old releases. A domain with its base image and ISO on a read-only mount that shares locks moves by both engines.
+
+**Second reader, of the neighbour's lock.** Both cases of `l6-neighbours-lock.sh` fail with that mend taken out. The rest was only read: it compares paths, so it does not know a neighbour that names the file by a link.

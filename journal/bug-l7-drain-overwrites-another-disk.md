@@ -21,3 +21,5 @@ libvirt logs that end before QEMU has closed its images, and nothing on the host
 The 5 s were also granted after a QEMU that had ended already, and no longer are.
 
 **Third reader.** `migrate` in `hosts.sh` repeats only a move that a host was too busy to take, and the scripts that use it assert no less than before.
+
+**Second reader, of the boot's time.** `local-disk-written-unseen.sh power-cut` and `a_qemu_that_has_ended_writes_no_more` fail with those mends taken out. The rest was only read, and no new fault was found. Where `/run` has no birth time, the place is refused.

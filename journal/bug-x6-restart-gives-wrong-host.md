@@ -34,4 +34,4 @@ That costs a wait, with no limit, until libvirtd is back, also for a move that t
 
 **Second reader, of that cookie.** Finish needed more. Without `<nbd/>` the destination never stopped the server through which disks had been copied, so whoever reached its port could write to the running guest's disk
 (`proxy/left-behind.py copied`, which failed before). The cookie now always has it, also from a restarted agent; with no such server libvirt only logs a warning.
-Stock libvirt 11.3 does not take `--xml` for the definition, and neither does the cookie.
+Stock libvirt 11.3 does not take `--xml` for the definition, and neither does the cookie. `escorted.py unanswered` fails if the cookie has no definition.
