@@ -20,3 +20,8 @@ while no agent ran, and is then cut off for less than the timeout again. Both ag
 **Second reader of the carried silence.** Hearing the source cleared the record only at the next tick, so an agent that died in between left the old silence to the next, which killed the guest for it (seed 970290138).
 The end of a silence is now saved before a greeting or a ping is answered, or a page placed: the engine's `k25_the_end_of_a_silence_is_saved_before_the_source_is_answered`, and that seed.
 The loop's test expects its kills 5 s sooner than it did, since the first agent's silence now counts. They still come after the whole timeout.
+
+**Second reader of that.** Its test fails with any one of the mend's six parts taken out. But the end was not saved while `state_dir` was full, and the next agent went on with the old silence.
+With a timeout of 20 s, it killed a guest after a cut of 7 s (`libvirt/k25-full-state-dir.sh`). A save that fails now lengthens the step file by a byte, which needs no room, and no agent believes the silence of such a record:
+`k25_a_silence_whose_end_could_not_be_saved_…`. Earlier releases read only the first byte. The cost is that a restart begins the timeout afresh while `state_dir` is full.
+By reading: a silence that is first saved just as it ends can outlive that by a tick. It is then under a second long.

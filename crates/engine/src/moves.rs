@@ -331,7 +331,7 @@ impl Move {
         }
     }
 
-    /// Saves the status. It is only for people, so a failure stops nothing.
+    /// Saves the status. A later agent can do without it, so a failure stops nothing.
     pub(crate) fn save(&self) {
         let _turn = self.0.saving.lock();
         let record = self.0.state.lock().record.clone();

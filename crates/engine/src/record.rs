@@ -1,8 +1,8 @@
 //! The on-disk record of a migration, from which a restarted agent recovers it.
 //!
-//! `ID.step` is the handover's step, in one byte. It is overwritten in place, which is atomic, takes
-//! microseconds and needs no room. `ID.json` has the attempt, and its status as last saved. Both are on
-//! a tmpfs: they outlive the agent, and vanish with the guests at a reboot. The
+//! `ID.step` is the handover's step, in its first byte. It is overwritten in place, which is atomic,
+//! takes microseconds and needs no room. `ID.json` has the attempt, and its status as last saved. Both
+//! are on a tmpfs: they outlive the agent, and vanish with the guests at a reboot. The
 //! [`marker`](crate::marker) guards against their being rolled back.
 
 use std::fs::{self, File};
@@ -107,8 +107,17 @@ impl Files {
 
     pub fn write_status(&self, record: &Record) -> io::Result<()> {
         let draft = self.json.with_extension("draft");
-        private(&draft, true)?.write_all(&serde_json::to_vec(record)?)?;
-        fs::rename(draft, &self.json)
+        let write = || {
+            private(&draft, true)?.write_all(&serde_json::to_vec(record)?)?;
+            fs::rename(&draft, &self.json)
+        };
+        let written = write();
+        // The old status may have a silence that has ended, for which the next agent would kill the guest.
+        // A second byte in the step file says so, and needs neither room nor a descriptor.
+        if let Some(step) = &*self.step.lock() {
+            _ = if written.is_ok() { step.set_len(1) } else { step.set_len(2) };
+        }
+        written
     }
 
     pub fn remove(&self) {
@@ -118,10 +127,13 @@ impl Files {
     }
 
     fn load(&self) -> io::Result<(Record, Step)> {
-        let record: Record = serde_json::from_slice(&fs::read(&self.json)?)?;
-        let step = fs::read(self.json.with_extension("step"))?
-            .first()
-            .and_then(|&byte| Step::from_byte(byte));
+        let mut record: Record = serde_json::from_slice(&fs::read(&self.json)?)?;
+        let step = fs::read(self.json.with_extension("step"))?;
+        let is_status_stale = step.len() > 1;
+        if is_status_stale {
+            (record.unheard_s, record.silence) = (None, None);
+        }
+        let step = step.first().and_then(|&byte| Step::from_byte(byte));
         let step = step.filter(|&step| record.is_possible(step));
         Ok((record, step.ok_or(io::ErrorKind::InvalidData)?))
     }
@@ -185,6 +197,28 @@ mod tests {
             "streams": ["192.0.2.1:40000"]},
         "acknowledged": true
     }"#;
+
+    #[test]
+    fn k25_a_silence_whose_end_could_not_be_saved_is_not_passed_on() {
+        let directory = tempfile::tempdir().unwrap();
+        let heard: Record = serde_json::from_str(FROM_C4D8218).unwrap();
+        let silence = Some(Silence { length_ms: 8000, at_ms: 1 });
+        let silent = Record { address: None, unheard_s: Some(8), silence, ..heard.clone() };
+        let step = Step::Destination(decant_protocol::handover::destination::Step::Running);
+        let files = create(directory.path(), &silent, step).unwrap();
+        let loaded = || {
+            let (record, loaded_step, _) = load_all(directory.path()).unwrap().remove(0);
+            assert_eq!(loaded_step, step);
+            (record.unheard_s, record.silence.map(|it| it.length_ms))
+        };
+        let draft = files.json.with_extension("draft");
+        fs::create_dir(&draft).unwrap();
+        files.write_status(&heard).unwrap_err();
+        assert_eq!(loaded(), (None, None));
+        fs::remove_dir(draft).unwrap();
+        files.write_status(&silent).unwrap();
+        assert_eq!(loaded(), (Some(8), Some(8000)));
+    }
 
     #[test]
     fn a_record_of_the_first_release_loads_and_is_written_back_as_that_release_reads_it() {
