@@ -140,12 +140,24 @@ impl Wanted<'_> {
             xml.files().into_iter().chain([log]).filter(|it| is_active || !is_shared(it));
         let file = theirs.find(|theirs| {
             self.files.iter().flat_map(|it| &it.files).any(|(ours, real)| {
-                (ours.is_written || theirs.is_written) && [&ours.path, real].contains(&&theirs.path)
+                (ours.is_written || theirs.is_written)
+                    && [&ours.path, real].iter().any(|it| is_same_or_rotated(it, &theirs.path))
             })
         });
         let tap = xml.taps().find(|it| is_active && self.taps.contains(it));
         file.map(|it| it.path.display().to_string()).or(tap.map(String::from))
     }
+}
+
+/// A log is rotated to `NAME.0`, `NAME.1.gz` and so on, over whatever has those names.
+fn is_same_or_rotated(one: &Path, other: &Path) -> bool {
+    let is_rotated = |old: &Path, log: &Path| {
+        let name = |it: &Path| Some(it.strip_prefix(LOG_DIRECTORY).ok()?.to_str()?.to_owned());
+        let Some((old, log)) = name(old).zip(name(log)) else { return false };
+        let suffix = old.strip_prefix(&log).and_then(|it| it.strip_prefix('.'));
+        suffix.is_some_and(|it| it.trim_end_matches(".gz").parse::<u32>().is_ok())
+    };
+    one == other || is_rotated(one, other) || is_rotated(other, one)
 }
 
 /// On a source: why any destination would refuse the domain's files, if it would.
@@ -232,7 +244,7 @@ mod tests {
             let devices = devices.replace('@', directories[0].to_str().unwrap());
             format!("<domain><devices>{devices}</devices></domain>")
         };
-        let takes = |ours, theirs, is_active| {
+        let takes = |ours: &str, theirs: &str, is_active| {
             let (ours, theirs) = (xml(ours), xml(theirs));
             let (ours, theirs) = (parse(&ours).unwrap(), parse(&theirs).unwrap());
             let files = Resolved::live(ours.files(), &directories).unwrap();
@@ -247,6 +259,10 @@ mod tests {
         let log = "<log file='/var/log/libvirt/qemu/db.log'/>";
         assert!(takes(written, read, true) && takes(read, written, true) && takes(tap, tap, true));
         assert!(takes(nvram, nvram, false) && takes(log, "", false));
+        let [serial, rotated, zipped, another] = ["tty", "tty.0", "db.log.1.gz", "tty.1"]
+            .map(|name| format!("<log file='/var/log/libvirt/qemu/{name}'/>"));
+        assert!(takes(&rotated, &serial, true) && takes(&serial, &rotated, true));
+        assert!(takes(&zipped, "", false) && !takes(&another, &rotated, true));
         assert!(!takes(read, read, true) && !takes(written, written, false));
     }
 }
