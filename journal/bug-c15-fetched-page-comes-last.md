@@ -11,3 +11,4 @@
 **Test.** `engine/tests/engine/progress.rs`: `a_page_whose_answers_all_get_stuck_is_pushed_before_the_rest`.
 
 **Second reader.** Only read it. The page is pushed only after the last scan, and so as a final copy.
+With the fix taken out, its test fails.

@@ -15,3 +15,5 @@ And while no carrier has proved itself, those on probation get retransmissions t
 **Second reader.** Read both changes, and traced seed 970976482, in which a postcopy stopped sending. It was [C13](bug-c13-full-connection-blocks-retransmissions.md) on the current urgent connection: two late answers
 were stuck in it, with no fetch left for the destination to time. It had no room and got no ping, yet outranked the control connection. It is now pinged each second while it is idle and no stream is trusted:
 `an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retransmissions`. `simulator/tests/seeds.rs` keeps all three seeds.
+
+**Second reader, of the ping.** Without it, both its test and the seeds fail. 60,000 fresh simulated runs broke no promise.

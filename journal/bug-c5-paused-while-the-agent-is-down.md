@@ -44,3 +44,6 @@ A domain's agent was thawed, or restarted, at each of six calls of its guard, wi
 - *The false alarm.* A thawed agent could still read that its devices were saved, and then always wrote `Saved`. Only the alarm was a race. It now takes that back, and fails the save, if its job has ended. So does a move whose libvirtd dies just then. `libvirt/agent-stays-down.sh STOP` looks at the record, and failed before the mend.
 
 **Second reader,** of the last mend. Only read. The state never leaves once `Saved` is taken back, and an agent that dies between the two writes leaves the more careful record. Nothing was found.
+
+**Second reader, running both.** An agent was killed with `Saved` in its record, as if between those two writes. Both times the guest ran on, was whole under the next agent, and then moved.
+Without the mend, `agent-stays-down.sh STOP` failed in only 3 of 5 runs, so the thawed agent does not always write `Saved`. Without `on_commit_refused`, the model check fails.

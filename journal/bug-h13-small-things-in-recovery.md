@@ -20,3 +20,4 @@ A damaged record of libvirt's own migration was ignored in mid-move too. By the 
 From reading: the first releases do not know `listed`, so after a rollback to one its copy can be stale. That matters only if `entry` is also damaged before a new agent has started once.
 
 That refusal was only read. Its advice allowed a paused second copy, which the agent would then list as running; it now asks that there be none. Removing the file lowers no bar and resumes no domain: the operator has to.
+Its test has since been seen to fail without it.

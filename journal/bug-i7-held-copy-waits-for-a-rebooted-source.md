@@ -11,3 +11,6 @@
 **Test.** `fleet/src/state/domain_tests.rs`: `libvirts_migration_ends_in_doubt_if_its_destination_waits_…`.
 
 **Second reader.** A source that was silent, or whose QEMU had ended `in-doubt`, still left the move in `handover`. That now ends `in-doubt` after 10 s, so that an agent's restart does not cause it, and still completes if the word comes (`and_after_ten_seconds_if_that_source_is_silent_…`).
+
+**Second reader, of that.** Its test fails without it. Nothing tested that only a held copy is timed, or the advice for a silent source. `only_a_held_copy_is_in_doubt_…` now does: no controller, old or new, resumes the copy until that host is removed.
+That was run on the state machine, not on real hosts. No fault was found.

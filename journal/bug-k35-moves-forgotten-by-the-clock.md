@@ -11,3 +11,4 @@
 **Test.** `records::the_oldest_moves_are_forgotten_…` in `engine/tests/engine`, and `k35_…` in `agent/src/domains/fallback/mod.rs`.
 
 **Second reader.** Only read. Earlier releases ignore the key. Moves that one of them recorded after a rollback are forgotten before older ones, but never while an entry names them.
+With the fix taken out, both tests fail. No rollback was run.

@@ -21,3 +21,4 @@ A host reports whether it can fall back, and which domains the engine cannot bri
 **Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.
 
 **Second reader.** A destination that refuses the engine, and has another file at the disk's path, refuses the fallback too. The survey's Begin was only read: it takes no lasting job, and a refusal lasts 10 s.
+`promised-in-vain.sh device` fails without that Begin, and passes with it. By reading, a paused domain is not asked about, and keeps its last answer.

@@ -28,3 +28,10 @@ Tried on libvirt with no agent running, where a swapped link and a changed heade
 
 **Second reader.** Tried both ways out. With `nosymfollow` only during the move, a link that was swapped in afterwards had libvirt change the owner of `/etc/shadow` when the domain stopped. `relabel='no'` kept that from a disk, but libvirt still wrote the guest's console into `/etc/shadow` through a swapped log. A domain that never moved does the same harm, so no check of decant's can close this.
 q35 and i440FX domains in the manner of `virt-install`, with relative backing files, a live snapshot and shared CDs, pass vetting and move to and fro. The tests in `resolved.rs` fail when it is broken on purpose.
+
+**Second reader, of mounts that decant could make.** Three were tried on libvirt with no agent, and each still let a swapped link reach `/etc/shadow`:
+- *`nosymfollow` in the domain's mount namespace.* QEMU could follow no link, but libvirt changed the file's owner when the domain stopped. Nor does that namespace exist before the domain starts.
+- *`nosymfollow` in libvirtd's alone.* Disks were safe, but virtlogd wrote the guest's console into the file. An honest domain whose disk was a link no longer started.
+- *The checked file, mounted on its own name.* The kernel dropped that mount as soon as the name was replaced from another namespace.
+
+So only a lasting mount for the whole host closes it, as the doctor asks.

@@ -21,3 +21,7 @@ A `lost` move rules out a host that has never been heard only if [the store has 
 
 **Second reader.** Read the changes to lists, repairs and witnesses, and ran all seven reproductions again. Found nothing new, and added the tests of what a liar can still claim. A liar has gained [one thing](bug-m7-empty-store-believed.md).
 A raised `capacity_mib` was ignored in silence until a boot or a drain was refused. `host list`, `doctor` and a blocked rollout now say what to do, and a host has the field `claimed_mib` (`the_list_and_the_doctor_tell_of_a_capacity_…`, in the command's tests).
+
+**Second reader, of that.** Its test fails without it. The rollout's part had none, and now has `a_rollout_that_lacks_room_tells_…`. By reading, the doctor leaves such a host out when it compares stream features, until it is added again.
+The false `lost` was pressed further: under the same controller or a new one, `vm destroy` then does not succeed, the name cannot be booted, and the source's copy is left alone once it is heard (`that_lie_gets_no_second_copy_booted_…`).
+The move's own outcome stays `lost`, since that is final.

@@ -16,3 +16,5 @@ A controller that died round a hook still left its host to time out, unpatched (
 
 **Second reader.** Read the fix and ran its reproduction again, in both modes. Found nothing new, and added the test of what is open with `--no-reboot`.
 The records broke an upgrade: under an old unit, or the old command line of docs/install.md, a controller with a hook did not start. It now warns and uses a directory of its own (`a_controller_that_was_given_no_directory_…`). A store and its records were put back together, to just before a hook that had since begun; an agent told, and the hook ran once.
+
+**Second reader, of that directory.** Its test fails without it, and now also has a directory that exists but cannot be written. By reading, no hook can run twice for it, and each such start leaves an empty directory in `/dev/shm`.

@@ -14,3 +14,4 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 **Limits.** An emulator that is not QEMU cannot be told from any other process. An agent in a container sees no process outside it.
 
 **Second reader.** Only read the wider search, for false alarms. libvirt's probe has no machine, and the scripts' hosts each have a network namespace. Found none.
+The tests of other network namespaces and of emulated guests each fail without their part of that search.

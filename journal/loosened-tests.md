@@ -21,3 +21,5 @@ We infer that each retry was blamed on the move before it. The lab now reads the
 
 **Second reader.** Each replacement was read against what it replaces, and none asserts less. The four engine tests with short timeouts passed 25 times on an overloaded machine.
 The clock's conversion is right, but a time that fits both sides of a step is put on the later one.
+
+`neither_an_old_kernel_nor_the_last_second_makes_a_shorter_cut_an_excuse` was read against the test that it replaced. It keeps that one's three violations, makes its one excuse a violation, and excuses only a cut of the whole timeout. So it is stricter.

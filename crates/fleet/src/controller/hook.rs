@@ -240,10 +240,13 @@ mod tests {
 
     #[test]
     fn a_controller_that_was_given_no_directory_still_runs_its_hook() {
-        let hook = Hook::new(vec!["true".into()], "/dev/null/hooks".into()).unwrap();
-        hook.note_due(&run(1)).unwrap();
-        start_and_die(&hook, 1, 60);
-        until("it never ends", || ends(&hook) == [(1, HookEnd::Exited(0))]);
-        fs::remove_dir_all(&hook.directory).unwrap();
+        // One cannot be made. The other is there, but not even root may write to it.
+        for directory in ["/dev/null/hooks", "/proc/sys"] {
+            let hook = Hook::new(vec!["true".into()], directory.into()).unwrap();
+            hook.note_due(&run(1)).unwrap();
+            start_and_die(&hook, 1, 60);
+            until("it never ends", || ends(&hook) == [(1, HookEnd::Exited(0))]);
+            fs::remove_dir_all(&hook.directory).unwrap();
+        }
     }
 }

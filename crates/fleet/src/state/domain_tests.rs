@@ -299,6 +299,43 @@ fn and_after_ten_seconds_if_that_source_is_silent_or_itself_in_doubt() {
 }
 
 #[test]
+fn only_a_held_copy_is_in_doubt_for_a_silent_source_and_it_resumes_only_once_that_is_removed() {
+    let engine = Some(MigrationEngine::Libvirt);
+    let mut script = with_a_domain(engine);
+    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    let attempt = outgoing.attempt.clone();
+    let says = |script: &mut Script, host, state, phase| {
+        let vms = vec![Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) }];
+        let view = Some(super::script::going(&attempt, phase));
+        script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
+    };
+    let outcome_in_the_end = |script: &mut Script, state| {
+        says(script, "b", state, Phase::Handover);
+        for _ in 0..3 {
+            script.now_ms += 10_000;
+            assert_eq!(script.step(), []);
+        }
+        script.fleet.migration(attempt.id).unwrap().failure.map(|it| it.vm_outcome)
+    };
+    says(&mut script, "a", VmState::Leaving, Phase::Active);
+    script.fleet.finished(&Order::Move(outgoing.into()), None);
+    script.fleet.handle_unreachable("a", "cut off");
+    // A destination whose source is barred needs no word.
+    assert_eq!(outcome_in_the_end(&mut script, VmState::Incoming), None);
+    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
+
+    let resume = |script: &Script| script.fleet.resolve_vm("web", ResolveVm { resume: true });
+    assert!(matches!(resume(&script), Err(Error::Silent { .. })));
+    script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("a", "cut off");
+    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
+    assert!(matches!(resume(&script), Err(Error::Silent { .. })));
+    script.fleet.remove_host("a").unwrap();
+    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
+    assert_eq!(resume(&script).unwrap().0.host, "b");
+}
+
+#[test]
 fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
     let copying = (Some(VmState::Leaving), Phase::Active, None);
     let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);

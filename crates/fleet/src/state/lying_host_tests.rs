@@ -303,6 +303,26 @@ fn known_issue_m10_a_true_destination_cannot_call_the_vm_of_a_silent_source_lost
 }
 
 #[test]
+fn that_lie_gets_no_second_copy_booted_and_ends_when_the_source_is_heard() {
+    for is_controller_new in [false, true] {
+        let (mut script, attempt) = Script::draining();
+        if is_controller_new {
+            script = script.with_a_new_controller();
+        }
+        script.fleet.handle_unreachable("a", "cut off");
+        script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
+        let (target, _) = script.fleet.destroy_failed_vm("vm").unwrap();
+        script.says("b", None, failed(&attempt, VmOutcome::Lost));
+        assert!(matches!(script.fleet.confirm_destroyed(&target), Err(Error::Silent { .. })));
+        script.step();
+        assert!(script.fleet.start_vm(StartVm { spec: spec(), host: None }).is_err());
+        script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
+        assert_eq!(script.fleet.vm_states(), [Running]);
+        assert!(!script.step().iter().any(|it| matches!(it, Order::Repair { .. })));
+    }
+}
+
+#[test]
 fn a_host_that_takes_a_vms_name_neither_hides_it_nor_keeps_it_from_moving() {
     for state in [Running, Held, VmState::Postcopy] {
         let mut script = Script::new();

@@ -205,6 +205,19 @@ fn blocker(script: &Script) -> String {
 }
 
 #[test]
+fn a_rollout_that_lacks_room_tells_of_a_capacity_that_is_not_yet_believed() {
+    let mut script = Script::new();
+    script.fleet.cordon("b").unwrap();
+    let report = script.report("b", None, None);
+    script.fleet.handle_report(decant_api::agent::Report { capacity_mib: 1 << 30, ..report });
+    let rollout = StartRollout { hosts: vec!["a".into()], policy: Policy::default() };
+    script.fleet.start_rollout(rollout, 0).unwrap();
+    script.step();
+    let Stage::Waiting { blockers } = stage(&script) else { panic!("{:?}", stage(&script)) };
+    assert!(blockers.last().unwrap().reason.contains("`decant host add b "), "{blockers:?}");
+}
+
+#[test]
 fn a_host_whose_moves_keep_failing_leaves_its_turn_to_another() {
     let mut script = Script::new();
     one_at_a_time(&mut script);

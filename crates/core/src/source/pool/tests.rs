@@ -68,6 +68,19 @@ impl Rig {
 }
 
 #[test]
+fn a_stream_is_stalled_only_once_for_turning_slow_in_the_pause() {
+    let mut rig = Rig::new();
+    rig.answering.push(STREAM);
+    rig.pool.set_guest(Guest::Waiting);
+    rig.deliver(URGENT, 290);
+    rig.pool.set_overdue(true);
+    for _ in 0..3 {
+        rig.deliver(STREAM, 400);
+    }
+    assert_eq!(rig.actions.iter().filter(|&&it| it == Action::Retransmit(STREAM)).count(), 1);
+}
+
+#[test]
 fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
     let (mut rig, [useless, good]) = (Rig::new(), [StreamId(3), StreamId(4)]);
     rig.send(STREAM);
