@@ -61,7 +61,8 @@ The next agent then resumed the first destination's stale copy, and **two ran** 
 **Second reader, of the witness.** Each of these failed before its mend.
 
 - In the plain fallback, an agent that only stood still vouched for a guest that root had resumed and deleted, and the stale source ran (`fallback-faults.sh deleted-frozen`). It now says `in-doubt` if libvirt has announced a resume.
-  It learns of that only from its own connection, so not if its libvirtd was restarted in that time too.
+  If its libvirtd was restarted in that time too, it has no such event (`deleted-deaf`), and says `in-doubt` if the domain's log has an end that was no failure.
+  **Still open:** if that QEMU crashed instead, nothing tells it from one that never ran (`known_issue_l1_a_guest_that_ran_unseen_…`). Doubting every such end would hold the source whenever a destination's libvirtd dies before Finish.
 - The witness took any event that came during its calls for a use of the guest, even the end that it waited for, and the source was held (`lost-finish.py belated`). A connection now keeps its domain's events, so the witness needs only one.
 - A destination that had a definition of its own showed `shut off (destroyed)`, and the source was held though the witness could vouch (`defined`). The witness now decides for any domain that is shut off.
 

@@ -14,6 +14,7 @@
 #   deleted         the guest runs on b and is deleted there before the reply to Finish is lost; then it must run nowhere
 #   deleted-unseen  the same, but b's agent is down from precopy on, and it is root who resumes the guest there
 #   deleted-frozen  the same, but b's agent only stands still
+#   deleted-deaf    the same again, and b's libvirtd is restarted before the resume
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
@@ -25,7 +26,7 @@ host a; TABLE=; host b
 case $CASE in
 lost-reply) fault=(drop 306 "$W/struck") ;;
 slow-finish) fault=(delay 306 "$W/struck") ;;
-deleted-unseen | deleted-frozen) FILL=100 slowly='--bandwidth 8mbit' ;&
+deleted-*) FILL=100 slowly='--bandwidth 8mbit' ;&
 source-dies | deleted) fault=(hold 306 "$W/struck") ;;
 lost-finish | operator) touch "$W/ready"; fault=(run 306 "$W/ready" "kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2") ;;
 agents-die | edit | unseen-confirm) FILL=100 slowly='--bandwidth 8mbit' ;&
@@ -63,9 +64,11 @@ edit)
     copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
     home=a ;;
 deleted*)
-    away() { if [ "$CASE" = deleted-frozen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
-    back() { if [ "$CASE" = deleted-frozen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; }
-    [ "$CASE" = deleted ] || { copying; away; v a migrate-setspeed web 10000; struck; v b resume web; }
+    away() { if [ "$CASE" != deleted-unseen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
+    back() { if [ "$CASE" != deleted-unseen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; }
+    [ "$CASE" = deleted ] || { copying; away; v a migrate-setspeed web 10000; struck; }
+    [ "$CASE" != deleted-deaf ] || { end "${LIBVIRTD[b]}"; start_libvirtd b; }
+    [ "$CASE" = deleted ] || v b resume web
     struck; await 60 runs b web && v b destroy web && v b undefine --checkpoints-metadata web || fail "it was not deleted on b"
     [ "$CASE" = deleted ] || back
     kill $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"

@@ -23,6 +23,18 @@ pub fn says_migrated(domain: &Domain, from: u64) -> bool {
     read(domain, from).is_ok_and(|log| ends_by_its_migration(&log))
 }
 
+/// Whether its last QEMU was ended by someone's order or by its guest, and not by a failure.
+pub fn says_ended_on_purpose(domain: &Domain) -> bool {
+    let from = length(domain).unwrap_or(0).saturating_sub(MAX_BYTES);
+    read(domain, from).is_ok_and(|log| ends_on_purpose(&log))
+}
+
+fn ends_on_purpose(log: &str) -> bool {
+    log.rsplit_once(": shutting down, reason=").is_some_and(|(_, reason)| {
+        ["destroyed", "shutdown", "migrated", "saved"].iter().any(|it| reason.starts_with(it))
+    })
+}
+
 fn read(domain: &Domain, from: u64) -> io::Result<String> {
     let (mut file, mut bytes) = (File::open(path(domain))?, Vec::new());
     file.seek(SeekFrom::Start(from))?;
@@ -38,7 +50,7 @@ fn ends_by_its_migration(log: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::ends_by_its_migration;
+    use super::*;
 
     #[test]
     fn only_the_first_end_counts_and_only_after_one_migration() {
@@ -48,5 +60,11 @@ mod tests {
         assert!(!ends_by_its_migration(&[start, &end("destroyed"), &end("migrated")].concat()));
         assert!(!ends_by_its_migration(&[start, start, &end("migrated")].concat()));
         assert!(!ends_by_its_migration(start));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is vouched for")]
+    fn known_issue_l1_a_guest_that_ran_unseen_and_crashed_is_taken_for_one_that_never_ran() {
+        assert!(ends_on_purpose("1: shutting down, reason=crashed\n"), "it is vouched for");
     }
 }

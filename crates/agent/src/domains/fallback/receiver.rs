@@ -11,6 +11,7 @@ use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, interrupts};
 use serde_json::json;
 
+use super::domain_log;
 use super::handover::Handover;
 use super::handover::destination::{Action, GiveUp, Seen, Stage, next};
 use super::status::{self, Cause, Fallback};
@@ -76,14 +77,15 @@ impl Receiver {
         let (notes, seen) = (self.fallback.notes(), self.look(local)?);
         if !matches!(seen, Seen::Absent { .. }) {
             self.deadline = Instant::now() + MARGIN;
-            self.is_blind = false;
+            (self.is_blind, local.has_missed_events) = (false, false);
         }
         let (action, then) = next(stage, notes.handover, seen, (give_up, notes.verdict));
         action.map(|action| self.act(local, action)).transpose()?;
         if then == Stage::Abandoned {
             DiskOwner::restore_all(&notes.disk_owners);
-            let may_have_run =
-                self.is_blind || local.connection.history().contains(&Lifecycle::Resumed);
+            let may_have_run = self.is_blind
+                || local.connection.history().contains(&Lifecycle::Resumed)
+                || local.has_missed_events && domain_log::says_ended_on_purpose(&local.domain);
             self.fallback.note(|notes| notes.has_ended_unseen = may_have_run)?;
         }
         if then != stage {

@@ -26,6 +26,8 @@ pub struct Local {
     unlocked_files: Vec<PathBuf>,
     /// Whether libvirtd may have died in the middle of pausing or resuming the guest.
     was_interrupted: bool,
+    /// Whether events may have been missed before this connection. Whoever has caught up clears it.
+    pub has_missed_events: bool,
 }
 
 /// Repeats `step` on `thread` until the end is done. A step says whether it changed anything.
@@ -57,6 +59,7 @@ pub fn spawn(
                             libvirt,
                             unlocked_files,
                             was_interrupted,
+                            has_missed_events: was_interrupted,
                         })
                     }
                 };
@@ -96,6 +99,7 @@ impl Local {
             libvirt: libvirt.clone(),
             unlocked_files,
             was_interrupted: false,
+            has_missed_events: false,
         })
     }
 
