@@ -25,3 +25,19 @@ It is set only with a `[cgroup]` table under cgroup v2, and a lower one is kept.
 **Second reader.** Read, and both tests rerun. The adapted one writes as much as before, and now without an agent. The bound was a quarter for each mount, so a VM that wrote to many at once was still killed. Hence the shared half, and `h1_…_to_many_nfs_mounts`, which writes to twelve and failed without it.
 
 **Second reader, of the shared half.** Only read. It cannot reach zero. But a bound is never raised, and idle FUSE mounts count too, so a host that once had many mounts at a launch keeps the small bound until each is mounted again. That costs speed only.
+
+## The bound was not always applied
+
+**Showed.** `h1_…_to_many_nfs_mounts` failed now and then: 17 runs of 31 at a load of 25 to 50. The kernel had really killed the VMM.
+
+**Cause.** The kernel checks a writer once in 8, 16 or 32 pages, and only against the device of that page. `tee` writes two pages to each of twelve files in turn, so the check fell on the same few each time.
+The others were never flushed, and held 9 MiB each against a bound of 1.8. A guest that mirrors or stripes its disks writes in the same way.
+
+**Fix.** A device's flusher also checks the bound whenever it wakes, so the agent lowers `vm.dirty_writeback_centisecs` from 500 to 10. The test is as it was, and still sets it to 0 before the agent starts. It then passed 27 runs of 27, at a load of about 100. In a like trial, dirty pages peaked at 16 MiB of the 66.
+
+Smaller bounds were tried. With a half and a quarter, the writer was still killed in 1 run of 5. An eighth held, but slowed every write.
+
+**Cost.** The setting is the whole host's, and lasts until a reboot or until someone sets it back. Each device that has dirty pages wakes its flusher ten times a second. Pages expire no sooner.
+
+**Still open.** The flusher does not slow the writer. So one that is never checked against a mount still fills its limit, if that mount's server hangs or is much slower than the others: `known_issue_h1_…`.
+Only `memory.high` would slow it, with the faults given above. A disk with `cache = "none"` has no dirty pages.

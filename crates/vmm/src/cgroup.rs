@@ -132,10 +132,10 @@ impl Cgroups {
             .collect();
         // One VMM may write to them all. So they share half of its overhead, and each has at most a quarter.
         let bytes = (u64::from(self.overhead_mib) << 20) / 2 / devices.len().max(2) as u64;
-        for device in devices {
-            if let Err(error) = limit_dirty_bytes(&device.path(), bytes) {
-                tracing::warn!(%error, "a VMM that writes fast to a network file system may be killed");
-            }
+        let limits = devices.iter().map(|device| limit_dirty_bytes(&device.path(), bytes));
+        let wakeups = (!devices.is_empty()).then(wake_flushers_often);
+        for error in limits.chain(wakeups).filter_map(Result::err) {
+            tracing::warn!(%error, "a VMM that writes fast to a network file system may be killed");
         }
     }
 
@@ -200,6 +200,20 @@ fn limit_dirty_bytes(device: &Path, bytes: u64) -> io::Result<()> {
     }
     // Or the limit would count only once the whole host had many dirty pages.
     set(device, "strict_limit", 1)
+}
+
+/// The kernel checks a writer only once in so many pages, and only against the device of that page. One that
+/// writes to several in turn may never be checked against some. But a device's flusher checks it too, each time
+/// that it wakes, which by default is every 5 s.
+fn wake_flushers_often() -> io::Result<()> {
+    const CENTISECONDS: u32 = 10;
+    let (vm, name) = (Path::new("/proc/sys/vm"), "dirty_writeback_centisecs");
+    let interval = fs::read_to_string(vm.join(name)).map_err(|error| at(&vm.join(name), error))?;
+    match interval.trim().parse() {
+        // Zero means never.
+        Ok(1..=CENTISECONDS) => Ok(()),
+        _ => set(vm, name, CENTISECONDS),
+    }
 }
 
 impl Controller {

@@ -1,11 +1,13 @@
 //! Each VMM's cgroup. The tests run in a nested machine, whose cgroups are theirs to change.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use decant_api::{VmSpec, VmState};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::json;
 
 use super::site::{EVIL, Site};
@@ -149,13 +151,19 @@ const MOUNT_NFS: &str = r#"
     touch /run/nfs/disk
     echo 0 >/proc/sys/vm/dirty_writeback_centisecs; swapoff -a"#;
 
-/// The command `write` stands for the VMM, in its cgroup.
-async fn assert_is_not_killed_by(write: &str) {
+/// Starts a VM, ends its agent, and returns its cgroup.
+async fn start_in_cgroup() -> (Host, PathBuf) {
     let ([mut host], _certs) = crate::hosts(["a"]).await;
     host.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
     host.api.start_vm(&VmSpec::new("vm", 2, "idle")).await.unwrap();
     let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
     host.kill_agent();
+    (host, cgroup.clone())
+}
+
+/// The command `write` stands for the VMM, in its cgroup.
+async fn assert_is_not_killed_by(write: &str) {
+    let (_host, cgroup) = &start_in_cgroup().await;
     let write = format!("echo $$ >cgroup.procs; {write}");
     let ended = Command::new("sh").args(["-ec", &write]).current_dir(cgroup).status().unwrap();
     let events = fs::read_to_string(cgroup.join("memory.events")).unwrap_or_default();
@@ -181,4 +189,63 @@ fn h1_a_vmm_is_not_killed_for_writing_to_many_nfs_mounts() {
         let disks = (1..=12).map(|n| format!(" /run/nfs{n}/disk{n}")).collect::<String>();
         assert_is_not_killed_by(&format!("head -c 12M /dev/zero | tee {disks} >/dev/null")).await;
     });
+}
+
+#[test]
+#[ignore = "the writer that the next one starts"]
+fn writer_that_is_never_checked_against_the_hung_mount() {
+    let [mut hung, mut sound] = ["/run/hung/a", "/run/nfs/b"].map(|it| File::create(it).unwrap());
+    sh(
+        "nft 'table cut { chain in { type filter hook input priority 0; ip daddr 127.0.0.2 drop; }; }'",
+    );
+    fs::write("cgroup.procs", "0").unwrap();
+    let run_on = |cpu| {
+        let mut cpus = CpuSet::new();
+        cpus.set(cpu);
+        sched_setaffinity(None, &cpus).unwrap();
+    };
+    // A new thread is first checked after its 32nd page. As it ends, it leaves its count to its CPU's next writer.
+    let mut write = || {
+        run_on(0);
+        hung.write_all(&[1; 24 * 4096]).unwrap();
+        sound.write_all(&[1; 8 * 4096]).unwrap();
+        sound.write_all(&[1; 4096]).unwrap();
+        run_on(1);
+    };
+    for _ in 0..2048 {
+        std::thread::scope(|scope| _ = scope.spawn(&mut write));
+    }
+}
+
+#[tokio::test]
+#[ignore = "what the next one runs in the nested machine"]
+async fn write_in_step_while_a_server_hangs() {
+    assert!(decant_nested::is_inside());
+    sh(MOUNT_NFS);
+    // Another version gets a connection of its own.
+    sh("modprobe nf_tables; mkdir /run/hung
+        mount -i -t nfs4 -o vers=4.0,addr=127.0.0.2,clientaddr=127.0.0.1 127.0.0.2:/ /run/hung");
+    let (_host, cgroup) = &start_in_cgroup().await;
+    let mut writer = Command::new(std::env::current_exe().unwrap());
+    writer.args(["--ignored", "limits::writer_"]);
+    let mut writer = writer.current_dir(cgroup).spawn().unwrap();
+    let events = || fs::read_to_string(cgroup.join("memory.events")).unwrap();
+    // A writer that the kernel held back would be there still when this gives up.
+    let deadline = Instant::now() + Duration::from_secs(900);
+    while events().contains("oom_kill 0") && Instant::now() < deadline {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    println!("\n{}", events());
+    sh("nft delete table cut");
+    writer.wait().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the kernel killed in the VMM's cgroup")]
+fn known_issue_h1_a_vmm_that_writes_to_two_mounts_in_step_outlives_a_hang_of_one() {
+    let program = std::env::current_exe().unwrap();
+    let script = format!("{program:?} --ignored --nocapture limits::write_in_step");
+    let output = decant_nested::run("", &script).unwrap();
+    let kills = output.lines().find_map(|line| line.strip_prefix("oom_kill ")).expect(&output);
+    assert_eq!(kills, "0", "the kernel killed in the VMM's cgroup");
 }
