@@ -15,4 +15,4 @@ A revoked destination is not told the ticket: each end sends an HMAC of it over 
 
 **Second reader.** Found no way in. Only the stream port is lenient, and it still checks the authority, the dates and the name. Another revoked host gets no answer even with the move's ticket: `a_revoked_host_cannot_join_another_hosts_move_even_with_its_ticket`.
 By reading: a thief of the destination's key does get the rest of the greeting, with the sizes of the guest's regions and the key of the deltas' hash. A source whose move failed earlier also tells its outcome to a revoked destination that proves the ticket.
-The first test aborted in 2 of 60 runs, in AWS-LC's generator: `exit` frees that while the test's engines still dial. These tests now end without destructors.
+The first test aborted in 2 of 60 runs, which was [a bug of its own](bug-e25-abort-at-exit.md).

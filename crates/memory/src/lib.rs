@@ -8,8 +8,8 @@
 //! is no shared file is read through the VMM's process, and a VMM that has no userfaultfd is given
 //! one by injection.
 //!
-//! Real-time scheduling, the locking of the agent's own memory, the SIMD hash for deltas, and a socket
-//! option and a signal that no safe crate offers are here too, because they are `unsafe`.
+//! Real-time scheduling, the locking of the agent's own memory, the SIMD hash for deltas, a socket
+//! option, a signal and an exit handler that no safe crate offers are here too, because they are `unsafe`.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
@@ -25,6 +25,7 @@ mod cachestat;
 mod check;
 mod discards;
 mod eventfd;
+mod exit;
 mod final_bits;
 mod hashers;
 #[cfg(target_arch = "x86_64")]
@@ -55,6 +56,7 @@ pub use blocks::{BlockTracker, DirtyRun};
 pub use check::{check_host, check_kernel, check_memory_dir, corrupted_kib};
 pub use discards::DiscardLog;
 pub use eventfd::signal_eventfd;
+pub use exit::skip_destructors_at_exit;
 pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
 #[cfg(target_arch = "x86_64")]

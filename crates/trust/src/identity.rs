@@ -47,6 +47,8 @@ impl Identity {
     /// Loads `ca.pem`, `cert.pem` and `key.pem` from a directory, and any revocation list. The certificate may have
     /// expired or been revoked: see [`Self::expiry`].
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        // AWS-LC's destructors shut its generator down, and a handshake that began just then would abort.
+        decant_memory::skip_destructors_at_exit();
         let path = dir.as_ref().to_owned();
         let (seen, revocations) = (fingerprint(&path, [CA, CERT, KEY]), Arc::default());
         let credentials = Arc::new(Credentials::load(&path, &revocations)?);

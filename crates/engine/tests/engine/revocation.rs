@@ -65,13 +65,11 @@ fn revoking_in_precopy_ends_the_migration(name: &str) {
 
 #[test]
 fn a_revoked_source_is_cut_off_in_precopy_and_its_vm_stays() {
-    let _exit = ExitWithoutDestructors;
     revoking_in_precopy_ends_the_migration("a");
 }
 
 #[test]
 fn a_revoked_destination_is_cut_off_in_precopy_and_the_vm_stays() {
-    let _exit = ExitWithoutDestructors;
     revoking_in_precopy_ends_the_migration("b");
 }
 
@@ -86,19 +84,6 @@ fn a_committed_migration_finishes_though_both_hosts_are_revoked() {
     pair.moved(&start(&pair));
     assert!(pair.new.on_resume.lock().is_none());
     pair.assert_differs_in(&[]);
-}
-
-/// Ends a test that has passed, but whose engines still dial. `exit` would free AWS-LC's generator, and a
-/// handshake that began just then would abort the process.
-struct ExitWithoutDestructors;
-
-impl Drop for ExitWithoutDestructors {
-    fn drop(&mut self) {
-        if !thread::panicking() {
-            // `Command::exec` would first let SIGPIPE kill the process.
-            nix::unistd::execvp(c"true", &[c"true"]).unwrap();
-        }
-    }
 }
 
 /// A move that is committed, and cannot end since its guest never resumes.
@@ -120,7 +105,6 @@ fn committed(hosts: &Hosts, via: impl FnOnce(SocketAddr) -> SocketAddr) -> (Pair
 
 #[test]
 fn a_committed_move_can_reconnect_though_either_host_or_both_are_revoked() {
-    let _exit = ExitWithoutDestructors;
     for revoked in [&["a"][..], &["b"], &["a", "b"]] {
         let hosts = Hosts::new();
         let (pair, moves) = committed(&hosts, |address| address);
@@ -131,7 +115,6 @@ fn a_committed_move_can_reconnect_though_either_host_or_both_are_revoked() {
 
 #[test]
 fn a_revoked_source_gets_no_answer_without_the_ticket_of_a_move_in_its_handover() {
-    let _exit = ExitWithoutDestructors;
     let hosts = Hosts::new();
     let (mut pair, _moves) = committed(&hosts, |address| address);
     let tls = (hosts.1[0].client_config(), "b");
@@ -153,7 +136,6 @@ fn a_revoked_source_gets_no_answer_without_the_ticket_of_a_move_in_its_handover(
 
 #[test]
 fn a_revoked_host_cannot_join_another_hosts_move_even_with_its_ticket() {
-    let _exit = ExitWithoutDestructors;
     let hosts = Hosts::new();
     let (pair, _moves) = committed(&hosts, |address| address);
     let (home, other) = (hosts.0.path().join("c"), Principal::Host("c".into()));
@@ -195,7 +177,6 @@ fn steal(socket: TcpStream, identity: &Identity, tickets: &mpsc::Sender<String>)
 
 #[test]
 fn a_thief_of_a_revoked_destinations_key_learns_no_ticket_and_is_not_believed() {
-    let _exit = ExitWithoutDestructors;
     let (hosts, diverted, (tickets, stolen)) = (Hosts::new(), Flag::default(), mpsc::channel());
     let (identity, is_diverted) = (hosts.1[1].clone(), diverted.clone());
     let (pair, moves) = committed(&hosts, |destination| {

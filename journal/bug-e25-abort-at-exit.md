@@ -1,0 +1,13 @@
+# E25. A process that exited during a TLS handshake could abort
+
+**Showed.** A test of [E24](bug-e24-revoked-in-the-handover.md) aborted in 2 of 60 runs, after it had passed. Six tests then avoided `exit`. An agent that stops, or the lab, could have ended with `SIGABRT` in the same way.
+
+**Cause.** `exit` runs AWS-LC's destructors, which shut its generator down while other threads still run. A thread that then draws its first random number aborts the process.
+
+**Fix.** A process that loads an identity sets an exit handler, which ends it before any library's destructor runs (`memory/src/exit.rs`). The six tests end as others do.
+
+Building with `AWS_LC_SYS_NO_JITTER_ENTROPY` was tried first. It removes one abort, and the thread goes on to another: it waits for a lock that it holds itself.
+
+**Cost.** AWS-LC no longer wipes its generators at exit. It never did when a daemon was killed.
+
+**Test.** `trust/tests/exit.rs` holds a process in its destructors for half a second, while new threads draw random numbers. It aborts without the fix.
