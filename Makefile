@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test cargo-test findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
 
 build: rust
 	cargo build --release --locked
@@ -55,15 +55,18 @@ microbench: rust
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
+		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
 # The lab's tests start the `decant` that the first line builds.
 test: test-packages lint deny sabotage
 	cargo build --workspace --locked
-	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
-	$(MAKE) try-qemu DEBIAN=trixie-backports TESTS=tracking::
-	$(MAKE) findings FINDINGS=--marked
+	@scripts/run-stages '$(MAKE) cargo-test' \
+		'$(MAKE) try-qemu DEBIAN=trixie-backports TESTS=tracking::' \
+		'$(MAKE) findings FINDINGS=--marked'
 	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+
+cargo-test:
+	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
 findings: package test-packages
