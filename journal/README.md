@@ -54,7 +54,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
 - [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.
-- [Tests that had been loosened](loosened-tests.md), and what replaced them.
+- [Tests that had been loosened](loosened-tests.md), and what replaced them; [tests that fail by chance](flaky-tests.md).
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
 - [The findings against a9b7608](second-findings.md), and the test of each.
@@ -88,8 +88,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
 - [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
+- [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
-- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.
+- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS. *Open.*
 - [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*
 - [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image. *Open.*
 - [H4](bug-h4-tmpfs-unmounted-under-guests.md). The RAM's tmpfs could be unmounted under running guests.
@@ -129,6 +130,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
 - [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
+- [K49](bug-k49-address-in-a-random-name.md). A test of the command failed if a random name held "IP".
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.

@@ -2,8 +2,10 @@
 
 **Showed.** In [run 5](separate-machines.md) they stopped sending bulk frames, and their moves stayed in precopy.
 
-**Cause.** Never traced. From the logs and the code we inferred a debt in the pacer, and bounded it. One later run was clean. That code has since been replaced.
+**Cause.** Inferred from the logs and the code, and never seen: answers to page faults ran up a debt in the pacer, which outlived their move. The link's code has since been replaced, so that run cannot be traced any further.
 
-**Test.** None shows the stall.
+**Fix.** The debt is at most 20 ms, in the present pacer too. One later run was clean.
 
-**Still open.** Nothing has run on separate machines since the state machines were rewritten, and the soak's checker has no measure of progress.
+**Test.** `answers_to_faults_that_outrun_a_cap_leave_no_lasting_debt` holds that bound. None shows the stall itself.
+
+**Still open.** The inference may be wrong, and nothing has run on separate machines since the state machines were rewritten. On one machine the lab's checker and the outsider's [would report such a stall](judging-progress.md); the soak's would not.

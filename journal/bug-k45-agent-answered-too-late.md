@@ -1,9 +1,9 @@
 # K45. An agent on the emulated machine answered too late
 
-**Showed.** Once, beside a load of 80 and before any move, a test failed because an agent did not answer its controller in time. It was not seen again at loads of up to 160.
+**Showed.** Once, beside a load of 80 and before any move, a test failed because an agent did not answer its controller in time. It was not seen again at loads of up to 300.
 
-**Cause.** Never traced. The machine may only have been slow: `Testbed::boot` asks once, where the lab's other calls try again.
+**Cause.** Not traced, and its logs are gone. A controller gives an agent 3 s to connect and 4 s to answer a ping. On an overloaded host the emulated machine [can be silent for 10 s](flaky-tests.md), which would explain it.
 
 **Test.** None, since we cannot reproduce it.
 
-**Still open.** Nothing was changed.
+**Still open.** Nothing was changed. `Testbed::boot` still asks once, on purpose: a start that got no answer may yet be carried out, so a second would be refused for its name. Asking again would also hide an agent that stalls.

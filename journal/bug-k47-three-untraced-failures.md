@@ -2,8 +2,9 @@
 
 **Showed.** In a chaos run an idle agent died of a `SIGTERM` that the lab had not sent. A domain booted to an empty console, before any agent ran. A guest hung in `mke2fs` as it booted, before any move.
 
-**Cause.** Never traced. The last two look like [K6](bug-k6-emulated-boots-abort.md), which is only a guess. We did not find who sent the signal.
+**Cause.** Not traced, and their logs are gone. At 86bfde9, which recorded the first, neither decant nor the lab sends `SIGTERM` to an agent. So it probably came from outside, on a machine where others ran programs of the same name.
+The other two came before any move, and look like [K6](bug-k6-emulated-boots-abort.md), which is only a guess.
 
-**Test.** None, since we cannot reproduce them.
+**Test.** None, since we cannot reproduce them. An agent now [stops in good order](bug-h6-stop-kills-postcopy.md) on `SIGTERM`.
 
 **Still open.** Nothing shows that any of them is gone.

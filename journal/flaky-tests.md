@@ -1,0 +1,20 @@
+# Tests that fail by chance
+
+`make test` failed twice by chance, so we ran its tests and scripts again and again on an overloaded machine: 20 cores, at a load of 100 to 300.
+
+## Faults, now mended
+
+- [H1](bug-h1-memory-limit-kills-nfs-writer.md#the-bound-was-not-always-applied) was a real bug, which its test showed in half of its runs.
+- [E25](bug-e25-abort-at-exit.md) was one too, and [K49](bug-k49-address-in-a-random-name.md) a fault of the tests.
+
+A failure's own output was lost in the long log. `make test` now runs all its stages, and ends by repeating the failures.
+
+## What needs a machine that is not overloaded
+
+These failed at a load of 130 or more, none with a wrong page. No limit was changed.
+
+| test | how |
+| --- | --- |
+| `cgroup_v2_bounds_…`, and its twin for v1 | The guest must fill 144 MiB of swap within 60 s. Watched once, the emulated machine went on steadily at 2 MB/s, and was too late. |
+| `paging::`, and five tests `…_on_debians_kernel` | A move in the emulated machine did not end in time, or a host there was silent for 10 s. We infer that its vCPUs waited for one another. |
+| The workload `fault-mtu-on-streams` | Once, its forced postcopy began 4 s late, and ended before the fault. Not traced. |
