@@ -15,7 +15,7 @@ use decant_trust::{Authority, Identity, Principal};
 use rustls::{ServerConnection, StreamOwned};
 use tempfile::{TempDir, tempdir};
 
-use crate::pair::{Flag, Moves, Pair, loopback, until};
+use crate::pair::{FILLED, Flag, Moves, Pair, loopback, until};
 use crate::peer::{Peer, hello, label};
 
 /// The identities of hosts `a` and `b`.
@@ -53,8 +53,9 @@ fn start(pair: &Pair) -> Moves {
 
 fn revoking_in_precopy_ends_the_migration(name: &str) {
     let hosts = Hosts::new();
-    // The copy would take half a minute.
+    // The copy would take half a minute, if its pages do not compress.
     let mut pair = hosts.pair(Postcopy::Never, Some(400_000));
+    (0..FILLED).for_each(|page| pair.old.write_noise(page));
     pair.attempt.parameters.postcopy_timeout_ms = Some(0);
     let moves = start(&pair);
     until("it is copying", || moves.out.migration().phase == Phase::Active);
