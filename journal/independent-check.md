@@ -690,6 +690,43 @@ Not covered: KVM, attackers, older releases, etcd's disks, and the fleet's and t
 At `7819d31`, ten runs of 100 s all held, at a load of up to 149: `never`, `crawl`, `narrow`, `flows`, `silences`, `all`, `hosts`, `short`, `races-faults` and `drains`, on seeds 10001 to 10010, with 870 moves.
 One more, on links of 20 Mbit/s with postcopy forbidden, **failed**: [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). The soaks were not repeated, and the verdicts were not revised for C18.
 
+## At 068580b
+
+A reader who wrote none of the product repeated the check on the release build and fresh seeds. It had twelve cores, shared with QEMUs that libvirt had unpinned; the whole machine's load was up to 300.
+**No run broke a promise about pages, copies or lost VMs. Two runs failed, both through the check's own fault, and one small leak was found.** No failed run was repeated.
+
+| check | seeds | result |
+| --- | --- | --- |
+| Outsider, 100 s of faults each: 3,888 moves, 1,435 faults and 19,904 calls | `all` 110306; `calm` 110317; `crawl` 110308; `disks` 110310; `drains` 110312; `flows` 110305, 110322, 110327; `hosts` 110301, 110323; `mixed` 110315; `narrow` 110302, 110319, 110324; `never` 110307; `races` 110316; `races-faults` 110311; `rollouts` 110313; `short` 110303, 110320, 110325; `silences` 110304, 110321, 110326; `storm` 110309; `trickle` 110314 | Held. The judge crashed on 110306, through a slip in its new rule, and was run again on the same records. |
+| | `hosts` 110318 | **Failed** (a), at a load of 225 |
+| Domains, `POWER_CUTS LONG_FAULTS`, 2,450 s each: 1,625 completed moves, 591 faults and 211 drains | 110124; with `WRITES` 110101; with `OTHER_STORAGE` too 110112 | **No violation in two hours** |
+| The same, with `PLANT` | 110502; with `QEMU9` 110504 | All 21 checks fired, and there was no false alarm |
+| `proxy/soak.py`, 420 s; `soak-lost.py`, 240 s | 110203; 110207 | OK, with one case of X6. **Two grants were left** in libvirtd, against promise 54. |
+| `pages/soak.sh`, `REGIONS` | `BALLOON=1` 11029; `BALLOON=2` 11024 | Held; **failed** (b) |
+| The fleet's two, 300 s each; the upgrades from c4d8218 and 1d217ea, 5 rounds each | 110201, 110202; 11025, 11026 | Held |
+
+- **(a)** A source sent nothing for 5.5 s. Its guest had every page by then. It had become `held` in a cut of 13 s, and the controller, which discards such a copy, had lost power. The judge was wrong.
+- **(b)** Guests found old contents in pages that they had freed. That setting expects zeros even in a page that is freed on the destination before it has come, where the guest has seen nothing else, so it suits only moves without postcopy.
+  With a guest that reads each page before it frees it, the same setting found no wrong page in 195 moves (seed 11028).
+
+The domains' soak excuses a VM whose *incoming* QEMU loses power, which is too wide. So its histories were read: each of the 189 deaths followed a power cut of the host where that VM last ran.
+Its postcopies are short, so though 250 faults outlasted the timeout, few of them met one. The outsider's `silences` and `short` are what try that.
+
+A short repeat at `41d5588` held in `never` 7973093, `storm` 5602270, the domains' soak (5163281, 9330578), the proxy's (3892121) and the pages' (5664633). **`all` 3766293 failed:** one of its first moves sent almost nothing for 4.6 s,
+and then completed, with a pause of 419 ms for a goal of 300. Both agents and the controller were each 1 to 4 s slow, while four soaks were being set up on the same cores. Starvation is likely, but not proved.
+
+### The judge's changed rules
+
+The self-test has 13 new cases, and gives 46 of 46.
+
+| change | as strict? |
+| --- | --- |
+| In a cut of one way, the timeout counts from the last byte of that move that the destination's kernel received, and at most 18 s are gained so | It replaces [the rule that was wrong](#a-cut-of-one-way-the-judge-is-wrong). In a run whose cuts were all of one way (seed 110401), the old rule found kills 3.8 and 4.6 s late; by the new one, none was over 2.2 s late. Six late kills are planted: in true silence, with the source off, and with a source that was never heard, heard early, heard for another move, or heard for ever. |
+| A source that has waited out the timeout may stand while its guest is whole and the controller is out of reach | For (a). With a controller, or with a copy that was never held, it is still a stall. |
+| `host confirm` | Stricter. The driver said it only on demand already, but after a real loss each host could raise one false alarm, and a reworded demand was obeyed unjudged. The driver now asks every 2 s, and a host that has been heard for 10 s without a demand may make none. |
+
+Not covered: KVM, attackers, etcd's disks under `disks`, and links as slow as C18's.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
