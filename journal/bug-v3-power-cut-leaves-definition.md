@@ -30,4 +30,12 @@ That costs three `fsync`s before precopy. `domains/power-cut-leaves-arrived-defi
 
 **Second reader, of that.** By the code, a held copy does not count as having run, and a definition that is active, or was written after the agent's first scan, stays.
 
-**Still open.** That scan takes whichever definition it finds for the move's. So one that the operator writes between the power cut and the scan is removed too, once the VM runs elsewhere. `power-cut-leaves-arrived-definition.sh engine edited` shows it. No fix was tried.
+**Someone else's definition.** That scan took whichever definition it found for the move's, so one that the operator wrote between the power cut and the scan was removed too.
+A move now marks the file that it has written, with an extended attribute that holds its stamp; any later define replaces the file. A definition with no such mark stays, loses its autostart, and is logged.
+That costs one system call in the pause, and no `fsync`. `power-cut-leaves-arrived-definition.sh engine edited` and `fallback edited` failed before.
+
+The fallback had the same fault with no power cut: after a failed move it removed, or replaced, any definition that was newer than the move. It now takes one that appears while libvirt's job awaits Finish for the host's own,
+and leaves one that is newer than Finish. `libvirt/defined-on-destination.sh` failed before.
+
+**What is left.** In doubt the definition stays, without autostart: if the power goes between the define and the mark, if the fallback's agent was down at Finish, or if `/etc` has no extended attributes.
+The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure.

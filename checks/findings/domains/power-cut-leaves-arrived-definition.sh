@@ -1,7 +1,7 @@
 #!/bin/bash
 # power-cut-leaves-arrived-definition.sh engine|fallback: the destination loses power when it has defined the domain,
 # and has yet to resume it. The operator resumes the source's copy. b must keep its definition until then, and no longer.
-# With `edited` as well, the operator rewrites b's definition before b's agent is back, and that one must stay.
+# With `edited` as well, the operator rewrites b's definition before b's agent is back, and that one must stay, without its autostart.
 ENGINE=$1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
@@ -15,6 +15,7 @@ decant vm migrate web --to b --no-wait --postcopy never --postcopy-timeout 5s ||
 await 120 test ! -s "$W/steps" && [ -e "$W/b/etc/libvirt/qemu/web.xml" ] || fail "b has not defined it"
 kill $relay; power_off b; power_on b
 [ "$2" != edited ] || await 60 v b desc web --config "the operator's own" || fail "the edit"
+[ "$2" != edited ] || v b autostart web >/dev/null || fail "autostart"
 start_agent b; ip neigh flush all; on a ip neigh flush all
 is_back() { decant --json host list >"$W/hosts" && ! grep -q '"unreachable_reason": "' "$W/hosts"; }
 await 120 listed web 'a .*held' && await 60 is_back || fail "a's copy is not held: $(decant vm list)"
@@ -22,7 +23,10 @@ sleep 2; [ -n "$(state b web)" ] || bug "b has removed a definition that may hav
 decant vm resolve web --resume && await 60 runs a web || fail "it was not resumed"
 is_gone() { local names; names=$(v b list --all --name) && [ -z "$names" ]; }
 if [ "$2" = edited ]; then
-    await 60 is_gone && bug "b has removed a definition that the operator wrote"
+    await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant-leaving")" ]' || bug "b never sees to its definition"
+    is_gone && bug "b has removed a definition that the operator wrote"
+    v b dumpxml --inactive web | grep -q "<description>the operator.*s own<" || bug "the operator's text is lost"
+    [ ! -L "$W/b/etc/libvirt/qemu/autostart/web.xml" ] || bug "a reboot of b would start a second copy"
     fine "b keeps the operator's definition"
 fi
 await 60 is_gone || bug "the VM runs on a, and b keeps a definition of it"

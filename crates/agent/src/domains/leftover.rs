@@ -5,7 +5,7 @@
 //! Unlike the move's record, this outlives a reboot.
 //!
 //! A destination keeps such a file too, if the move may add a definition there. That goes once the
-//! source has the VM again.
+//! source has the VM again, if the move has marked it as its own.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -141,7 +141,8 @@ pub fn asked(id: MigrationId) -> Option<Asked> {
 /// In the background: removes the definition if the VM `is_elsewhere`, or gives it its autostart back.
 pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
     let tidy = move || {
-        let Some(Leftover { name, uuid, stamp, autostart, asked, .. }) = find(id) else {
+        let Some(Leftover { name, uuid, stamp, autostart, asked, is_arrival, .. }) = find(id)
+        else {
             return Ok(());
         };
         // An arrival that is not over, or not settled. The host will ask once it is.
@@ -156,7 +157,14 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
             {
                 return Ok(());
             }
-            if !asked.is_some_and(|it| it.keeps_definition) {
+            if is_arrival && !definition::is_marked_as_arrived(&domain, stamp) {
+                if !connection.active_domains()?.contains(&domain) {
+                    let vm = &domain.name;
+                    tracing::warn!(vm, "keeping a definition that may not be the move's");
+                    // The VM runs elsewhere, so a reboot must not start it here.
+                    definition::set_autostart(&mut connection, &domain, false)?;
+                }
+            } else if !asked.is_some_and(|it| it.keeps_definition) {
                 definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
             }
         } else if autostart {

@@ -207,8 +207,9 @@ impl Arrival {
             self.copy.change(|record| Record { replaced_definition, side, ..record })?;
         }
         connection.define(definition).map_err(failed)?;
-        let stamp = Some(Stamp::of(domain)?);
-        self.copy.change(|record| Record { stamp, ..record })
+        let stamp = Stamp::of(domain)?;
+        definition::mark_as_arrived(domain, stamp);
+        self.copy.change(|record| Record { stamp: Some(stamp), ..record })
     }
 
     /// The source removes its definition once it has heard that the guest runs, and has every page.

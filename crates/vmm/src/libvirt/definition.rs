@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain};
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -18,6 +19,8 @@ const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+
+const ARRIVED: &str = "user.decant.arrived";
 
 /// Tells one writing of a definition from the next, even if both have the same text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,28 @@ impl Stamp {
             Err(error) => Err(Error::failed("read its definition", error)),
         }
     }
+}
+
+/// Notes on the domain's definition that a move has written it, as `stamp`.
+///
+/// The note is an extended attribute, so it needs no sync in the pause, and goes with the file that it
+/// is about. Without it, a definition that a power cut leaves behind is kept.
+pub fn mark_as_arrived(domain: &Domain, stamp: Stamp) {
+    let (file, note) = (xml_file(DEFINITION_DIR, domain), arrival_note(stamp));
+    if let Err(error) = setxattr(file, ARRIVED, &note, XattrFlags::empty()) {
+        tracing::warn!(vm = domain.name, %error, "cannot mark a definition as the move's own");
+    }
+}
+
+/// Whether `stamp` is of a definition that a move has written.
+pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
+    let mut note = [0; 128];
+    let length = getxattr(xml_file(DEFINITION_DIR, domain), ARRIVED, &mut note);
+    length.is_ok_and(|length| note[..length] == arrival_note(stamp))
+}
+
+fn arrival_note(stamp: Stamp) -> Vec<u8> {
+    serde_json::to_vec(&stamp).expect("it is only numbers")
 }
 
 /// Makes libvirt refuse to write the domain's definition, until [`unlock`].

@@ -320,6 +320,11 @@ fn check_qemu_version((major, minor): (u64, u64)) -> Result<(), String> {
     }
 }
 
+/// Whether an incoming migration has yet to be sent its Finish, in which libvirt defines the domain.
+pub fn awaits_finish(domain: &Domain) -> bool {
+    read_status(domain).is_ok_and(|it| it.contains(" async='migration in' phase='prepare'"))
+}
+
 /// What libvirtd has saved of a running domain, for its own restart.
 fn read_status(domain: &Domain) -> io::Result<String> {
     fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))

@@ -8,7 +8,7 @@ use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, interrupts};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, awaits_finish, interrupts};
 use serde_json::json;
 
 use super::domain_log;
@@ -21,7 +21,7 @@ use crate::moving::Moving;
 /// How much longer than its source a destination waits for Prepare, and for a cancel after its QEMU.
 const MARGIN: Duration = Duration::from_secs(15);
 
-/// This host's own definition of the domain, before the migration. It may hold passwords, so it is in
+/// This host's own definition of the domain, before Finish. It may hold passwords, so it is in
 /// no record.
 pub struct Before {
     stamp: Stamp,
@@ -36,9 +36,11 @@ impl Before {
             return Err(format!("`{name}` runs here with the same UUID, {uuid}").into());
         }
         definition::check_no_managed_save(domain)?;
-        let is_defined = connection.is_persistent(domain)?;
-        let xml = is_defined.then(|| connection.xml(domain, XmlView::Definition)).transpose()?;
-        Ok(Self { stamp: Stamp::of(domain)?, xml })
+        Self::read(connection, domain)
+    }
+
+    fn read(connection: &mut Connection, domain: &Domain) -> Result<Self, Trouble> {
+        Ok(Self { stamp: Stamp::of(domain)?, xml: connection.definition(domain)? })
     }
 }
 
@@ -50,6 +52,7 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, befor
     let mut receiver = Receiver {
         fallback: fallback.clone(),
         before,
+        finished: None,
         deadline,
         qemu: None,
         is_blind: is_recovered,
@@ -60,6 +63,8 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, befor
 struct Receiver {
     fallback: Arc<Fallback>,
     before: Option<Before>,
+    /// The definition as Finish has left it.
+    finished: Option<Stamp>,
     /// When to stop waiting while there is no QEMU.
     deadline: Instant,
     qemu: Option<DomainQemu>,
@@ -79,6 +84,7 @@ impl Receiver {
             self.deadline = Instant::now() + MARGIN;
             (self.is_blind, local.has_missed_events) = (false, false);
         }
+        self.follow_definition(local, seen)?;
         let (action, then) = next(stage, notes.handover, seen, (give_up, notes.verdict));
         action.map(|action| self.act(local, action)).transpose()?;
         if then == Stage::Abandoned {
@@ -92,6 +98,24 @@ impl Receiver {
             self.fallback.enter(status::Stage::Destination(then), self.cause(stage))?;
         }
         Ok(then != stage)
+    }
+
+    /// Tells the definition that Finish writes from any that someone else writes before or after it.
+    fn follow_definition(&mut self, local: &mut Local, seen: Seen) -> Result<(), Trouble> {
+        let (Some(before), None) = (&mut self.before, self.finished) else { return Ok(()) };
+        let stamp = Stamp::of(&local.domain)?;
+        if seen == Seen::Whole {
+            self.finished = Some(stamp);
+            if stamp != before.stamp {
+                definition::mark_as_arrived(&local.domain, stamp);
+            }
+        } else if stamp != before.stamp && seen == Seen::Incoming {
+            let now = Before::read(&mut local.connection, &local.domain)?;
+            if awaits_finish(&local.domain) {
+                *before = now;
+            }
+        }
+        Ok(())
     }
 
     fn look(&mut self, local: &mut Local) -> Result<Seen, Trouble> {
@@ -113,9 +137,9 @@ impl Receiver {
         let is_ending = known.is_some() && self.qemu.is_none();
         Ok(match state {
             None | Some(State::ShutOff { .. }) => {
-                let is_new =
-                    |it: &Before| Stamp::of(&local.domain).is_ok_and(|now| now != it.stamp);
-                Seen::Absent { is_defined: self.before.as_ref().is_some_and(is_new) }
+                let now = Stamp::of(&local.domain)?;
+                let is_new = self.before.as_ref().is_some_and(|it| it.stamp != now);
+                Seen::Absent { is_defined: is_new && self.finished.is_none_or(|it| it == now) }
             }
             _ if is_ending => Seen::Incoming,
             _ if !is_ours => Seen::Absent { is_defined: false },
