@@ -1,6 +1,7 @@
 #!/bin/bash
 # The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's agent dies after the commit, and root tries `virsh resume`
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and must not store it as it ends.
+# With `destroy`, root ends that copy with `virsh destroy` before the agent is back.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
@@ -18,7 +19,13 @@ echo "306: kill -9 ${AGENT[a]}; nsenter -t ${INIT[a]} -m -n -u virsh resume web 
 decant vm migrate web --to b --no-wait --postcopy never || fail "the order"
 await 120 runs b web && grep decant-bar "$W/refused" || fail "the bar has refused nothing"
 guest b 'write -P 85 0 4M'; guest b flush
-before=$(cksum <"$image"); start_agent a
+before=$(cksum <"$image")
+if [ "$1" = destroy ]; then
+    v a destroy web || fail "the destroy"
+    [ "$(cksum <"$image")" = "$before" ] || bug "the copy that root destroyed has written the image that the guest uses on b"
+    fine "its disk is whole"
+fi
+start_agent a
 has_left() { local names; names=$(v a list --all --name) && [ -z "$names" ]; }
 await 120 has_left || bug "a keeps the domain: $(state a web)"
 [ "$(cksum <"$image")" = "$before" ] || bug "a's copy has written the image that the guest uses on b"

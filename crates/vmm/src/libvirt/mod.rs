@@ -18,6 +18,7 @@ pub mod definition;
 mod departure;
 mod disk_owners;
 mod disks;
+pub mod ending;
 mod flush;
 pub mod interrupts;
 mod job;

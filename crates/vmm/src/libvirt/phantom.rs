@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView, flags};
 
-use super::{DiskOwner, STATUS_DIR, read_status};
+use super::{DiskOwner, STATUS_DIR, ending, read_status};
 
 /// Removes the domain if it is such a phantom, and says whether it did.
 pub fn remove(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
@@ -23,11 +23,17 @@ pub fn remove(connection: &mut Connection, domain: &Domain) -> Result<bool, Erro
     tracing::warn!(vm = domain.name, "removing an incoming domain whose QEMU never started");
     let xml = connection.xml(domain, XmlView::Live)?;
     let owners = DomainXml::parse(&xml).ok().and_then(|xml| DiskOwner::of_all(&xml).ok());
+    let owners = owners.unwrap_or_default();
+    if let Err(error) = ending::prepare(connection, domain, owners.clone()) {
+        tracing::warn!(vm = domain.name, %error, "cannot remove it and keep its TPM's state");
+        return Ok(false);
+    }
     // Its job bars a destroy. A cancelled Finish ends that job, and always fails. Unless it is that of
     // an offline migration, it crashes libvirtd.
     _ = connection.finish(domain, flags::OFFLINE, true);
     let destroyed = connection.destroy(domain);
-    DiskOwner::restore_all(&owners.unwrap_or_default());
+    DiskOwner::restore_all(&owners);
+    ending::finish_all(connection);
     match destroyed {
         Err(error @ Error::Refused { .. }) => {
             tracing::warn!(vm = domain.name, %error, "cannot remove it");
@@ -49,9 +55,7 @@ fn is_phantom(status: &str, driver_start: SystemTime) -> bool {
         SystemTime::UNIX_EPOCH + Duration::from_millis(ms) < driver_start
             && driver_start.elapsed().is_ok()
     };
-    // The destroy would delete a TPM's state, which the source may share.
     attribute("<domstatus", "pid") == Some("0")
-        && !status.contains("<tpm ")
         && match attribute("<job ", "async") {
             Some("migration in") => began.is_some_and(is_old),
             // An agent has died between its two calls.
@@ -79,21 +83,11 @@ mod tests {
         assert!(!is(0, "start", 4000));
     }
 
-    const OLD: &str = "<domstatus pid='0'><job async='migration in' asyncStarted='1'/>";
-    const TPM: &str = "<domain><devices><tpm model='tpm-crb'>";
-
     #[test]
-    fn nothing_is_removed_that_has_a_tpm_or_once_the_clock_was_set_back() {
+    fn nothing_is_removed_once_the_clock_was_set_back() {
+        const OLD: &str = "<domstatus pid='0'><job async='migration in' asyncStarted='1'/>";
         let (now, hour) = (SystemTime::now(), Duration::from_secs(3600));
         assert!(is_phantom(OLD, now - hour));
-        let removed = [is_phantom(&[OLD, TPM].concat(), now - hour), is_phantom(OLD, now + hour)];
-        assert_eq!(removed, [false, false]);
-    }
-
-    #[test]
-    #[should_panic(expected = "it stays")]
-    fn known_issue_l20_a_phantom_that_has_a_tpm_stays() {
-        let driver_start = SystemTime::UNIX_EPOCH + Duration::from_secs(5);
-        assert!(is_phantom(&[OLD, TPM].concat(), driver_start), "it stays");
+        assert!(!is_phantom(OLD, now + hour));
     }
 }

@@ -128,6 +128,7 @@ impl Survey {
 
     /// Every domain that has a QEMU, but for those that are `skipped` by name.
     pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
+        super::ending::finish_all(&mut self.connection);
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
         self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
@@ -161,6 +162,12 @@ impl Survey {
             State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
         };
+        if self.libvirt.proxy_socket.is_some()
+            && super::awaits_finish(domain)
+            && let Err(error) = super::ending::prepare(&mut self.connection, domain, Vec::new())
+        {
+            tracing::warn!(vm = domain.name, %error, "cannot protect its TPM's state");
+        }
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
             && self.last_event.is_some()

@@ -8,7 +8,7 @@ use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, awaits_finish, interrupts};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, awaits_finish, ending, interrupts};
 use serde_json::json;
 
 use super::domain_log;
@@ -40,7 +40,9 @@ impl Before {
     }
 
     fn read(connection: &mut Connection, domain: &Domain) -> Result<Self, Trouble> {
-        Ok(Self { stamp: Stamp::of(domain)?, xml: connection.definition(domain)? })
+        let stamp = Stamp::of(domain)?;
+        let xml = connection.definition(domain)?.filter(|it| !ending::is_placeholder(it));
+        Ok(Self { stamp, xml })
     }
 }
 
@@ -138,7 +140,8 @@ impl Receiver {
         Ok(match state {
             None | Some(State::ShutOff { .. }) => {
                 let now = Stamp::of(&local.domain)?;
-                let is_new = self.before.as_ref().is_some_and(|it| it.stamp != now);
+                let is_new =
+                    now != Stamp::Absent && self.before.as_ref().is_some_and(|it| it.stamp != now);
                 Seen::Absent { is_defined: is_new && self.finished.is_none_or(|it| it == now) }
             }
             _ if is_ending => Seen::Incoming,
@@ -159,6 +162,9 @@ impl Receiver {
         let domain = &self.fallback.domain;
         match action {
             Action::Note => {
+                if awaits_finish(domain) {
+                    ending::prepare(&mut local.connection, domain, Vec::new())?;
+                }
                 let xml = local.connection.xml(domain, XmlView::Live)?;
                 // libvirt will say why a disk is missing.
                 let owners = DiskOwner::of_all(&DomainXml::parse(&xml)?).unwrap_or_default();
@@ -187,6 +193,7 @@ impl Receiver {
                 _ = local.run_state();
                 let (notes, connection) = (self.fallback.notes(), &mut local.connection);
                 interrupts::repeat(connection, domain)?;
+                ending::finish_all(connection);
                 if notes.handover != Handover::ByLibvirt {
                     // QEMU announced the guest's addresses while it was paused. Times are in ms.
                     let rounds = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });

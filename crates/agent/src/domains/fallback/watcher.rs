@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain, Error, State, flags};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{DomainQemu, Libvirt};
+use decant_vmm::libvirt::{DomainQemu, Libvirt, ending};
 use serde_json::json;
 
 use super::status::Fallback;
@@ -147,13 +147,19 @@ impl Local {
     /// The definition goes within the job, so that no start that waits for the job finds it.
     pub fn end_copy(&mut self, undefines: bool) -> Result<(), Trouble> {
         if self.must_not_close_disks()? {
+            ending::prepare(&mut self.connection, &self.domain, Vec::new())?;
             DomainQemu::find(&self.domain)?.iter().for_each(DomainQemu::kill);
             return Ok(());
         }
         let job = flags::CHANGE_PROTECTION | flags::UNSAFE;
         let ended = match self.connection.begin(&self.domain, job) {
             // It has been made unmigratable since.
-            Err(Error::Refused { .. }) => self.connection.destroy(&self.domain),
+            Err(Error::Refused { .. }) => {
+                ending::prepare(&mut self.connection, &self.domain, Vec::new())?;
+                self.connection
+                    .destroy(&self.domain)
+                    .map(|()| ending::finish_all(&mut self.connection))
+            }
             Err(error) => Err(error),
             Ok(_) => {
                 let undefine = if undefines { flags::UNDEFINE_SOURCE } else { 0 };
