@@ -118,6 +118,10 @@ pub struct Finding {
 impl VmSpec {
     /// `false` if it has no disk that an agent knows of.
     pub fn may_have_disks(&self) -> bool {
-        self.vmm == crate::LIBVIRT || self.settings.get("disks").is_some()
+        self.vmm == crate::LIBVIRT
+            || self
+                .settings
+                .get("disks")
+                .is_some_and(|it| it.as_array().is_none_or(|all| !all.is_empty()))
     }
 }

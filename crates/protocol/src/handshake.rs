@@ -43,6 +43,9 @@ pub struct Format {
     /// Whether the host's kernel caps TCP's backoff. It is no feature, since hosts need not agree on it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub caps_rto: bool,
+    /// Whether the host, as a destination, takes no VM without some proof of its disks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_disks: bool,
 }
 
 impl Format {
@@ -68,6 +71,7 @@ impl Format {
             .map(String::from)
             .collect(),
             caps_rto: false,
+            checks_disks: false,
         }
     }
 

@@ -100,13 +100,14 @@ impl Launcher {
     /// `in_use` are the images of this host's other VMs.
     pub fn verify_unmarked_disks(
         &self,
+        name: &str,
         settings: &serde_json::Value,
         in_use: &[PathBuf],
     ) -> Result<(), String> {
         let Self::Qemu(_) = self else { return Ok(()) };
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let images = crate::qemu::images(settings)?;
-        crate::disks::verify_unmarked(&storage, images, in_use, self.vouched_directories())
+        crate::disks::verify_unmarked(&storage, name, images, in_use, self.vouched_directories())
     }
 
     fn vouched_directories(&self) -> &[PathBuf] {

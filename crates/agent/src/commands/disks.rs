@@ -94,6 +94,12 @@ impl Agent {
         marked.values_mut().filter(|it| it.attempt == id).for_each(|it| it.marks = None);
     }
 
+    /// A controller that has had the disks marked orders the move only once they are proven.
+    pub(super) fn has_unproven_disks(&self, Attempt { id, vm, .. }: &Attempt) -> bool {
+        vm.may_have_disks()
+            && self.disks.marked.lock().get(&vm.name).is_none_or(|it| it.attempt != *id)
+    }
+
     pub fn verify_disks(&self, incoming: &IncomingDisks) -> Result<(), Problem> {
         let IncomingDisks { attempt, images } = incoming;
         self.check_incoming(attempt)?;
@@ -126,7 +132,9 @@ impl Agent {
                 others.flat_map(|it| it.kind.images(&it.spec.settings).unwrap_or_default());
             let in_use = Vec::from_iter(in_use);
             drop(host);
-            launcher.verify_unmarked_disks(&attempt.vm.settings, &in_use).map_err(refusal)?;
+            launcher
+                .verify_unmarked_disks(&attempt.vm.name, &attempt.vm.settings, &in_use)
+                .map_err(refusal)?;
         }
         Ok(attempt.clone())
     }

@@ -11,7 +11,7 @@ use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
-use decant_protocol::handshake::{Hello, Lane};
+use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{self, Reason, ToDestination, ToSource};
 
 use super::deltas::Encoder;
@@ -28,6 +28,8 @@ pub struct Dialer {
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
     next_session: AtomicU64,
+    /// See [`Engine::send_unproven`](crate::Engine::send_unproven).
+    pub has_unproven_disks: bool,
 }
 
 /// The control connection of a new session, and what the destination first said on it.
@@ -56,6 +58,7 @@ impl Dialer {
             acknowledged_bytes: 0.into(),
             address,
             next_session: first.into(),
+            has_unproven_disks: false,
         }
     }
 
@@ -136,6 +139,12 @@ impl Dialer {
         self.host.close_if_revoked(&connection, &self.this);
         let theirs = reply?;
         let features = format.agree(&theirs)?;
+        if self.has_unproven_disks && !theirs.checks_disks && !self.this.has_begun_handover() {
+            let theirs = "disks that nothing has proven to be shared".into();
+            let ours = "an earlier release, which looks at no disk; upgrade decant there, or on \
+                        the controllers";
+            return Err(Refusal::Format { ours: ours.into(), theirs }.into());
+        }
         if features.contains(TLS_INTEGRITY) {
             connection.rely_on_tls();
         }

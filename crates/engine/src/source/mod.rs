@@ -56,11 +56,19 @@ use crate::host::Host;
 use crate::record::Record;
 use crate::{Error, Guest, Move, marker};
 
+/// Which of the engine's ways to send a guest it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Plain,
+    Supervised,
+    Unproven,
+}
+
 pub fn start(
     host: &Arc<Host>,
     outgoing: Outgoing,
     guest: Guest,
-    is_supervised: bool,
+    manner: Manner,
 ) -> Result<Move, Error> {
     let Outgoing { attempt, address } = outgoing;
     if !RegionSize::fit_a_greeting(&guest.regions()) {
@@ -80,9 +88,10 @@ pub fn start(
     let record = Record::new(attempt, Some(address), outbox.all().bytes().len() as u64);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine));
     let this = this.inspect_err(|_| guest.restore())?;
-    this.set_supervised(is_supervised);
+    this.set_supervised(manner == Manner::Supervised);
     this.mark(Milestone::Started);
-    let dialer = Dialer::new(host.clone(), this.clone());
+    let mut dialer = Dialer::new(host.clone(), this.clone());
+    dialer.has_unproven_disks = manner == Manner::Unproven;
     Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox), guard);
     Ok(this)
 }

@@ -157,8 +157,9 @@ impl Leader {
     async fn verify_disks(&self, attempt: &Attempt) -> Result<Vec<PathBuf>, Error> {
         let Attempt { id, vm, source, destination, .. } = attempt;
         let is_able = |host: &str| self.read(|fleet| fleet.verifies_disks(host));
+        let has_no_proof = vm.may_have_disks() && !is_able(source) && !is_able(destination);
         let old = [source, destination].into_iter().find(|it| !is_able(it));
-        if let Some(host) = old.filter(|_| vm.domain().is_some()) {
+        if let Some(host) = old.filter(|_| vm.domain().is_some() || has_no_proof) {
             let why = format!("host `{host}` {TOO_OLD}");
             return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
         }

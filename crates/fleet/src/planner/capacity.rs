@@ -257,6 +257,10 @@ impl<'a> CapacityTable<'a> {
         }
         self.check_features(subject, host.features, strictness)?;
         if let Some(source) = subject.source.map(|source| &self.snapshot.hosts[source]) {
+            // Either host can give some proof of the disks, unless both are old.
+            if spec.may_have_disks() && !source.verifies_disks && !host.verifies_disks {
+                return Err(Unsuitable::TooOld);
+            }
             if let Some(why) =
                 host.engines.refusal_of(spec).filter(|_| !source.engines.can_fall_back)
             {

@@ -9,7 +9,7 @@ use decant_api::{MigrationEngine, VmSpec};
 use super::PathRates;
 
 /// Said of a host that does not [verify disks](Host::verifies_disks).
-pub const TOO_OLD: &str = "has an earlier release, which could run a domain twice or on other disks; \
+pub const TOO_OLD: &str = "has an earlier release, which could run a VM on other disks, or a domain twice; \
                            upgrade decant there, which leaves its guests running";
 
 /// Why a copy is [`Mobility::Refused`].

@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use rustix::fs::{FileType, OFlags};
 
-use crate::storage::{Locked, Storage, open_files};
+use crate::storage::{Locked, Stat, Storage, open_files};
 
 // QEMU locks a byte for each permission: see `RAW_LOCK_PERM_BASE` in its `block/file-posix.c`.
 pub const READS: i64 = 100;
@@ -81,6 +81,32 @@ pub fn keep_claims(pid: i32) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether a process of this host has a writer's lock on the image, and is no QEMU of the VM `name`.
+/// Two agents may share a host, and then the source's QEMU is here too.
+pub fn has_other_writer(storage: &Storage, image: &Stat, name: &str) -> io::Result<bool> {
+    let (inode, own) = (format!("\nino:\t{}\n", image.inode), format!("\0-name\0{name}\0"));
+    let read = |pid, file: &str| {
+        let bytes = fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into_owned()
+    };
+    let pids =
+        fs::read_dir("/proc")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+    for pid in pids {
+        for (fd, _) in open_files(pid).unwrap_or_default() {
+            let info = read(pid, &format!("fdinfo/{fd}"));
+            if info.contains(&inode)
+                && has_lock(&info, WRITES)
+                && !read(pid, "cmdline").contains(&own)
+                && let Some(file) = storage.find_open(pid, fd)?
+                && storage.cached_stat(file)?.is_same(image)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a descriptor's `fdinfo` shows a lock on `byte`. Each line ends with its first and last.

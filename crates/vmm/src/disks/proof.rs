@@ -13,7 +13,7 @@ use decant_api::disks::{Expected, marker_path};
 use rustix::fs::{FileType, OFlags};
 
 use super::device;
-use super::handover::{READS, WRITES};
+use super::handover::{READS, WRITES, has_other_writer};
 use crate::storage::{Handle, Locked, Stat, Storage, open_files};
 
 /// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
@@ -161,6 +161,7 @@ pub(crate) fn is_unlocked(
 /// all there is to go by. Each image comes with whether the VM writes to it.
 pub(crate) fn verify_unmarked(
     storage: &Storage,
+    name: &str,
     mut images: Vec<(PathBuf, bool)>,
     in_use: &[PathBuf],
     vouched: &[PathBuf],
@@ -173,7 +174,7 @@ pub(crate) fn verify_unmarked(
             let lock = storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
             // The lock may be another VM's, on a copy. Any number of VMs may read one.
             let may_be_shared = match is_written {
-                true => !in_use.contains(path),
+                true => !in_use.contains(path) && !has_other_writer(storage, &stat, name)?,
                 false => shared_mounts.contains(&stat.mount),
             };
             let is_locked = lock.is_ok_and(|it| it != Locked::No) && may_be_shared;
