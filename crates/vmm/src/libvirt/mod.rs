@@ -59,6 +59,7 @@ pub use self::disk_owners::DiskOwner;
 pub use self::disks::{DiskPlan, Purpose, check_for_bitmaps};
 pub use self::job::JOB_AGAIN;
 pub(crate) use self::job::job_label;
+pub use self::places::watch_for_end;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
 use crate::storage::Storage;

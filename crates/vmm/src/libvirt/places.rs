@@ -3,12 +3,14 @@
 //! libvirt overwrites whatever is at the disk's path, and nobody has chosen the destination. So a
 //! place must be unused, and either blank or *claimed*: known to hold an earlier copy of the same
 //! domain's disk. A claim is a file that outlives a reboot, since a rollout brings domains back.
+//! Nothing tells whether a device has been written, so its claim only keeps other domains out.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::resolved::read_header;
-use super::{Libvirt, Purpose};
+use super::{Libvirt, Purpose, STATUS_DIR};
 use crate::disks::{READ_TIMEOUT, find_image, place_id};
 use crate::storage::{Handle, Stat, Storage};
 
@@ -30,11 +32,9 @@ const CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
 /// libvirt follows no longer chain of backing files.
 const MAX_CHAIN: usize = 200;
 
-/// libvirt logs a failed QEMU's end before it signals it, and QEMU writes as it closes its images.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A device does not tell when it was written, so one that has changed must be sealed this soon.
-const DEVICE_SEAL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pid file of each arriving domain, by name. libvirt unlinks it once QEMU has ended, and the
+/// kernel then notes that time in the open file.
+static PID_FILES: Mutex<BTreeMap<String, File>> = Mutex::new(BTreeMap::new());
 
 /// Held from reading the claims until they are saved.
 static LOCK: Mutex<()> = Mutex::new(());
@@ -58,15 +58,12 @@ impl Claim {
     /// tells until when a write can have been the domain's.
     fn is_current(&self, place: &Stat, now: u64) -> bool {
         let name = match (self.sealed, &self.origin) {
+            _ if place.is_device() => return false,
             (Some(then), _) => return then == now,
             (None, Some((name, then))) if *then != now => name,
             (None, _) => return true,
         };
-        let written = match place.is_device() {
-            true => SystemTime::now() - DEVICE_SEAL_TIMEOUT,
-            false => UNIX_EPOCH + Duration::from_nanos(now),
-        };
-        last_write_by(name).is_ok_and(|last| written <= last)
+        last_write_by(name).is_ok_and(|last| UNIX_EPOCH + Duration::from_nanos(now) <= last)
     }
 }
 
@@ -186,7 +183,8 @@ impl<'a> Places<'a> {
 
     /// Fails unless a guest would read only zeros from the image itself, and it has no snapshot.
     fn check_blank(&self, file: Handle, path: &Path, format: &str) -> io::Result<()> {
-        const REMEDY: &str = "if nobody needs it, remove it, or define this domain here";
+        const REMEDY: &str =
+            "if nobody needs it, remove the file or zero the device, or define this domain here";
         let header = self.0.head(self.0.open(file, OFlags::RDONLY)?)?;
         // `nb_snapshots`, in QEMU's `docs/interop/qcow2.rst`.
         let has_snapshots = format == "qcow2" && header.get(60..64) != Some(&[0; 4]);
@@ -215,6 +213,9 @@ impl Libvirt {
     /// Notes the state in which domains have left their local files, unless they are still here.
     pub fn seal_places(&self, is_here: impl Fn(&str) -> bool) -> io::Result<()> {
         let (_lock, mut claims) = (LOCK.lock(), load()?);
+        let is_open = |it: &&Claim| it.sealed.is_none();
+        let names = Vec::from_iter(claims.iter().filter(is_open).flat_map(|it| &it.origin));
+        PID_FILES.lock().retain(|name, _| names.iter().any(|it| it.0 == *name));
         let is_due = |it: &Claim| it.sealed.is_none() && !is_here(&it.uuid);
         if !claims.iter().any(is_due) {
             return Ok(());
@@ -230,30 +231,45 @@ impl Libvirt {
     }
 }
 
+/// Call it while a domain's QEMU is arriving. Otherwise, what that QEMU writes as a failed move ends it
+/// passes for someone else's, and a retry is refused.
+pub fn watch_for_end(domain: &Domain) {
+    if let Ok(file) = File::open(Path::new(STATUS_DIR).join(format!("{}.pid", domain.name))) {
+        PID_FILES.lock().insert(domain.name.clone(), file);
+    }
+}
+
+/// When libvirt was done with the QEMU that [`watch_for_end`] saw.
+fn end_of(name: &str) -> Option<SystemTime> {
+    let file = PID_FILES.lock().get(name)?.metadata().ok().filter(|it| it.nlink() == 0)?;
+    Some(
+        UNIX_EPOCH
+            + Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec().try_into().ok()?),
+    )
+}
+
 /// The last moment at which a domain can have written to a disk here.
 fn last_write_by(name: &str) -> io::Result<SystemTime> {
     let mut log = File::open(Path::new(LOG_DIRECTORY).join(format!("{name}.log")))?;
     let (file, mut tail) = (log.metadata()?, Vec::new());
     log.seek(SeekFrom::Start(file.len().saturating_sub(64 << 10)))?;
     log.take(64 << 10).read_to_end(&mut tail)?;
-    match time_to_close(&String::from_utf8_lossy(&tail)) {
-        Some(time) => Ok(file.modified()? + time),
+    match writes_after_log(&String::from_utf8_lossy(&tail)) {
+        Some(false) => file.modified(),
+        Some(true) => Ok(file.modified()?.max(end_of(name).unwrap_or(UNIX_EPOCH))),
         // As after a power cut. Each boot makes `/run` anew.
         None => fs::metadata("/run")?.created(),
     }
 }
 
-/// For how long after its log's last line a domain may write. `None` if its last QEMU's end is not there.
-fn time_to_close(log: &str) -> Option<Duration> {
+/// Whether a domain may write after its log's last line. `None` if its last QEMU's end is not there.
+/// libvirt logs a failed QEMU's end before it signals it, and QEMU writes as it closes its images.
+fn writes_after_log(log: &str) -> Option<bool> {
     let (_, rest) = log.rsplit_once(": shutting down, reason=")?;
     // Then QEMU had given up its disks, or had ended.
     let is_done =
         ["migrated", "destroyed", "shutdown", "crashed"].iter().any(|it| rest.starts_with(it));
-    (!rest.contains(": starting up ")).then_some(if is_done {
-        Duration::ZERO
-    } else {
-        CLOSE_TIMEOUT
-    })
+    (!rest.contains(": starting up ")).then_some(!is_done)
 }
 
 /// A file that is missing or unreadable is not the place, but one that hangs may be.
@@ -277,17 +293,9 @@ fn backing_of(storage: &Storage, image: &Path) -> io::Result<Option<PathBuf>> {
     Ok(name())
 }
 
-/// A file's modification time. A device has none, so it is a hash (FNV-1a) of its first MiB, where
-/// any other use would put a partition table or a superblock.
+/// The place's modification time.
 fn fingerprint(storage: &Storage, path: &Path) -> io::Result<u64> {
-    let (file, stat) = find_image(storage, path)?;
-    if !stat.is_device() {
-        return Ok(storage.cached_stat(file)?.modified);
-    }
-    let mut start = Vec::new();
-    storage.copy(storage.open(file, OFlags::RDONLY)?, 1 << 20)?.read_to_end(&mut start)?;
-    let mix = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
-    Ok(start.iter().fold(0xcbf2_9ce4_8422_2325, mix))
+    Ok(storage.cached_stat(find_image(storage, path)?.0)?.modified)
 }
 
 fn check_creatable(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
@@ -348,24 +356,16 @@ fn save(claims: &[Claim]) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    fn after(reason: &str) -> Option<Duration> {
-        time_to_close(&format!("1: starting up libvirt\n2: shutting down, reason={reason}\n"))
+    fn after(reason: &str) -> Option<bool> {
+        writes_after_log(&format!("1: starting up libvirt\n2: shutting down, reason={reason}\n"))
     }
 
     #[test]
     fn a_qemu_that_has_ended_writes_no_more() {
         for reason in ["migrated", "destroyed", "shutdown", "crashed"] {
-            assert_eq!(after(reason), Some(Duration::ZERO), "{reason}");
+            assert_eq!(after(reason), Some(false), "{reason}");
         }
+        assert_eq!(after("failed"), Some(true));
         assert_eq!(after("migrated\n3: starting up libvirt"), None);
-    }
-
-    #[test]
-    #[should_panic(expected = "another's write is taken for the domain's")]
-    fn known_issue_l7_a_write_just_after_a_failed_move_is_not_noticed() {
-        assert!(
-            after("failed") == Some(Duration::ZERO),
-            "another's write is taken for the domain's"
-        );
     }
 }

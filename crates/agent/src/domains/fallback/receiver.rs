@@ -8,7 +8,9 @@ use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, awaits_finish, ending, interrupts};
+use decant_vmm::libvirt::{
+    DiskOwner, DomainQemu, Libvirt, awaits_finish, ending, interrupts, watch_for_end,
+};
 use serde_json::json;
 
 use super::domain_log;
@@ -135,6 +137,9 @@ impl Receiver {
             (Some(qemu), None) => qemu.is_incoming,
             (None, _) => false,
         };
+        if is_ours {
+            watch_for_end(&local.domain);
+        }
         // libvirt has yet to clean up after it.
         let is_ending = known.is_some() && self.qemu.is_none();
         Ok(match state {

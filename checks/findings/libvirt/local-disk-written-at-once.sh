@@ -1,0 +1,35 @@
+#!/bin/bash
+# local-disk-written-at-once.sh failed|device: someone writes to a domain's local disk on a host that it has just left. It must not come back over that.
+#   failed  a copy to b is cancelled, and the write comes before b's agent can look. What comes while libvirt still has the domain is its own.
+#   device  the disk is a device, and the write is far from its start. The domain may come back once the device is zeroed.
+. "$(dirname "$0")/lib/hosts.sh"
+file=/var/lib/libvirt/images/web
+# libvirt answers no question about a domain while its hook runs. `stopped` comes before it has cleaned up, and `release` after.
+mkdir -p "$W/b/etc/libvirt/hooks"
+printf '#!/bin/sh\n[ -e %s ] || exit 0\nsleep 0.1; qemu-io -c "write -P 0xab 8M 64k" %s && rm %s\n' "$W/on-\$2" $file "$W/on-\$2" >"$W/b/etc/libvirt/hooks/qemu"
+chmod 755 "$W/b/etc/libvirt/hooks/qemu"
+host a; TABLE="socket = \"$W/relay.sock\"" host b
+touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
+move() { migrate web "$1"; runs "$1" web; }
+if [ "$1" = failed ]; then
+    FILL=100 boot a web "$(disk $file)"; fleet a b; home=b
+    is_ordered() { decant vm migrate web --to b --no-wait --bandwidth 8mbit >"$W/outcome" 2>&1 || grep -q 'holds other data' "$W/outcome"; }
+    for hook in stopped release; do
+        await 60 listed web 'a .*running' && await 60 is_ordered || fail "the order"
+        ! grep 'holds other data' "$W/outcome" || bug "a retry cannot use the domain's own copy"
+        await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
+        printf '212: true\n%.0s' 1 2 3 4 5 6 >"$W/steps"; await 60 test ! -s "$W/steps" || fail "b's agent does not look"
+        touch "$W/on-$hook"; decant migration cancel web && await 60 test ! -e "$W/on-$hook" || fail "no write"
+    done
+else
+    for h in a b; do truncate -s 16M "$W/$h.img"; block_device $h $file "$W/$h.img"; done
+    boot a web "<disk type='block'><driver type='raw' cache='none'/><source dev='$file'/><target dev='vda' bus='virtio'/></disk>"
+    fleet a b; home=a
+    move b && await 60 eval '[ -z "$(state a web)" ]' || fail "the first move"
+    on a qemu-io -f raw -c 'write -P 0xab 8M 64k' $file >/dev/null || fail qemu-io
+fi
+! move $home || bug "the other data was overwritten"
+grep -q 'holds other data' "$W/outcome" || fail "the move failed for another reason"
+if [ "$1" = failed ]; then on b rm $file; else on a qemu-io -f raw -c 'write -z 0 16M' $file >/dev/null; fi || fail "the remedy"
+move $home || bug "the remedy does not work"
+fine "the move was refused until the place was cleared"
