@@ -137,7 +137,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*
 - [L5](bug-l5-failed-flush-ignored.md). The engine ignored a flush that failed in the pause.
 - [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path. *Open.*
-- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain. *Open.*
+- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain.
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.

@@ -14,9 +14,16 @@ A cancelled Finish ends the job. It must be an offline one, since a live one cra
 
 **Second reader.** Read, with libvirt's code for TPMs, and the script rerun; no TPM was run. A QEMU runs only once its pid is in the status, so no guest is taken for a phantom. Two faults are mended, with a test in `phantom::tests`:
 
-- libvirt deletes a transient domain's TPM state when it is destroyed. On shared storage that is the state of the guest that runs on the source. A domain that has a TPM is now left alone.
+- libvirt deletes a transient domain's TPM state when it is destroyed. On shared storage that is the state of the guest that runs on the source. A domain that has a TPM was then left alone.
 - After the clock was set back, an honest Prepare looked older than libvirtd, and could be cancelled before it had a pid. No Prepare is now taken for old while libvirtd's start lies in the future.
 
-**Still open.** A phantom that has a TPM stays (`known_issue_l20_…`), until the host reboots. No way to remove it and keep the state was tried. And the shared disks are root's for a moment after the destroy, or for good if the agent dies just then.
+**A TPM, and an agent that dies.** A phantom that had a TPM stayed until the host rebooted, and the disks were root's for good if the agent died just after the destroy.
+libvirt deletes a TPM's state only as it forgets a domain, and by the definition that it has then. So a transient copy that has a TPM now gets a placeholder, a definition with no devices, which is removed once the copy has ended or runs (`vmm/src/libvirt/ending.rs`).
+A file has the disks' owners from before the destroy, and the survey finishes what it lists.
+The same loss had three more causes: the fallback's destroy of a copy for which libvirt refuses Begin, its kill of one that has bitmaps, and **any restart of the destination's libvirtd in precopy**, which ends the incoming domain as if it were no migration.
+Each now has the placeholder, the last from when the agent first sees the domain, under the proxy too. It costs four `fsync`s and a define for a domain with a TPM. A failed move leaves that TPM's empty directory on the destination.
+`killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination` and `proxy`, failed before. The kill has no test of its own.
+Debian's swtpm cannot share its state, so those scripts put the TPM into what libvirtd has saved, and run no emulator.
+**Still open.** If libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh unseen`). Defining it before Prepare would need the source to say that there is a TPM. That was not tried.
 
 **Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.

@@ -4,17 +4,22 @@
 
 **Cause.** The fallback asked for the copy, and nothing looked at the place.
 
-**Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back. A claim lapses if the file, or a device's first MiB, changes after the domain has gone ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).
+**Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back. A claim lapses if the file changes after the domain has gone ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).
 
-A claim used to be sealed with whatever the place held when the agent next looked, which could be 300 s later, or after the agent's absence. Now a file that has changed since it was claimed must be no newer than the end of the domain's QEMU in libvirt's log. A device has no such time, so the agent must have looked within 15 s, which it now does even while other domains move.
+A claim used to be sealed with whatever the place held when the agent next looked, which could be 300 s later, or after the agent's absence. Now a file that has changed since it was claimed must be no newer than the end of the domain's QEMU in libvirt's log.
 
-**Cost.** A domain cannot come back to a device that it left while the agent was down, unless a definition vouches for it. A place with no claim is read to its end, for up to 90 s. A copy that an earlier release or `virsh` left must be removed, or vouched for by a definition. A new file, `/var/lib/libvirt/decant/claims.json`.
+**Cost.** A place with no claim is read to its end, for up to 90 s. A copy that an earlier release or `virsh` left must be removed, or vouched for by a definition. A new file, `/var/lib/libvirt/decant/claims.json`.
 
 **Test.** `libvirt/fallback-overwrites-disk.sh`, `libvirt/local-disk-written-unseen.sh` and `libvirt/local-disk-places.sh` in `checks/findings`.
 
 **Second reader.** Three more files were overwritten, and now are not (`libvirt/local-disk-left-behind.sh`): a left copy that had become the backing file of a domain that is shut off, a disk that the domain had given up before it left, and a blank image with a data file. From the code, a write by someone else in the up to 300 s before a claim is sealed goes unnoticed.
 
-**Still open.** A write is taken for the domain's if it comes before the agent has looked, and within 5 s of a QEMU's end in a failed move (`known_issue_l7_…`), or within 15 s of its leaving a device.
+**The windows.** A write still passed for the domain's within 5 s of a QEMU's end in a failed move, or within 15 s of its leaving a device, and a device's write beyond its first MiB was never noticed.
+libvirt logs a failed QEMU's end before QEMU has closed its images. So the agent now keeps that QEMU's pid file open, whose `ctime` then tells when libvirt unlinked it. Only a write before that is the domain's, however late the agent looks.
+Nothing tells whether a device has been written, short of reading it whole as the domain leaves, and a host is rebooted then. So a device must now be blank, or named by a definition of the domain, which replaces the 15 s and the hash.
+It costs this: a domain comes back to a device, or retries a copy that has written to one, only once the operator has zeroed it or defined the domain there. A retry to a file may be refused if the agent was down as the move failed.
+`libvirt/local-disk-written-at-once.sh failed` and `device` failed before. They replace `known_issue_l7_…`.
+A file counts as the domain's for as long as libvirt has the domain, and a writer that sets its modification time back is not noticed.
 libvirt logs that end before QEMU has closed its images, and nothing on the host says who made a write, so a stricter rule would refuse the retry of any failed move. A device's write beyond its first MiB is never noticed.
 
 **Second reader, of the seal.** A write between a power cut and the agent's start was overwritten (`local-disk-written-unseen.sh power-cut`). With no end in the log, a file must now be older than the boot.
