@@ -21,9 +21,9 @@ A cancelled Finish ends the job. It must be an offline one, since a live one cra
 libvirt deletes a TPM's state only as it forgets a domain, and by the definition that it has then. So a transient copy that has a TPM now gets a placeholder, a definition with no devices, which is removed once the copy has ended or runs (`vmm/src/libvirt/ending.rs`).
 A file has the disks' owners from before the destroy, and the survey finishes what it lists.
 The same loss had three more causes: the fallback's destroy of a copy for which libvirt refuses Begin, its kill of one that has bitmaps, and **any restart of the destination's libvirtd in precopy**, which ends the incoming domain as if it were no migration.
-Each now has the placeholder, the last from when the agent first sees the domain, under the proxy too. It costs four `fsync`s and a define for a domain with a TPM. A failed move leaves that TPM's empty directory on the destination.
-`killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination` and `proxy`, failed before. The kill has no test of its own.
+Each now has the placeholder, the last from before Prepare, or under the proxy from when the agent first sees the domain. It costs four `fsync`s and a define for a domain with a TPM, and an optional field in the fallback's offer. A failed move leaves that TPM's empty directory on the destination.
+`killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination`, `unseen` and `proxy`, failed before. The kill has no test of its own.
 Debian's swtpm cannot share its state, so those scripts put the TPM into what libvirtd has saved, and run no emulator.
-**Still open.** If libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh unseen`). Defining it before Prepare would need the source to say that there is a TPM. That was not tried.
+**Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 
 **Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.

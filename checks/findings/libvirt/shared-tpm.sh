@@ -4,12 +4,14 @@
 #   destination  b's libvirtd dies in precopy
 #   proxy        the same, where b has a proxy and virsh orders the move
 #   unseen       as destination, but b's agent is down from before Prepare
+#   proxy unseen both at once
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
-host a; [ "$1" = source ] || TABLE="socket = '$W/relay.sock'"
+[ "$1" != unseen ] || TABLE="socket = '$W/a.sock'"
+host a; [ "$1" = source ] || TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"
 host b
-python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" &
+for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" & done
 relay() {
     nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "$@" &
     await 60 bash -c ': </dev/tcp/10.9.0.3/16510' || fail "no relay"
@@ -21,16 +23,17 @@ if [ "$1" = source ]; then
     decant vm migrate web --to b --no-wait && await 120 runs b web || fail "it does not run on b"
 else
     touch "$W/ready"; loser=b winner=a
-    if [ "$1" = unseen ]; then relay run 303 "$W/ready" "kill -9 ${AGENT[b]}"; else relay pass; fi
+    if [[ $* = *unseen ]]; then relay run 303 "$W/ready" "kill -9 ${AGENT[b]}"; else relay pass; fi
     if [ "$1" = proxy ]; then
-        v a migrate web --live --p2p --bandwidth 1 qemu+tcp://b/system tcp://b 2>/dev/null &
+        v a migrate web --live --p2p --bandwidth 1 qemu+tcp://b:16510/system tcp://b 2>/dev/null &
     else
         decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
     fi
     await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
-    [ "$1" = unseen ] || await 30 test -e "$W/b/etc/libvirt/qemu/web.xml"
+    [[ $* = *unseen ]] || await 30 test -e "$W/b/etc/libvirt/qemu/web.xml"
 fi
 end "${LIBVIRTD[$loser]}"; add_tpm $loser web; start_libvirtd $loser
+[[ $* != *unseen ]] || start_agent b
 await 90 eval 'names=$(v $loser list --all --name) && [ -z "$names" ]' || bug "$loser keeps the domain: $(state $loser web)"
 await 60 runs $winner web || bug "the guest does not run"
 [ -e "$W/shared/tpm/state" ] || bug "the state of the guest's TPM is deleted"

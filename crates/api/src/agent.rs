@@ -320,6 +320,9 @@ pub struct FallbackOffer {
     pub autostart: bool,
     /// The XML of its checkpoints, parents first.
     pub checkpoints: Vec<String>,
+    /// Whether it has a TPM, whose state the hosts may share.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_tpm: bool,
     /// The shared images that have persistent bitmaps, as checkpoints leave them.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

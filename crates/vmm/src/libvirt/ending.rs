@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
+use decant_libvirt::{Connection, Domain, State, XmlView};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -30,14 +30,30 @@ struct Ending {
     disk_owners: Vec<DiskOwner>,
 }
 
-/// Call it while a paused copy may be ended in that way, and [`finish_all`] after. The survey does that too.
+/// Call it while a paused copy may be ended in that way, and [`finish`] after.
 pub fn prepare(
     connection: &mut Connection,
     domain: &Domain,
     disk_owners: Vec<DiskOwner>,
 ) -> Result<(), Trouble> {
-    let (_lock, xml) = (LOCK.lock(), connection.xml(domain, XmlView::Live)?);
-    let needs_placeholder = xml.contains("<tpm ") && !connection.is_persistent(domain)?;
+    let _lock = LOCK.lock();
+    let has_tpm = has_tpm(connection, domain)?;
+    protect(connection, domain, has_tpm, disk_owners)
+}
+
+/// As [`prepare`], for a domain that has a TPM and is about to come.
+pub fn expect_tpm(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
+    let _lock = LOCK.lock();
+    protect(connection, domain, true, Vec::new())
+}
+
+fn protect(
+    connection: &mut Connection,
+    domain: &Domain,
+    has_tpm: bool,
+    disk_owners: Vec<DiskOwner>,
+) -> Result<(), Trouble> {
+    let needs_placeholder = has_tpm && !connection.is_persistent(domain)?;
     if needs_placeholder || !disk_owners.is_empty() {
         let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
         // A full disk must not keep a stale copy alive.
@@ -46,14 +62,18 @@ pub fn prepare(
         }
     }
     if needs_placeholder {
-        let kind = if DomainXml::parse(&xml)?.uses_kvm() { "kvm" } else { "qemu" };
         let (name, uuid) = (domain.name.replace('&', "&amp;").replace('<', "&lt;"), domain.uuid);
         connection.define(&format!(
-            "<domain type='{kind}'><name>{name}</name><uuid>{uuid}</uuid>{PLACEHOLDER}\
+            "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>{PLACEHOLDER}\
              <memory>1024</memory><os><type>hvm</type></os></domain>"
         ))?;
     }
     Ok(())
+}
+
+/// Whether an active domain has a TPM.
+pub fn has_tpm(connection: &mut Connection, domain: &Domain) -> Result<bool, Trouble> {
+    Ok(connection.xml(domain, XmlView::Live)?.contains("<tpm "))
 }
 
 /// Whether a definition is one of [`prepare`]'s.
@@ -61,24 +81,33 @@ pub fn is_placeholder(definition: &str) -> bool {
     definition.contains(PLACEHOLDER)
 }
 
-/// For each copy that has ended, or runs: gives the disks back, and removes
-/// the placeholder.
-pub fn finish_all(connection: &mut Connection) {
+/// If the copy has ended, or runs: gives the disks back, and removes the placeholder.
+pub fn finish(connection: &mut Connection, domain: &Domain) {
+    finish_all(connection, |name| name != domain.name);
+}
+
+/// As [`finish`], for every domain that is not `skipped` by name.
+pub fn finish_all(connection: &mut Connection, skipped: impl Fn(&str) -> bool) {
     let _lock = LOCK.lock();
     for file in fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path()) {
         if file.extension().is_some_and(|it| it == "json")
-            && let Err(error) = finish(connection, &file)
+            && let Err(error) = finish_one(connection, &file, &skipped)
         {
             tracing::warn!(?file, %error, "cannot clear up after a copy that was ended");
         }
     }
 }
 
-fn finish(connection: &mut Connection, file: &Path) -> Result<(), Trouble> {
+fn finish_one(
+    connection: &mut Connection,
+    file: &Path,
+    skipped: impl Fn(&str) -> bool,
+) -> Result<(), Trouble> {
     let Ending { name, uuid, disk_owners } = serde_json::from_slice(&fs::read(file)?)?;
     let domain = Domain { name, uuid: uuid.parse()? };
-    if connection.active_domains()?.contains(&domain)
-        && connection.state(&domain)? != State::Running
+    if skipped(&domain.name)
+        || connection.active_domains()?.contains(&domain)
+            && connection.state(&domain)? != State::Running
     {
         return Ok(());
     }

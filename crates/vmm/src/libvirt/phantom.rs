@@ -33,7 +33,7 @@ pub fn remove(connection: &mut Connection, domain: &Domain) -> Result<bool, Erro
     _ = connection.finish(domain, flags::OFFLINE, true);
     let destroyed = connection.destroy(domain);
     DiskOwner::restore_all(&owners);
-    ending::finish_all(connection);
+    ending::finish(connection, domain);
     match destroyed {
         Err(error @ Error::Refused { .. }) => {
             tracing::warn!(vm = domain.name, %error, "cannot remove it");

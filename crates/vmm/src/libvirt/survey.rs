@@ -128,7 +128,7 @@ impl Survey {
 
     /// Every domain that has a QEMU, but for those that are `skipped` by name.
     pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
-        super::ending::finish_all(&mut self.connection);
+        super::ending::finish_all(&mut self.connection, &skipped);
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
         self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));

@@ -101,7 +101,8 @@ impl Fallbacks {
         offer: &FallbackOffer,
     ) -> Result<Arc<Fallback>, Problem> {
         let mut connection = self.libvirt.connect().map_err(internal)?;
-        let before = receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?);
+        let before =
+            receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?, offer.has_tpm);
         let before = before.map_err(internal)?;
         check_for_bitmaps(&offer.images_with_bitmaps).map_err(internal)?;
         let FallbackOffer { autostart, checkpoints, unlocked_files, .. } = offer.clone();

@@ -4,7 +4,7 @@ use decant_api::Postcopy;
 use decant_api::agent::{Attempt, FallbackOffer};
 use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar};
+use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, ending};
 
 use super::domain_log;
 use super::status::Fallback;
@@ -32,6 +32,7 @@ pub fn offer(
         is_barred: bar::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
         checkpoints: connection.checkpoints(domain)?,
+        has_tpm: ending::has_tpm(connection, domain)?,
         unlocked_files: Vec::new(),
         images_with_bitmaps: libvirt
             .plan_disks(connection, domain)?
@@ -48,9 +49,8 @@ pub fn perform(
 ) -> Result<(), Trouble> {
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
     let offer = offer(libvirt, &mut connection, domain)?;
-    if *offered
-        != (FallbackOffer { unlocked_files: offered.unlocked_files.clone(), ..offer.clone() })
-    {
+    let (unlocked_files, has_tpm) = (offered.unlocked_files.clone(), offered.has_tpm);
+    if *offered != (FallbackOffer { unlocked_files, has_tpm, ..offer.clone() }) {
         return Err("it was changed while its destination was being prepared".into());
     }
     // libvirt sends the definition as it is at the start, and removes whichever is there at the end.

@@ -31,13 +31,20 @@ pub struct Before {
 }
 
 impl Before {
-    /// Also refuses a domain that this host must not take.
-    pub fn check(connection: &mut Connection, domain: &Domain) -> Result<Self, Trouble> {
+    /// Also refuses a domain that this host must not take, and protects the state of its TPM.
+    pub fn check(
+        connection: &mut Connection,
+        domain: &Domain,
+        has_tpm: bool,
+    ) -> Result<Self, Trouble> {
         let active = connection.active_domains()?;
         if let Some(Domain { name, uuid }) = active.iter().find(|it| it.uuid == domain.uuid) {
             return Err(format!("`{name}` runs here with the same UUID, {uuid}").into());
         }
         definition::check_no_managed_save(domain)?;
+        if has_tpm {
+            ending::expect_tpm(connection, domain)?;
+        }
         Self::read(connection, domain)
     }
 
@@ -167,6 +174,7 @@ impl Receiver {
         let domain = &self.fallback.domain;
         match action {
             Action::Note => {
+                // A controller may have dropped the offer's word of a TPM.
                 if awaits_finish(domain) {
                     ending::prepare(&mut local.connection, domain, Vec::new())?;
                 }
@@ -198,7 +206,7 @@ impl Receiver {
                 _ = local.run_state();
                 let (notes, connection) = (self.fallback.notes(), &mut local.connection);
                 interrupts::repeat(connection, domain)?;
-                ending::finish_all(connection);
+                ending::finish(connection, domain);
                 if notes.handover != Handover::ByLibvirt {
                     // QEMU announced the guest's addresses while it was paused. Times are in ms.
                     let rounds = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });

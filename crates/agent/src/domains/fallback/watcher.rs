@@ -158,7 +158,7 @@ impl Local {
                 ending::prepare(&mut self.connection, &self.domain, Vec::new())?;
                 self.connection
                     .destroy(&self.domain)
-                    .map(|()| ending::finish_all(&mut self.connection))
+                    .map(|()| ending::finish(&mut self.connection, &self.domain))
             }
             Err(error) => Err(error),
             Ok(_) => {
