@@ -5,10 +5,11 @@
 #   proxy        the same, where b has a proxy and virsh orders the move
 #   unseen       as destination, but b's agent is down from before Prepare
 #   proxy unseen both at once
+#   no-fault     the domain must arrive as it was: transient, and with its own XML
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
-[ "$1" != unseen ] || TABLE="socket = '$W/a.sock'"
-host a; [ "$1" = source ] || TABLE="socket = '$W/b.sock'"
+[[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
+host a; TABLE=; [[ $1 = source || $1 = no-fault ]] || TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"
 host b
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" & done
@@ -18,7 +19,12 @@ relay() {
 }
 FILL=100 boot a web "" "<iothreads>1</iothreads>"; v a undefine web >/dev/null || fail undefine
 fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$1" = source ]; then
+if [ "$1" = no-fault ]; then
+    relay pass; migrate web b; await 60 listed web 'b .*running' || fail "it has not moved"
+    [ -d "$W/b/var/lib/libvirt/decant/ending" ] || fail "b has expected no TPM"
+    await 60 eval 'v b dominfo web | grep -q "Persistent: *no"' && v b dumpxml --inactive web | grep -q '<iothreads>' || bug "it has kept its placeholder"
+    fine "it has arrived as it was"
+elif [ "$1" = source ]; then
     relay hold 306 "$W/struck"; loser=a winner=b
     decant vm migrate web --to b --no-wait && await 120 runs b web || fail "it does not run on b"
 else

@@ -105,14 +105,19 @@ fn finish_one(
 ) -> Result<(), Trouble> {
     let Ending { name, uuid, disk_owners } = serde_json::from_slice(&fs::read(file)?)?;
     let domain = Domain { name, uuid: uuid.parse()? };
-    if skipped(&domain.name)
-        || connection.active_domains()?.contains(&domain)
-            && connection.state(&domain)? != State::Running
-    {
+    let is_active = connection.active_domains()?.contains(&domain);
+    if skipped(&domain.name) || is_active && connection.state(&domain)? != State::Running {
         return Ok(());
     }
     DiskOwner::restore_all(&disk_owners);
     if connection.definition(&domain)?.is_some_and(|it| is_placeholder(&it)) {
+        if is_active {
+            // libvirt remembers a running domain's last definition, and `virsh migrate --persistent` sends it.
+            let xml = connection.xml(&domain, XmlView::Live)?;
+            if let Err(error) = connection.define(&xml) {
+                tracing::warn!(vm = domain.name, %error, "libvirt will remember its placeholder");
+            }
+        }
         connection.undefine(&domain)?;
         definition::sync()?;
     }
