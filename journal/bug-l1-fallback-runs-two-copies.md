@@ -76,6 +76,7 @@ A source that has such bitmaps is now killed, as in the fallback and at the same
 **Second reader, of that kill.** Only read. It comes only where Confirm was about to end the same copy, and the definition is removed afterwards under the same stamp. Nothing was found.
 
 **A TPM's state.** Where libvirt refuses Begin, `end_copy` destroys the old copy, which deleted a transient domain's TPM state on shared storage. [L20](bug-l20-phantom-after-prepare.md) has the fix and the test.
+
 **Still open.** `virsh destroy` of a copy that has reloaded its bitmaps does store them (`barred-copy-stores-bitmaps.sh destroy`). It takes a refused resume, no locks, and a destroy before the agent has killed that copy.
 QEMU activates the guest's disks before any node that belongs to no device, so no bar can come first, and the agent has no part in either call. No fix was found.
 

@@ -20,10 +20,12 @@ A cancelled Finish ends the job. It must be an offline one, since a live one cra
 **A TPM, and an agent that dies.** A phantom that had a TPM stayed until the host rebooted, and the disks were root's for good if the agent died just after the destroy.
 libvirt deletes a TPM's state only as it forgets a domain, and by the definition that it has then. So a transient copy that has a TPM now gets a placeholder, a definition with no devices, which is removed once the copy has ended or runs (`vmm/src/libvirt/ending.rs`).
 A file has the disks' owners from before the destroy, and the survey finishes what it lists.
+
 The same loss had three more causes: the fallback's destroy of a copy for which libvirt refuses Begin, its kill of one that has bitmaps, and **any restart of the destination's libvirtd in precopy**, which ends the incoming domain as if it were no migration.
 Each now has the placeholder, the last from before Prepare, or under the proxy from when the agent first sees the domain. It costs four `fsync`s and a define for a domain with a TPM, and an optional field in the fallback's offer. A failed move leaves that TPM's empty directory on the destination.
 `killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination`, `unseen` and `proxy`, failed before. The kill has no test of its own.
 Debian's swtpm cannot share its state, so those scripts put the TPM into what libvirtd has saved, and run no emulator. A run by hand with a real one, whose state was local, showed that libvirt remembers a running domain's placeholder after the undefine. So that domain's own XML is defined first (`shared-tpm.sh no-fault`).
+
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 
 **Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.

@@ -22,8 +22,10 @@ That costs two runs of `virsh` before the move, four new routes, and such moves 
 **Two old parties.** One of decant's own QEMUs got no proof on its way to an old destination, from an old source or by an old controller. An old source makes no marker, an old controller asks for none, and an old destination looks at no lock.
 The third party now refuses such a move if the VM has a disk: a controller in its plans and orders, and a source in the handshake, whose new key `checks_disks` an old destination lacks.
 The cost is that such VMs wait until one more party is upgraded, in place. `host/l6-old-peer.sh OLD a b` and `b c` failed before. In those two cases the script now upgrades the destination before it asks that a shared disk move.
+
 **A foreign writer.** From an old source, any program's lock on the destination's own file passed for the source's, if it was gone by the handover (`host/l6-neighbours-lock.sh OLD foreign`, which failed before).
 The destination now looks through its processes' descriptors, and takes no lock for proof if one that is not that VM's QEMU has it.
+
 **Still open.** If all three are old, no code of this release runs, so no fix is possible (`l6-old-peer.sh OLD a b c`).
 With an old source or controller, a third host's lock on the destination's file still passes (`l6-neighbours-lock.sh OLD remote`). A lock does not say whose it is, so only refusing every move from an old host would close that.
 
