@@ -69,6 +69,7 @@ The next agent then resumed the first destination's stale copy, and **two ran** 
 The made-up end had no test that fails without it, and now has `unannounced`. In 2,528 resumes, libvirt's event always came before the reply to the first later call. `soon`, `onward`, `frozen` and `deleted-unseen` each fail with their mend taken out.
 
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).
 A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.

@@ -18,7 +18,11 @@ That costs a thread in each process for such a caller, and a write to memory for
 
 **Second reader.** A call that libvirtd had left unanswered hung until the close. If that was Nova's Suspend, its monitor could not poll, and would have recorded the source. Such calls now fail at once (`x6_a_call_that_libvirtd_left_unanswered_fails_at_once`).
 
-**Still open.** If the proxy dies while the agent is down too, no process has the socket (`dead-proxy.py both`). A third holder could die as well, so no fix is complete; stock libvirtd loses its caller by one death.
+**With the agent down too,** no process had the socket (`dead-proxy.py both`, which failed before). A child of the proxy's, `decant stand-by`, now holds it as well, and runs the same code as the agent.
+A lock on the notes lets only one of them serve, and an agent too old to take that lock is not given the socket (`child` shows the agent's turn). That costs a process for each caller that has migrated, and `KillMode=process` in the proxy's unit.
+
+**Still open.** If all three are down, the caller's connection ends (`dead-proxy.py all`). No fix can be complete: a connection lasts only while some process holds its other end, and libvirt's client fails every open call when it ends.
+Stock libvirtd loses its caller by one death. If the one that serves dies too, the other has notes that may be stale, and may repeat a reply, at which the caller hangs up.
 A death in the microseconds in which a message is half read also shows.
 
 **Second reader, of the takeover.** Ran `dead-proxy.py`, `wrong-host.py`, the lab's tests and both soaks. Once it has Perform's reply, a caller that is not peer to peer does outlive the proxy: its Confirm fails, which libvirt only logs, and the escort ends the source's copy (`escorted.py direct`).

@@ -2,13 +2,16 @@
 """The proxy dies for good after the commit, and Nova must record the destination all the same.
 
 First with a poll under way, and an agent that was restarted during the move. Then in a move that is left to libvirt.
-In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies."""
+In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies.
+With `child`, the proxy's stand-by has died before it. With `all`, both hold."""
 from rig import *
+
+BOTH, CHILD = ({"all", it} & set(sys.argv) for it in ("both", "child"))
 
 def test():
     a, b, wrong = Host("a", mbit=100), Host("b"), []
     for vm, disk_more in ("one", ""), ("two", "<shareable/>"), ("three", "<shareable/>"):
-        if vm != "one" and "both" in sys.argv:
+        if vm != "one" and (BOTH or CHILD):
             break
         a.boot_guest(vm, mib=64, disk_more=disk_more)
         nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"))
@@ -19,11 +22,14 @@ def test():
         else:
             nova.await_postcopy(b, vm)
             a.slow(10)
+            if CHILD:
+                stand_by = lambda: [it for it in a.processes() if b"\0stand-by\0" in sh(f"cat /proc/{it}/cmdline", check=False).encode()]
+                os.kill(wait(stand_by, 10, "the stand-by")[0], signal.SIGKILL)
             a.kill("agent")
-            "both" in sys.argv and a.kill("proxy")
+            BOTH and a.kill("proxy")
             a.start("agent")
             has_notes = lambda: "decant-caller" in sh(f"ls -l /proc/{a.daemons['agent'].pid}/fd", check=False)
-            "both" in sys.argv or wait(has_notes, 10)
+            BOTH or wait(has_notes, 10)
             a.signal("libvirtd", signal.SIGSTOP)
             time.sleep(3 * nova.interval)
         assert nova.said != "success", "the move is over already"

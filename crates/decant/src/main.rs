@@ -100,6 +100,9 @@ enum Command {
     /// Resume a guest whose agent fails in the pause. The agent runs it for each move
     #[command(hide = true)]
     Guard,
+    /// Serve a caller whose proxy dies. The proxy runs it for each caller that migrates
+    #[command(hide = true)]
+    StandBy { agent: PathBuf },
 }
 
 /// The control plane waits far more than it works, and threads are better spent on pages.
@@ -150,6 +153,10 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             let _log = logs::start()?;
             decant_agent::run_guard().map_err(|error| Error::Failed(error.to_string()))
         }
+        Command::StandBy { agent } => {
+            let _log = logs::start()?;
+            decant_proxy::run_stand_by(agent).map_err(|error| Error::Failed(error.to_string()))
+        }
         Command::Proxy { config } => {
             let _log = logs::start()?;
             match decant_proxy::run(proxy_settings(&config)?)? {}
@@ -171,6 +178,7 @@ fn proxy_settings(path: &Path) -> Result<decant_proxy::Settings, decant_agent::E
                 listen: libvirt.proxy_socket?,
                 libvirt: libvirt.socket,
                 agent,
+                stand_by_command: "stand-by",
             })
         });
     let cause = "set `proxy_socket = \"/run/decant/libvirt-sock\"` in [vmm.libvirt]".into();

@@ -3,7 +3,9 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use decant_api::proxy::{Ending, Escorted, Request, Steer, Unserved};
@@ -18,21 +20,33 @@ const STEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The first byte from one who stands by, and will not serve a caller that another serves. An earlier
+/// agent sends 0.
+pub const TAKES_TURNS: u8 = 1;
+
 /// This host's agent, which may come and go.
 #[derive(Clone)]
-pub struct Agent(PathBuf);
+pub struct Agent {
+    socket: PathBuf,
+    /// See [`crate::Settings::stand_by_command`].
+    stand_by_command: Option<&'static str>,
+}
 
 /// The answers to one request.
 pub struct Answers(BufReader<UnixStream>);
 
 impl Agent {
     pub fn new(socket: PathBuf) -> Self {
-        Self(socket)
+        Self { socket, stand_by_command: None }
+    }
+
+    pub fn with_stand_by(self, command: &'static str) -> Self {
+        Self { stand_by_command: Some(command), ..self }
     }
 
     /// After an error the agent has not acted on the request, since it needs the whole line.
     pub fn ask(&self, request: &Request) -> io::Result<Answers> {
-        let mut socket = UnixStream::connect(&self.0)?;
+        let mut socket = UnixStream::connect(&self.socket)?;
         socket.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
         Ok(Answers(BufReader::new(socket)))
     }
@@ -72,12 +86,20 @@ impl Agent {
         }
     }
 
-    /// Keeps an agent standing by for a [caller](crate::caller), for as long as that `is_connected`.
+    /// Keeps an agent and a child process standing by for a [caller](crate::caller), for as long as that `is_connected`.
     pub fn keep_standing_by(&self, descriptors: &[OwnedFd; 2], is_connected: impl Fn() -> bool) {
         const INTERVAL: Duration = Duration::from_millis(500);
+        let child = self.stand_by_command.and_then(|command| {
+            let warn =
+                |error: &_| tracing::warn!(%error, "only the agent stands by for this caller");
+            self.spawn_stand_by(command, descriptors).inspect_err(warn).ok()
+        });
         let stand_by = || {
-            let mut socket = self.ask(&Request::StandBy)?.0.into_inner();
-            socket.read_exact(&mut [0])?;
+            let (mut socket, mut byte) = (self.ask(&Request::StandBy)?.0.into_inner(), [0]);
+            socket.read_exact(&mut byte)?;
+            if child.is_some() && byte != [TAKES_TURNS] {
+                return Err(io::ErrorKind::Unsupported.into());
+            }
             let channel = Channel::new(socket.try_clone()?);
             descriptors.iter().try_for_each(|it| channel.send_descriptor(it))?;
             socket.set_read_timeout(Some(INTERVAL))?;
@@ -91,6 +113,23 @@ impl Agent {
                 std::thread::sleep(INTERVAL);
             }
         }
+        if let Some((mut child, _connection)) = child {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+
+    /// The child takes the caller over when the connection closes. It waits for nothing.
+    fn spawn_stand_by(
+        &self,
+        command: &str,
+        descriptors: &[OwnedFd; 2],
+    ) -> io::Result<(Child, Channel)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        let channel = Channel::new(ours);
+        descriptors.iter().try_for_each(|it| channel.send_descriptor(it))?;
+        let mut program = Command::new("/proc/self/exe");
+        program.arg0("decant").arg(command).arg(&self.socket).process_group(0);
+        Ok((program.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn()?, channel))
     }
 
     fn ask_briefly(&self, request: &Request) -> io::Result<Result<(), String>> {
@@ -102,7 +141,7 @@ impl Agent {
 
 /// Has the agent at `socket` resume or discard a held copy, and gives its answer.
 pub fn resolve(socket: PathBuf, vm: String, resume: bool) -> io::Result<Result<(), Problem>> {
-    Agent(socket).ask(&Request::Resolve { vm, resume })?.read()
+    Agent::new(socket).ask(&Request::Resolve { vm, resume })?.read()
 }
 
 impl Answers {

@@ -1,7 +1,7 @@
 //! A caller's socket, and the notes with which the agent can take it over if the proxy dies.
 //!
 //! A caller that loses its connection takes its move for failed, though the guest may have left. So
-//! the agent *stands by*: it has a duplicate of the socket, and the file in which the notes are kept.
+//! the agent and a child process *stand by*: each has a duplicate of the socket, and the file in which the notes are kept.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -104,8 +104,8 @@ impl Caller {
 }
 
 impl Notes {
-    pub fn read(file: OwnedFd) -> io::Result<Self> {
-        let mut json = serde_json::Deserializer::from_reader(BufReader::new(File::from(file)));
+    pub fn read(file: &File) -> io::Result<Self> {
+        let mut json = serde_json::Deserializer::from_reader(BufReader::new(file));
         Ok(Self::deserialize(&mut json)?)
     }
 

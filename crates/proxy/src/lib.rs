@@ -23,8 +23,9 @@ mod tests;
 mod upstream;
 
 use std::convert::Infallible;
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
@@ -34,8 +35,8 @@ use std::time::Duration;
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::agent::Agent;
 pub use crate::agent::resolve;
+use crate::agent::{Agent, TAKES_TURNS};
 use crate::caller::Notes;
 use crate::channel::Channel;
 use crate::job::Jobs;
@@ -44,7 +45,7 @@ use crate::session::Session;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The proxy's three sockets.
+/// The proxy's three sockets, and its stand-by.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Its own.
@@ -53,6 +54,8 @@ pub struct Settings {
     pub libvirt: PathBuf,
     /// The agent's.
     pub agent: PathBuf,
+    /// The argument with which this program calls [`run_stand_by`]. The agent's socket follows it.
+    pub stand_by_command: &'static str,
 }
 
 /// Why the proxy cannot start.
@@ -70,7 +73,8 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
     let listener =
         listen(&settings).map_err(|cause| Error { path: settings.listen.clone(), cause })?;
     tracing::info!(socket = %settings.listen.display(), "the proxy is up");
-    let jobs = Arc::new(Jobs::new(Agent::new(settings.agent)));
+    let jobs =
+        Arc::new(Jobs::new(Agent::new(settings.agent).with_stand_by(settings.stand_by_command)));
     let mut callers = Callers::new();
     loop {
         let accepted = listener.accept().and_then(|(caller, _)| {
@@ -98,11 +102,22 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
 /// The agent's side of [`decant_api::proxy::Request::StandBy`]. `agent` is its own socket. Returns
 /// when the caller has gone, or has outlived the proxy and heard how its moves ended.
 pub fn stand_by(mut proxy: &UnixStream, agent: PathBuf) -> io::Result<()> {
-    proxy.write_all(&[0])?;
+    // The proxy may have died since it sent its child the descriptors.
+    _ = proxy.write_all(&[TAKES_TURNS]);
     let channel = Channel::new(proxy.try_clone()?);
     let (caller, notes) = (channel.receive_descriptor()?, channel.receive_descriptor()?);
     _ = proxy.read_to_end(&mut Vec::new());
-    Session::take_over(caller.into(), Notes::read(notes)?, Jobs::new(Agent::new(agent)).into())
+    // Only one of those who stand by may serve. The other finds the socket shut down. A lock and
+    // an offset belong to an open file, so each needs its own.
+    let notes = File::open(format!("/proc/self/fd/{}", notes.as_raw_fd()))?;
+    notes.lock()?;
+    Session::take_over(caller.into(), Notes::read(&notes)?, Jobs::new(Agent::new(agent)).into())
+}
+
+/// Stands by in a process of its own, in case the agent is down when the proxy dies. Standard input
+/// is the connection to the proxy.
+pub fn run_stand_by(agent: PathBuf) -> io::Result<()> {
+    stand_by(&io::stdin().as_fd().try_clone_to_owned()?.into(), agent)
 }
 
 /// Gives the socket the owner and mode of libvirtd's, so that whoever cannot open that one gets the
