@@ -8,11 +8,16 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use decant_api::agent::Attempt;
 use decant_libvirt::{Connection, Domain, Uuid};
+use decant_vmm::libvirt::Libvirt;
+
+const PREFIX: &str = "decant-grant-";
+/// Far longer than a source waits for the answer to the request that a grant is for.
+const LIFETIME: Duration = Duration::from_secs(1800);
 
 /// It includes a login by ssh.
 const VIRSH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,13 +29,13 @@ pub fn of(attempt: &Attempt) -> Domain {
     let Attempt { id, ticket, vm, epoch, source, .. } = attempt;
     let domain = vm.domain().map(|settings| settings.uuid);
     let text = serde_json::json!(["decant grant", id, ticket, vm.name, domain, epoch, source]);
-    Domain { name: format!("decant-grant-{id}"), uuid: hash(&text.to_string()) }
+    Domain { name: format!("{PREFIX}{id}"), uuid: hash(&text.to_string()) }
 }
 
 /// The grant for one request about a migration that libvirt makes.
 pub fn of_ticket(ticket: &str) -> Domain {
     let uuid = hash(&format!("decant request {ticket}"));
-    Domain { name: format!("decant-grant-{uuid}"), uuid }
+    Domain { name: format!("{PREFIX}{uuid}"), uuid }
 }
 
 pub fn new_ticket() -> String {
@@ -47,6 +52,42 @@ pub fn take(connection: &mut Connection, grant: &Domain) -> Result<bool, decant_
     match connection.undefine(grant) {
         Err(error) if error.is_no_domain() => Ok(false),
         outcome => outcome.map(|()| true),
+    }
+}
+
+/// Removes the grants that a source could not withdraw, since it died or was cut off.
+#[derive(Default)]
+pub struct Sweeper {
+    /// The grants that the last look found, and when that was.
+    last: Option<(Instant, Vec<Domain>)>,
+}
+
+impl Sweeper {
+    /// Call it often. It looks once in a [`LIFETIME`].
+    pub fn sweep(&mut self, libvirt: &Libvirt) -> Result<(), decant_libvirt::Error> {
+        for grant in self.stale(Instant::now(), || libvirt.connect()?.all_domains())? {
+            let mut connection = libvirt.connect()?;
+            // A domain that only has such a name has more than a grant's memory.
+            if connection.memory_mib(&grant)? <= 1 {
+                take(&mut connection, &grant)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn stale<E>(
+        &mut self,
+        now: Instant,
+        list: impl FnOnce() -> Result<Vec<Domain>, E>,
+    ) -> Result<Vec<Domain>, E> {
+        if self.last.as_ref().is_some_and(|(at, _)| now < *at + LIFETIME) {
+            return Ok(Vec::new());
+        }
+        let mut grants = list()?;
+        grants.retain(|it| it.name.starts_with(PREFIX));
+        let earlier = self.last.replace((now, grants.clone())).map(|it| it.1).unwrap_or_default();
+        grants.retain(|it| earlier.contains(it));
+        Ok(grants)
     }
 }
 
@@ -161,6 +202,20 @@ fn first_label(output: String) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn x16_only_a_grant_that_has_outlasted_its_request_is_stale() {
+        let (mut sweeper, start) = (Sweeper::default(), Instant::now());
+        let [old, new] = ["old", "new"].map(of_ticket);
+        let web = Domain { name: "web".into(), uuid: hash("web") };
+        let mut stale = |after, all: &[&Domain]| {
+            let list = || Ok::<_, ()>(all.iter().copied().cloned().collect());
+            sweeper.stale(start + after, list).unwrap()
+        };
+        assert_eq!(stale(Duration::ZERO, &[&web, &old]), []);
+        assert_eq!(stale(LIFETIME / 2, &[&web, &old]), []);
+        assert_eq!(stale(LIFETIME, &[&web, &old, &new]), [old]);
+    }
 
     #[test]
     fn l1_a_domain_that_goes_between_two_runs_of_virsh_is_absent() {

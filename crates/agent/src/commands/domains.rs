@@ -31,6 +31,7 @@ impl Agent {
     /// Follows the host's domains for as long as the agent exists.
     pub fn keep_surveying(this: &Weak<Self>) {
         let (mut survey, mut trouble) = (None, None);
+        let mut grants = crate::grant::Sweeper::default();
         while let Some(agent) = this.upgrade() {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
             let began_us = agent.gate.watermark().clock_us;
@@ -51,6 +52,9 @@ impl Agent {
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
                 agent.seal_places(libvirt);
+                if let Err(error) = grants.sweep(libvirt) {
+                    tracing::warn!(%error, "cannot remove the grants that other hosts have left");
+                }
             }
             drop(agent);
             let interval = if outcome == Ok(true) { IDLE_INTERVAL } else { BUSY_INTERVAL };

@@ -1,0 +1,11 @@
+# X16. Grants stayed in libvirt for ever
+
+**Showed.** `proxy/soak.py 110203 420` ended with two `decant-grant-ID` definitions left after 144 moves. They harm no guest.
+
+**Cause.** A source withdraws its grant once. If it dies first, or the destination's libvirtd is away just then, nobody does. Which of these happened was not traced.
+
+**Fix.** Each agent lists its host's grants every 30 minutes, and removes those that the last list had too.
+
+**Cost.** A grant can stay for an hour, or longer if that agent keeps restarting. So a short soak may still count some.
+
+**Test.** `x16_only_a_grant_that_has_outlasted_its_request_is_stale` covers the choice. The removal was run once by hand, with a shorter interval.
