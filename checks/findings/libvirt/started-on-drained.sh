@@ -14,6 +14,8 @@ refuses() {
 }
 is_drained() { decant host list | grep -Eq '^a +drained +0'; }
 refuses
+v b migrate --live --p2p db qemu+tcp://a/system 2>&1 | tee "$W/said"
+grep -q 'decant has drained' "$W/said" && await 60 advances b db || bug "libvirt's own migration to it is not refused cleanly"
 end "${LIBVIRTD[a]}"; start_libvirtd a; refuses ", once libvirtd has restarted"
 end "${AGENT[a]}"; starts || bug "a dead agent keeps a domain from starting"
 is_silent() { ! is_drained; }; await 60 is_silent || fail "the agent is not missed"
