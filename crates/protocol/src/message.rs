@@ -27,7 +27,8 @@ pub const SHARING: &str = "sharing";
 pub enum ToDestination {
     /// Asks for a `Pong`. It is a keepalive, and measures the RTT.
     Ping,
-    /// The source's step, and why if it has given up. `Committed` is the commit.
+    /// The source's step, and why if it has given up. `Committed` is the commit. A source whose copy
+    /// is held says `Pausing` with a reason, which ends only an arrival that has no commit.
     Step(source::Step, Option<Reason>),
     /// These pages are not holes, so the destination should allocate their memory ahead of the
     /// streams.

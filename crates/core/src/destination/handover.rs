@@ -145,6 +145,10 @@ impl Handover {
 
             // A guest that has all its pages no longer needs the source, whatever becomes of that.
             Input::Heard(..) if self.is_independent() => {}
+            // A held source will never send its commit again. Its guest is paused until this host renounces.
+            Input::Heard(Peer::Pausing, Some(reason)) if self.step != Step::Running => {
+                self.end_for(Event::Failed, Cause::PeerGaveUp(reason));
+            }
             Input::Heard(peer, reason) => {
                 self.is_committed |= peer == Peer::Committed;
                 self.end_for(Event::Heard(peer), Cause::from_peer(reason));

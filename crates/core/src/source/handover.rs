@@ -349,6 +349,7 @@ impl Handover {
         self.act(Action::Save);
         if self.step == Step::InDoubt && self.vmm != Vmm::Absent {
             self.ending = Ending::Held;
+            self.tell();
         } else {
             self.finish();
         }
@@ -385,7 +386,12 @@ impl Handover {
     }
 
     fn tell(&mut self) {
-        if !self.step.is_over() {
+        if self.is_serving_held() {
+            // A repeated commit could race with an operator who resumes this copy. And `InDoubt` would end the
+            // session of a guest in postcopy, or in the first release the guest.
+            let gave_up = ToDestination::Step(Step::Pausing, Some(self.cause.reason()));
+            self.outputs.push_back(Output::Send(gave_up));
+        } else if !self.step.is_over() {
             let reason = self.pages_lost.as_ref().map(Cause::reason);
             let step = if reason.is_some() { Step::Lost } else { self.step };
             self.outputs.push_back(Output::Send(ToDestination::Step(step, reason)));

@@ -7,6 +7,7 @@ use decant_core::destination::{Action, Handover, Input, Output};
 use decant_core::recovery::{self, Ram, Step as Recorded};
 use decant_core::{Cause, LocalState};
 use decant_protocol::handover::destination::{Found, Step};
+use decant_protocol::handover::source;
 use decant_protocol::handshake::Refusal;
 use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::{Fill, Run};
@@ -240,6 +241,12 @@ impl World {
                     assert_eq!(this.runner().handover, before, "a whole guest needs no source");
                     self.rare = peer.is_over().then_some(Rare::OutlivedItsSource);
                 }
+            }
+            Packet::GaveUp => {
+                let before = this.runner().handover.clone();
+                this.handle(Input::Heard(source::Step::Pausing, Some(Cause::Restarted.reason())));
+                let after = &this.runner().handover;
+                assert!(before.step() != Step::Running || *after == before, "it has the commit");
             }
             Packet::State => this.handle(Input::State(Vec::new())),
             _ => unreachable!("{packet:?} is not for the destination"),

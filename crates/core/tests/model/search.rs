@@ -173,6 +173,6 @@ fn is_spent(world: &World, packet: &Packet) -> bool {
             use there_table::{Event, Step};
             Step::ALL.into_iter().all(|step| step.on(Event::Heard(peer)) == (step, None))
         }
-        Packet::Pages(_) | Packet::State => false,
+        Packet::Pages(_) | Packet::State | Packet::GaveUp => false,
     }
 }

@@ -379,6 +379,7 @@ impl World {
 fn packet(message: ToDestination) -> Packet {
     match message {
         ToDestination::State(_) => Packet::State,
+        ToDestination::Step(Step::Pausing, Some(_)) => Packet::GaveUp,
         ToDestination::Step(step, _) => Packet::SourceStep(step),
         _ => unreachable!("a handover does not send {message:?}"),
     }

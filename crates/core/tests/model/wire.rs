@@ -14,6 +14,8 @@ pub enum Packet {
     Pages(Frame),
     State,
     SourceStep(source::Step),
+    /// `Pausing` with a reason, which a held source says.
+    GaveUp,
     DestinationStep(destination::Step),
     /// With the pages whose deltas were refused.
     Placed(StreamId, BatchId, Vec<Page>),
@@ -36,7 +38,7 @@ impl Packet {
     }
 
     pub fn is_handover(&self) -> bool {
-        matches!(self, Self::State | Self::SourceStep(_) | Self::DestinationStep(_))
+        matches!(self, Self::State | Self::GaveUp | Self::SourceStep(_) | Self::DestinationStep(_))
     }
 
     /// Whether it carries pages, as opposed to a verdict on them.

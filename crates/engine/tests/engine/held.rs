@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use decant_api::{Phase, Postcopy};
+use decant_api::{Phase, Postcopy, VmOutcome};
 use decant_engine::LocalState;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{Hello, Lane};
@@ -80,8 +80,7 @@ fn a_destination_that_never_got_the_commit_ends_though_the_held_source_answers()
 
 /// The held source is back some 7 s before the destination's wait ends, and the guest is paused meanwhile.
 #[test]
-#[should_panic(expected = "it waited out its timeout")]
-fn known_issue_i10_a_held_source_that_is_back_ends_its_destinations_wait() {
+fn i10_a_held_source_that_is_back_ends_its_destinations_wait() {
     let (mut pair, healed) = (with_every_page_missing(), Flag::default());
     let moves = held_after(0, &mut pair, cut_at(is_commit, &healed));
     healed.raise();
@@ -89,6 +88,8 @@ fn known_issue_i10_a_held_source_that_is_back_ends_its_destinations_wait() {
     let failure = moves.into.migration().failure;
     let timed_out = failure.filter(|it| it.message.contains("within 10s"));
     assert_eq!(timed_out, None, "it waited out its timeout");
+    assert_eq!(moves.into.migration().failure.unwrap().vm_outcome, VmOutcome::Stayed);
+    assert!(!pair.new.has_run().unwrap() && pair.old.is_alive());
 }
 
 /// A source in doubt still has every page.
