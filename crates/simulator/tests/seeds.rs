@@ -36,8 +36,7 @@ fn no_promise_is_broken_by_the_seeds_that_once_lost_a_vm() {
 /// Without failover a session ends 3 s after its urgent connection has stalled. On a slow link that is too
 /// soon for sixteen streams to time out in turn, and for a replacement to be given longer.
 #[test]
-#[should_panic(expected = "the move has not ended")]
-fn known_issue_k23_no_session_with_an_old_peer_lasts_long_enough_for_a_slow_frame() {
+fn k23_a_slow_frame_reaches_an_old_peer_though_each_session_is_short() {
     let summary = simulate(1_300_343_203..1_300_343_204, 1, 1);
     assert!(summary.ok, "{summary}");
 }

@@ -136,13 +136,13 @@ impl Sessions {
         restart: Restart,
         now: Instant,
     ) -> StreamId {
-        if let Some(old) = self.current.take() {
-            self.next_id = old.pool.next_id();
-        }
+        self.next_id = self.pool().map_or(self.next_id, Pool::next_id);
+        let mut pool = Pool::new(self.next_id, self.streams, can_fail_over, setup, now);
+        self.pool().inspect(|last| pool.take_over_from(last));
         // They concern the old session.
         self.outputs.clear();
         self.current = Some(Session {
-            pool: Pool::new(self.next_id, self.streams, can_fail_over, setup, now),
+            pool,
             dialing_since: Some(now),
             restart: Some((restart, now + FIRST_DIALS + FINALS_TIMEOUT)),
             control_error: None,

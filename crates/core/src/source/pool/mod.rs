@@ -114,6 +114,10 @@ pub struct Pool {
     acked_at: Instant,
     /// A batch has timed out with nothing acknowledged meanwhile, and nothing has been since.
     is_searching: bool,
+    /// Without failover: a timeout has closed a stream, and nothing has been acknowledged since.
+    may_be_slow: bool,
+    /// That was so when the last session ended, so the first batch has the longest timeout.
+    is_patient: bool,
     ticked_at: Instant,
     /// No timeout counts time from before this host's last freeze.
     thawed_at: Instant,
@@ -244,10 +248,17 @@ impl Pool {
             median_latency: MIN_STRAGGLER / 4,
             acked_at: now,
             is_searching: false,
+            may_be_slow: false,
+            is_patient: false,
             ticked_at: now,
             thawed_at: now,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Without failover, each session may end before any of its replacements has been tried.
+    pub(super) fn take_over_from(&mut self, last: &Self) {
+        self.is_patient = last.may_be_slow;
     }
 
     pub(super) fn poll_action(&mut self) -> Option<Action> {
@@ -274,7 +285,8 @@ impl Pool {
         if let Some(id) = self.stalled_urgent.take().filter(|id| self.open.contains_key(id)) {
             self.stall(id, now);
         }
-        let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
+        let least = if self.is_patient { MAX_BATCH_TIMEOUT } else { MIN_BATCH_TIMEOUT };
+        let batch_timeout = (4 * self.latest_latency).clamp(least, MAX_BATCH_TIMEOUT);
         if self.guest == Guest::Running {
             self.precopy_timeout = batch_timeout;
         } else if self.is_overdue {
@@ -306,8 +318,11 @@ impl Pool {
             let needs_ping = member.may_hold_answers && is_unwatched;
             // Without failover a timeout closes the stream, so no late acknowledgement would lengthen it.
             // If a replacement times out too, the link may only be slow.
-            if is_batch_late && member.is_on_probation && !self.can_fail_over {
-                self.latest_latency = MAX_BATCH_TIMEOUT;
+            if is_batch_late && !self.can_fail_over {
+                (self.may_be_slow, self.is_patient) = (true, false);
+                if member.is_on_probation {
+                    self.latest_latency = MAX_BATCH_TIMEOUT;
+                }
             }
             if is_pong_late && id == self.control {
                 self.lose_control(now);
@@ -452,6 +467,7 @@ impl Pool {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
         (self.acked_at, self.is_searching) = (now, false);
+        (self.may_be_slow, self.is_patient) = (false, false);
         let is_no_help = stream == self.control && self.crawl().is_some_and(|it| 4 * latency > it);
         let is_straggler = latency > self.straggler_latency() || is_no_help;
         // Steps of one size up and down find the median, whatever the stragglers take.

@@ -304,3 +304,17 @@ fn without_failover_a_slow_link_does_not_lose_one_replacement_after_another() {
     };
     assert_eq!((0..10).position(is_delivered), Some(2));
 }
+
+#[test]
+fn without_failover_a_session_that_follows_one_of_timeouts_waits_longer_but_only_once() {
+    let [mut last, mut rig] = [16; 2].map(Rig::with_streams);
+    (last.pool.can_fail_over, rig.pool.can_fail_over) = (false, false);
+    last.deliver(STREAM, 1500);
+    rig.pool.take_over_from(&last.pool);
+    rig.send(STREAM);
+    rig.run(2900);
+    assert_eq!(rig.closed(), []);
+    rig.run(200);
+    rig.deliver(StreamId(3), 400);
+    assert_eq!(rig.closed(), [STREAM, StreamId(3)]);
+}
