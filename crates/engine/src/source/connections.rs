@@ -90,15 +90,20 @@ impl Machine {
     /// Waits while TCP delivers what the sockets still hold. A late acknowledgement settles a batch whose
     /// retransmission is still on its way, and the device state would share a slow link with all those.
     ///
-    /// It returns how many are `stuck`, for the next call. A wait for those in each round would keep the rounds
+    /// It keeps those that are `stuck` for the next call. A wait for them in each round would keep the rounds
     /// from getting shorter.
-    pub fn await_empty_sockets(&self, min_rtt: Duration, stuck: usize) -> usize {
+    pub fn await_empty_sockets(&self, min_rtt: Duration, stuck: &mut StuckSockets) {
         let mut emptying = Emptying::new(min_rtt, stuck, Instant::now());
         loop {
-            let senders = self.lock().senders();
-            let held = Vec::from_iter(senders.iter().map(|it| it.queues().unacknowledged));
-            if !emptying.goes_on(&held, Instant::now()) {
-                return emptying.stuck;
+            let sockets =
+                Vec::from_iter(self.lock().sockets.iter().map(|(&id, it)| (id, it.sender.clone())));
+            let fills = sockets.into_iter().map(|(id, sender)| Fill {
+                id,
+                held: sender.queues().unacknowledged,
+                delivered: sender.traffic().delivered,
+            });
+            if !emptying.goes_on(&Vec::from_iter(fills), Instant::now()) {
+                return;
             }
             std::thread::sleep(TICK / 10);
         }
@@ -219,32 +224,43 @@ impl Connections {
     }
 }
 
+/// The sockets that did not empty, and how many bytes TCP had delivered on each by then.
+pub type StuckSockets = BTreeMap<StreamId, u64>;
+
+/// How many bytes a socket holds, and how many TCP has delivered on it.
+struct Fill {
+    id: StreamId,
+    held: usize,
+    delivered: u64,
+}
+
 /// Decides for how long to wait for the sockets to empty. It reads no clock.
-struct Emptying {
+struct Emptying<'a> {
     /// The least that they have held together, and since when.
     least: (usize, Instant),
-    /// How many are known not to empty.
-    stuck: usize,
+    stuck: &'a mut StuckSockets,
     patience: Duration,
     deadline: Instant,
 }
 
-impl Emptying {
-    fn new(min_rtt: Duration, stuck: usize, now: Instant) -> Self {
+impl<'a> Emptying<'a> {
+    fn new(min_rtt: Duration, stuck: &'a mut StuckSockets, now: Instant) -> Self {
         let patience = 5 * TICK + 2 * min_rtt;
         Self { least: (usize::MAX, now), stuck, patience, deadline: now + MAX_EMPTYING }
     }
 
-    /// Takes the bytes that each socket holds. Stuck sockets leave the link free, and so does one slow one.
-    fn goes_on(&mut self, held: &[usize], now: Instant) -> bool {
-        let busy = || held.iter().filter(|&&bytes| bytes > EMPTY_SOCKET_BYTES);
-        if busy().sum::<usize>() < self.least.0 {
-            self.least = (busy().sum(), now);
+    /// Stuck sockets leave the link free, and so does one slow one. One is stuck only until it delivers again.
+    fn goes_on(&mut self, sockets: &[Fill], now: Instant) -> bool {
+        let busy = || sockets.iter().filter(|it| it.held > EMPTY_SOCKET_BYTES);
+        let held = busy().map(|it| it.held).sum();
+        if held < self.least.0 {
+            self.least = (held, now);
         }
-        if busy().count() < self.stuck || now >= self.least.1 + self.patience {
-            self.stuck = busy().count();
-        }
-        busy().count() > self.stuck + 1 && now < self.deadline
+        let have_stopped = now >= self.least.1 + self.patience;
+        let stuck =
+            busy().filter(|it| have_stopped || self.stuck.get(&it.id) == Some(&it.delivered));
+        *self.stuck = stuck.map(|it| (it.id, it.delivered)).collect();
+        busy().count() > self.stuck.len() + 1 && now < self.deadline
     }
 }
 
@@ -262,26 +278,42 @@ mod tests {
 
     /// How many ms the switchover waits for sockets of 100 kB that lose so many bytes each ms.
     fn wait_ms(rates: &[usize]) -> usize {
-        wait(rates, 0).0
+        wait(rates, 0, &mut StuckSockets::new()).0
     }
 
-    /// The same if so many are known to be stuck, and how many are afterwards.
-    fn wait(rates: &[usize], stuck: usize) -> (usize, usize) {
+    /// The same if each has `delivered` so much and some are known to be stuck, and how many are afterwards.
+    fn wait(rates: &[usize], delivered: usize, stuck: &mut StuckSockets) -> (usize, usize) {
         let start = Instant::now();
         let mut emptying = Emptying::new(Duration::ZERO, stuck, start);
         let is_over = |&ms: &usize| {
-            let held = rates.iter().map(|rate| 100_000_usize.saturating_sub(rate * ms));
-            !emptying.goes_on(&Vec::from_iter(held), start + Duration::from_millis(ms as u64))
+            let fills = (0..).zip(rates).map(|(id, rate)| {
+                let gone = 100_000.min(rate * ms);
+                Fill {
+                    id: StreamId(id),
+                    held: 100_000 - gone,
+                    delivered: (delivered + gone) as u64,
+                }
+            });
+            !emptying.goes_on(&Vec::from_iter(fills), start + Duration::from_millis(ms as u64))
         };
-        ((0..60_000).find(is_over).unwrap(), emptying.stuck)
+        ((0..60_000).find(is_over).unwrap(), stuck.len())
     }
 
     #[test]
     fn only_one_round_waits_for_sockets_that_are_stuck() {
-        assert_eq!(wait(&[0; 14], 0), (100, 14));
-        assert_eq!(wait(&[0; 14], 14), (0, 14));
-        assert_eq!(wait(&[0, 0, 100, 100], 2), (919, 2));
-        assert_eq!(wait(&[], 14), (0, 0));
+        let stuck = &mut StuckSockets::new();
+        assert_eq!(wait(&[0; 14], 0, stuck), (100, 14));
+        assert_eq!(wait(&[0; 14], 0, stuck), (0, 14));
+        assert_eq!(wait(&[], 0, stuck), (0, 0));
+        assert_eq!(wait(&[0, 0], 0, stuck), (100, 2));
+        assert_eq!(wait(&[0, 0, 100, 100], 0, stuck), (919, 2));
+    }
+
+    #[test]
+    fn c14_sockets_that_were_stuck_once_are_waited_for_when_they_deliver_again() {
+        let stuck = &mut StuckSockets::new();
+        assert_eq!(wait(&[0; 16], 0, stuck), (100, 16));
+        assert_eq!(wait(&[100; 16], 500_000, stuck), (919, 0));
     }
 
     #[test]

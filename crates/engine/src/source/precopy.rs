@@ -15,7 +15,7 @@ use decant_protocol::message::ToDestination;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
 use decant_vmm::Vmm;
 
-use super::connections::Machine;
+use super::connections::{Machine, StuckSockets};
 use super::deltas::Encoder;
 use super::dialer::Dialer;
 use super::outbox::{DirtySnapshot, Outbox, Totals};
@@ -78,7 +78,7 @@ pub struct Precopy<'a> {
     this: &'a Move,
     outbox: &'a Outbox,
     machine: &'a Machine,
-    stuck_sockets: usize,
+    stuck_sockets: StuckSockets,
     flow: &'a Flow,
     throttle: &'a Throttle,
     deltas: Option<&'a Encoder>,
@@ -135,7 +135,7 @@ pub fn run(
         this,
         outbox,
         machine,
-        stuck_sockets: 0,
+        stuck_sockets: StuckSockets::new(),
         flow,
         throttle,
         deltas,
@@ -165,7 +165,7 @@ pub fn run(
     while !outbox.await_acks(Duration::ZERO) {}
     // With postcopy forbidden that came before the forecast, which a wait would now falsify.
     if this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested() {
-        machine.await_empty_sockets(flow.min_rtt(), 0);
+        machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
     }
     flow.await_drained_link();
     Ok(reason)
@@ -221,8 +221,7 @@ impl Precopy<'_> {
         let patience = 2 * self.flow.min_rtt() + goal.min(MAX_ACK_WAIT);
         let straggling = round_over && is_promised && !self.outbox.await_acks(patience);
         if round_over && is_promised && !straggling {
-            self.stuck_sockets =
-                self.machine.await_empty_sockets(self.flow.min_rtt(), self.stuck_sockets);
+            self.machine.await_empty_sockets(self.flow.min_rtt(), &mut self.stuck_sockets);
         }
         let (elapsed, round) = (self.began.elapsed(), self.round);
         let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
