@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use decant_api::{MigrationId, Parameters};
 use decant_core::Cause;
+use decant_protocol::cast::floor;
 use decant_protocol::handshake::Refusal;
 
 use crate::net;
@@ -66,8 +67,10 @@ pub enum Error {
     Connection(#[from] net::Error),
     /// Precopy does not converge, and postcopy is forbidden.
     #[error(
-        "precopy does not converge: after {rounds} rounds the downtime would still be {downtime:.0?}, of \
-         which the guest's size and the path take {fixed:.0?}; allow postcopy, a longer downtime or more throttling"
+        "precopy does not converge: after {rounds} rounds the downtime would still be {:?}, of \
+         which the guest's size and the path take {:?}; allow postcopy, a longer downtime or more throttling",
+        rounded_up(*.downtime),
+        rounded_up(*.fixed)
     )]
     NotConverging {
         /// Rounds tried.
@@ -83,6 +86,11 @@ pub enum Error {
          check the path and the destination's load, or allow postcopy"
     )]
     Straggling(u8),
+}
+
+/// To the ms. A downtime that just misses its goal must not read as one that meets it.
+fn rounded_up(time: Duration) -> Duration {
+    Duration::from_millis(floor((time.as_secs_f64() * 1e3).ceil()))
 }
 
 impl Error {
@@ -106,6 +114,20 @@ impl From<Error> for Cause {
                 Self::NotConverging(error.to_string())
             }
             _ => Self::Host(error.to_string()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_downtime_that_just_misses_its_goal_is_not_rounded_down_to_it() {
+        for (us, shown) in [(50_300, "be 51ms,"), (1_400_200, "be 1.401s,")] {
+            let (downtime, fixed) = (Duration::from_micros(us), Duration::ZERO);
+            let message = Error::NotConverging { rounds: 9, downtime, fixed }.to_string();
+            assert!(message.contains(shown), "{message}");
         }
     }
 }

@@ -32,6 +32,10 @@ const RUN_UP: Duration = Duration::from_millis(1);
 /// A round that lasts this many times the downtime limit is long enough to measure the link's rate.
 const LONG_ROUND_PAUSES: u32 = 4;
 
+/// On a slow link nearly every round ends with stragglers. In one that lasts this much more than a long
+/// round, neither the wait for them nor what the sockets still hold distorts its rates by much.
+const OUTLASTS_STRAGGLERS: Duration = Duration::from_secs(1);
+
 /// Throttling starts above this waste. Below it, a guest converges by itself.
 const MAX_WASTE: f64 = 0.9;
 
@@ -58,7 +62,9 @@ pub struct Never {
     /// The counters at the start of this round.
     base: PrecopyStats,
     rounds: u8,
+    /// The shortest forecast, and the shortest after a round with no stragglers.
     shortest: Duration,
+    shortest_settled: Duration,
     fruitless: u32,
 }
 
@@ -101,6 +107,7 @@ impl Never {
             base: PrecopyStats { missing, ..PrecopyStats::default() },
             rounds: 0,
             shortest: Duration::MAX,
+            shortest_settled: Duration::MAX,
             fruitless: 0,
         }
     }
@@ -119,7 +126,11 @@ impl Never {
         }
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
         self.rounds += 1;
-        if self.rounds == 1 || round.time >= LONG_ROUND_PAUSES * self.max_downtime {
+        let long_round = LONG_ROUND_PAUSES * self.max_downtime;
+        let is_measured = !now.straggling || round.time >= long_round + OUTLASTS_STRAGGLERS;
+        if self.rounds == 1
+            || round.time >= long_round && (is_measured || round.wire < self.link_rate)
+        {
             self.link_rate = round.wire;
         }
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
@@ -138,18 +149,32 @@ impl Never {
 
         let has_gained = downtime.mul_f64(1.05) < self.shortest;
         self.shortest = self.shortest.min(downtime);
+        if !now.straggling {
+            self.shortest_settled = self.shortest_settled.min(downtime);
+        }
         let speed = self.speed;
-        // A round that yielded the link or had a stalled stream says little about the guest.
-        let is_fair = !(now.yielded || now.straggling);
+        // A round that yielded the link, or mostly waited for a stalled stream, says little about the guest.
+        let is_fair = is_measured && !now.yielded;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
         let is_fruitless = is_fair && self.speed >= speed;
         self.fruitless = if has_gained { 0 } else { self.fruitless + u32::from(is_fruitless) };
         if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
-            return Decision::GiveUp { downtime: self.shortest, fixed };
+            return Decision::GiveUp { downtime: self.on_offer(downtime, now), fixed };
         }
         Decision::Continue
+    }
+
+    /// The downtime to give as the reason, after a round that forecast `latest`. It is within the limit
+    /// only if stragglers are in the way, since theirs is too short.
+    fn on_offer(&self, latest: Duration, now: &PrecopyStats) -> Duration {
+        match () {
+            () if now.straggling && self.shortest <= self.max_downtime => self.shortest,
+            // The limit has been raised since.
+            () if self.shortest_settled <= self.max_downtime => latest,
+            () => self.shortest_settled.min(latest),
+        }
     }
 
     /// How long the pages that are missing at the pause would take to send.
@@ -185,6 +210,7 @@ mod tests {
         link: fn(u32) -> (f64, bool),
         scan: Duration,
         rtt: Duration,
+        straggling: bool,
     }
 
     const OVERRUN: Model = Model {
@@ -194,6 +220,7 @@ mod tests {
         link: |_| (300e3, false),
         scan: Duration::from_millis(2),
         rtt: Duration::ZERO,
+        straggling: false,
     };
     const HOT: Model = Model { hot: 2e6, link: |_| (750e3, false), ..OVERRUN };
 
@@ -205,6 +232,7 @@ mod tests {
         /// The least share of its writes that the guest made in any round.
         worst: f64,
         peak_percent: u8,
+        rounds: u32,
     }
 
     impl Outcome {
@@ -228,12 +256,14 @@ mod tests {
             now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
             (now.elapsed, now.sent) = (now.elapsed + time, now.sent + sent);
             (now.missing, now.yielded) = (missing as u64, yielded);
+            // On a slow link, the rounds that fill the sockets.
+            now.straggling = model.straggling && sent > 200;
             worst = worst.min(writes / model.writes);
             let decision = policy.decide(&now);
             peak_percent = peak_percent.max(policy.throttle_percent());
             if decision != Decision::Continue {
                 let downtime = 1e3 * (missing / link + (2 * scan + rtt * 3 / 2).as_secs_f64());
-                return Outcome { decision, downtime, worst, peak_percent };
+                return Outcome { decision, downtime, worst, peak_percent, rounds: round };
             }
         }
         unreachable!()
@@ -293,6 +323,60 @@ mod tests {
         let link = |round| if round < 30 { (50e3, true) } else { (750e3, false) };
         let outcome = run_with_defaults(Model { link, ..HOT });
         assert!(outcome.keeps_to(50.0) && outcome.peak_percent == 0, "{outcome:?}");
+    }
+
+    /// 20 Mbit/s.
+    const SLOW: Model = Model {
+        hot: 15e3,
+        writes: 2e3,
+        flat_out: 2e3,
+        link: |_| (600.0, false),
+        straggling: true,
+        ..OVERRUN
+    };
+
+    #[test]
+    fn c18_a_guest_on_a_slow_link_is_throttled_or_given_up_though_its_rounds_straggle() {
+        let outcome = run_with_defaults(SLOW);
+        assert!(outcome.keeps_to(50.0) && outcome.rounds < 40, "{outcome:?}");
+        let outcome = run(SLOW, Parameters { max_throttle_percent: 0, ..Parameters::default() });
+        assert!(outcome.decision != Decision::Continue && outcome.rounds < 15, "{outcome:?}");
+    }
+
+    /// Each round is its ms, the pages sent, the pages missing after it, and whether it straggled.
+    fn decide_after(rounds: impl IntoIterator<Item = (u64, u64, u64, bool)>) -> Decision {
+        let parameters = Parameters { max_throttle_percent: 0, ..Parameters::default() };
+        let mut policy = Never::new(parameters, 6000);
+        let mut now = PrecopyStats { round_over: true, ..PrecopyStats::default() };
+        let mut decisions = rounds.into_iter().map(|(ms, sent, missing, straggling)| {
+            now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
+            (now.elapsed, now.sent) = (now.elapsed + Duration::from_millis(ms), now.sent + sent);
+            (now.missing, now.straggling) = (missing, straggling);
+            policy.decide(&now)
+        });
+        decisions.find(|it| *it != Decision::Continue).unwrap_or(Decision::Continue)
+    }
+
+    /// The second round only fills the sockets, at ten times the link's rate.
+    const FILLED: [(u64, u64, u64, bool); 2] =
+        [(10_000, 6000, 1500, false), (250, 1500, 120, true)];
+
+    #[test]
+    fn c18_the_downtime_that_is_given_as_the_reason_is_not_a_straggling_rounds() {
+        let decision = decide_after(FILLED.into_iter().chain([(200, 120, 120, false); 20]));
+        let Decision::GiveUp { downtime, .. } = decision else { panic!("{decision:?}") };
+        assert!((300..310).contains(&downtime.as_millis()), "{downtime:?}");
+    }
+
+    #[test]
+    fn c18_the_rate_at_which_the_sockets_fill_is_not_taken_for_the_links() {
+        let decision = decide_after(FILLED.into_iter().chain([(190, 120, 110, false)]));
+        assert_eq!(decision, Decision::Continue, "110 pages take 180 ms");
+    }
+
+    #[test]
+    fn short_rounds_that_wait_for_a_stalled_stream_are_not_held_against_the_guest() {
+        assert_eq!(decide_after([(300, 600, 600, true); 100]), Decision::Continue);
     }
 
     #[test]
