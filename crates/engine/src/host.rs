@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use decant_api::agent::Attempt;
@@ -46,6 +46,8 @@ pub struct Host {
     pub listener: TcpListener,
     /// Whether the listener's connections are accepted yet.
     pub is_open: Arc<AtomicBool>,
+    /// How many of them have been dropped for lack of a thread.
+    pub dropped_callers: Arc<AtomicUsize>,
     pub link: Link,
     pub cpus: Cpus,
     /// See [`Engine::guard_with`](crate::Engine::guard_with).
@@ -70,6 +72,7 @@ impl Host {
             settings,
             listener,
             is_open: Arc::default(),
+            dropped_callers: Arc::default(),
             guard_arguments: OnceLock::new(),
             moves: Mutex::default(),
         })

@@ -191,6 +191,14 @@ impl Destination {
         Ok(id)
     }
 
+    /// This host has had no thread for a caller. That may have been the source, so no guest dies for it.
+    pub fn on_caller_dropped(&mut self) {
+        if self.handover.step() == Step::Running {
+            self.was_heard = true;
+            self.idle.on_progress();
+        }
+    }
+
     /// A connection has a kernel at one end that cannot cap TCP's backoff.
     pub fn on_uncapped_rto(&mut self) {
         self.is_rto_capped = false;

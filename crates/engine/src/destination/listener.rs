@@ -1,6 +1,7 @@
 //! Accepts migration connections, authenticates them, and passes each to its migration.
 
 use std::net::{IpAddr, Shutdown, TcpStream};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -64,6 +65,7 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
         if !slot.enter() {
             continue;
         }
+        let dropped_callers = &host.dropped_callers;
         let (host, arrivals) = (host.clone(), arrivals.clone());
         let thread = decant_threads::spawn("receive", move || {
             let is_any_spared = || {
@@ -80,6 +82,7 @@ pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
         });
         // A source dials again.
         if let Err(error) = thread {
+            dropped_callers.fetch_add(1, Relaxed);
             tracing::warn!(%from, %error, "dropped a connection");
         }
     }

@@ -2,7 +2,7 @@
 //! waits for the VMM, which may itself be waiting for a page.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -42,6 +42,8 @@ pub struct Runner {
     queue: Queue,
     link: Link,
     is_open: Arc<AtomicBool>,
+    /// The host's count, and what it was at the last reading.
+    dropped_callers: (Arc<AtomicUsize>, usize),
     arrivals: Arrivals,
     this: Move,
     machine: Arc<Machine>,
@@ -76,6 +78,7 @@ impl Runner {
             queue: reserved.queue,
             link: host.link.clone(),
             is_open: host.is_open.clone(),
+            dropped_callers: (host.dropped_callers.clone(), host.dropped_callers.load(Relaxed)),
             arrivals: arrivals.clone(),
             this,
             machine,
@@ -178,12 +181,16 @@ impl Runner {
     }
 
     /// Looks for what no thread reports.
-    fn take_readings(&self) {
+    fn take_readings(&mut self) {
         let is_alive = self.guest.as_ref().is_some_and(|guest| guest.vmm.is_alive());
         self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
         self.machine.read_traffic();
         if !is_alive {
             self.machine.with(|it| it.handle(Input::Failed(Cause::GuestExited), Instant::now()));
+        }
+        let dropped = self.dropped_callers.0.load(Relaxed);
+        if std::mem::replace(&mut self.dropped_callers.1, dropped) != dropped {
+            self.machine.with(|destination| destination.on_caller_dropped());
         }
         // While a restarted agent is still recovering its other VMs, no source can be heard.
         if self.is_open.load(Relaxed) {

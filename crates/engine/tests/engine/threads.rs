@@ -12,7 +12,8 @@ use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_thread_res_uid};
 
 use crate::handover::is_commit;
-use crate::pair::{Flag, Moves, Pair, loopback, until};
+use crate::pair::{Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback, until};
+use crate::progress::with_every_page_missing;
 use crate::wiretap::Fate;
 
 const WHY: &str = "cannot start a thread";
@@ -151,6 +152,38 @@ fn known_issue_y5_a_committed_move_that_loses_its_connections_needs_no_new_threa
     until("the move ends", || moves.out.migration().phase.is_over());
     let outcome = moves.out.migration().failure.map(|it| it.vm_outcome);
     assert_ne!(outcome, Some(VmOutcome::InDoubt), "a shortage of threads has cost the move");
+}
+
+#[test]
+fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout() {
+    let mut pair = with_every_page_missing();
+    pair.attempt.parameters.postcopy_timeout_ms = Some(SHORT_POSTCOPY_TIMEOUT_MS);
+    pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
+    limited(|| pair.destination.open()).unwrap();
+    let [resumed, is_cut, is_mended] = std::array::from_fn(|_| Flag::default());
+    let (resuming, mended) = (resumed.clone(), is_mended.clone());
+    *pair.new.on_resume.lock() = Some(Box::new(move |_| {
+        resuming.raise();
+        Ok(())
+    }));
+    let address = pair.tapped(move |frame| {
+        if frame.header.round == Round::FINAL && frame.has_data() {
+            resumed.wait("the destination has the commit");
+            if is_cut.raise() {
+                set_limit(Some(0));
+            }
+        }
+        if is_cut.is_raised() && !mended.is_raised() { Fate::Reset } else { Fate::Pass }
+    });
+    let moves = Moves { into: pair.receive(), out: pair.send(address) };
+    until("the source gives up", || moves.out.local_state() == LocalState::Held);
+    // Ample time for the destination's timeout too.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    is_mended.raise();
+    set_limit(None);
+    until("the destination is done", || moves.into.migration().phase.is_over());
+    assert_eq!(moves.into.migration().failure, None);
+    pair.assert_differs_in(&[]);
 }
 
 #[test]

@@ -93,6 +93,18 @@ fn a_source_that_is_heard_has_time_to_search_but_not_for_ever() {
 }
 
 #[test]
+fn y5_the_timeout_runs_only_from_the_last_caller_that_found_no_thread() {
+    let rig = Rig::new(2);
+    let ends_at = rig.now + Duration::from_secs(400);
+    let shortage = |rig: &mut Rig| {
+        if rig.now < ends_at {
+            rig.destination.on_caller_dropped();
+        }
+    };
+    assert_eq!(rig.lifetime(shortage).round(), 404.0);
+}
+
+#[test]
 fn a_frame_that_trickles_in_is_waited_for_but_not_for_ever() {
     let (mut rig, mut bytes) = (Rig::new(2), 0);
     let stream = rig.dial(0);
