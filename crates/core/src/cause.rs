@@ -28,7 +28,7 @@ pub enum Cause {
     /// The peer answers pings, but no page has got through for this long.
     #[error(
         "no page reached the destination for {0:.0?}, though small messages did; either the path \
-         drops large packets (check its MTU), or a host is too busy to copy pages"
+         drops large packets (check its MTU), other traffic fills the link, or a host is too busy to copy pages"
     )]
     Stalled(Duration),
     /// The source answers, but has not sent its commit.

@@ -61,6 +61,9 @@ pub struct Never {
     link_rate: f64,
     /// The counters at the start of this round.
     base: PrecopyStats,
+    /// When the latest sample was taken, and the length of this round's samples that yielded the link.
+    sampled: Duration,
+    yielded: Duration,
     rounds: u8,
     /// The shortest forecast, and the shortest after a round with no stragglers.
     shortest: Duration,
@@ -105,6 +108,8 @@ impl Never {
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
             base: PrecopyStats { missing, ..PrecopyStats::default() },
+            sampled: Duration::ZERO,
+            yielded: Duration::ZERO,
             rounds: 0,
             shortest: Duration::MAX,
             shortest_settled: Duration::MAX,
@@ -121,10 +126,13 @@ impl Never {
     }
 
     pub fn decide(&mut self, now: &PrecopyStats) -> Decision {
+        let sample = now.elapsed - std::mem::replace(&mut self.sampled, now.elapsed);
+        self.yielded += if now.yielded { sample } else { Duration::ZERO };
         if !now.round_over {
             return Decision::Continue;
         }
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
+        let has_yielded = 4 * std::mem::take(&mut self.yielded) > round.time;
         self.rounds += 1;
         let long_round = LONG_ROUND_PAUSES * self.max_downtime;
         let is_measured = !now.straggling || round.time >= long_round + OUTLASTS_STRAGGLERS;
@@ -153,8 +161,8 @@ impl Never {
             self.shortest_settled = self.shortest_settled.min(downtime);
         }
         let speed = self.speed;
-        // A round that yielded the link, or mostly waited for a stalled stream, says little about the guest.
-        let is_fair = is_measured && !now.yielded;
+        // A round that waited much for another move, or for a stalled stream, says little about the guest.
+        let is_fair = is_measured && !has_yielded;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
@@ -372,6 +380,20 @@ mod tests {
     fn c18_the_rate_at_which_the_sockets_fill_is_not_taken_for_the_links() {
         let decision = decide_after(FILLED.into_iter().chain([(190, 120, 110, false)]));
         assert_eq!(decision, Decision::Continue, "110 pages take 180 ms");
+    }
+
+    #[test]
+    fn c18_a_round_has_yielded_if_much_of_it_did_and_not_just_its_last_sample() {
+        for (yielding, is_throttled) in [(1..10, false), (10..11, true)] {
+            let mut policy = Never::new(Parameters::default(), 6000);
+            for second in 1..=10 {
+                let (elapsed, yielded) = (Duration::from_secs(second), yielding.contains(&second));
+                let (sent, missing, round_over) = (600 * second, 6000, second == 10);
+                let now = PrecopyStats::default();
+                policy.decide(&PrecopyStats { elapsed, yielded, sent, missing, round_over, ..now });
+            }
+            assert_eq!(policy.throttle_percent() > 0, is_throttled, "{yielding:?}");
+        }
     }
 
     #[test]
