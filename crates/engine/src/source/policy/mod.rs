@@ -154,6 +154,11 @@ impl Policy {
         }
     }
 
+    /// With postcopy forbidden: whether a decision to switch over is withdrawn, after so long a `wait`.
+    pub fn is_stale_after(&mut self, wait: Duration) -> bool {
+        self.never.is_stale_after(wait)
+    }
+
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.
     pub fn is_brief(&self) -> bool {
         matches!(self.reason, Some(Reason::Converged | Reason::GoalMet))

@@ -36,6 +36,13 @@ const LONG_ROUND_PAUSES: u32 = 4;
 /// round, neither the wait for them nor what the sockets still hold distorts its rates by much.
 const OUTLASTS_STRAGGLERS: Duration = Duration::from_secs(1);
 
+/// A round of fewer pages on the wire may pass in one burst of a shaper, however slow the link is.
+const BURST_PAGES: f64 = 256.0;
+
+/// A forecast is withdrawn at most so often, and only after a longer wait than this.
+const MAX_STALE_FORECASTS: u32 = 8;
+const MIN_STALE_WAIT: Duration = Duration::from_millis(20);
+
 /// Throttling starts above this waste. Below it, a guest converges by itself.
 const MAX_WASTE: f64 = 0.9;
 
@@ -59,6 +66,8 @@ pub struct Never {
     min_speed: f64,
     /// Whole pages a second that the link carried in the latest long round.
     link_rate: f64,
+    /// The most that it has been.
+    peak_link_rate: f64,
     /// The counters at the start of this round.
     base: PrecopyStats,
     /// When the latest sample was taken, and the length of this round's samples that yielded the link.
@@ -69,6 +78,7 @@ pub struct Never {
     shortest: Duration,
     shortest_settled: Duration,
     fruitless: u32,
+    stale_forecasts: u32,
 }
 
 /// What a round measured.
@@ -107,6 +117,7 @@ impl Never {
             speed: 1.0,
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
+            peak_link_rate: 0.0,
             base: PrecopyStats { missing, ..PrecopyStats::default() },
             sampled: Duration::ZERO,
             yielded: Duration::ZERO,
@@ -114,6 +125,7 @@ impl Never {
             shortest: Duration::MAX,
             shortest_settled: Duration::MAX,
             fruitless: 0,
+            stale_forecasts: 0,
         }
     }
 
@@ -140,6 +152,7 @@ impl Never {
             || round.time >= long_round && (is_measured || round.wire < self.link_rate)
         {
             self.link_rate = round.wire;
+            self.peak_link_rate = self.peak_link_rate.max(round.wire);
         }
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
@@ -174,6 +187,12 @@ impl Never {
         Decision::Continue
     }
 
+    pub fn is_stale_after(&mut self, wait: Duration) -> bool {
+        let is_late = wait > MIN_STALE_WAIT.max(self.max_downtime / 4);
+        self.stale_forecasts += u32::from(is_late);
+        is_late && self.stale_forecasts <= MAX_STALE_FORECASTS && self.rounds < Round::LAST.0
+    }
+
     /// The downtime to give as the reason, after a round that forecast `latest`. It is within the limit
     /// only if stragglers are in the way, since theirs is too short.
     fn on_offer(&self, latest: Duration, now: &PrecopyStats) -> Duration {
@@ -188,9 +207,13 @@ impl Never {
     /// How long the pages that are missing at the pause would take to send.
     fn sending_time(&self, round: &RoundRates, now: &PrecopyStats) -> Duration {
         let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
+        let is_burst =
+            round.wire > self.peak_link_rate && round.wire * round.time.as_secs_f64() < BURST_PAGES;
+        let sent =
+            if is_burst { round.sent * self.peak_link_rate / round.wire } else { round.sent };
         // A short round is mostly scans and round trips, so its rate is too low. The first round's
         // may be too high, since cold pages are often zero.
-        let rate = if self.rounds == 1 { self.link_rate } else { self.link_rate.max(round.sent) };
+        let rate = if self.rounds == 1 { self.link_rate } else { self.link_rate.max(sent) };
         Duration::from_secs_f64(SENDING_MARGIN * (now.missing as f64 + unseen) / rate.max(1.0))
     }
 
@@ -394,6 +417,20 @@ mod tests {
             }
             assert_eq!(policy.throttle_percent() > 0, is_throttled, "{yielding:?}");
         }
+    }
+
+    #[test]
+    fn c18_the_rate_of_a_shapers_burst_is_not_taken_for_the_links() {
+        let decision = decide_after([(10_000, 6000, 60, false), (10, 60, 50, false)]);
+        assert_eq!(decision, Decision::Continue, "50 pages take 83 ms");
+    }
+
+    #[test]
+    fn c18_a_forecast_is_withdrawn_after_a_long_wait_for_the_link_but_not_for_ever() {
+        let mut policy = Never::new(Parameters::default(), 0);
+        assert!(!policy.is_stale_after(Duration::from_millis(10)));
+        let is_stale = |_: &u32| policy.is_stale_after(Duration::from_millis(200));
+        assert_eq!((0..100).take_while(is_stale).count(), 8);
     }
 
     #[test]
