@@ -82,7 +82,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C11](bug-c11-control-fails-in-pause.md). One connection that failed in the pause failed the move.
 - [C12](bug-c12-trickling-destination-holds-the-link.md). A far or trickling destination kept other moves off the link.
 - [C13](bug-c13-full-connection-blocks-retransmissions.md). A trusted connection with no room blocked every retransmission.
-- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out. *Open.*
+- [C14](bug-c14-pause-on-a-full-link.md). On a slow link that is full, the handover could time out.
 - [C15](bug-c15-fetched-page-comes-last.md). A guest waited for its page until the whole postcopy had ended.
 - [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used.
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
@@ -167,7 +167,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
-- [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back. *Open.*
+- [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
 - [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.

@@ -20,5 +20,5 @@ The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a li
 **A fault of the fix.** With postcopy forbidden and two or more stuck streams, every round waited 100 ms for their sockets. So the rounds could not get shorter, and a guest that needed that stayed, as not converging.
 `without_the_fence_a_stragglers_copy_wins` showed it, in 8 runs of 8. Sockets that were stuck in one round are no longer waited for in the next (`only_one_round_waits_for_sockets_that_are_stuck`).
 
-**Second reader, of that.** It keeps only their number. So after one stall of 100 ms on every socket, later rounds of a move that forbids postcopy skip the wait, though those sockets now drain.
-That was shown on `Emptying` alone; no handover was seen to time out. It is still open, and has no test.
+**Second reader, of that.** It kept only their number. So after one stall of 100 ms on every socket, later rounds of a move that forbids postcopy skipped the wait, though those sockets drained again.
+No handover was seen to time out. A socket now counts as stuck only until TCP delivers on it: `c14_sockets_that_were_stuck_once_are_waited_for_when_they_deliver_again`.

@@ -4,8 +4,22 @@
 They had up to 101 rounds and 586 replaced streams, and one spent 210 s in a round. In the moves that completed, 12 of 21 and 21 of 32 pauses were over `--max-downtime`, by up to a second.
 Twice, at `7819d31` only, a move failed with "the downtime would still be 11ms", or 56, which was within its goal. No page was wrong.
 
-**Cause.** Not traced, and older commits were not tried. Probably a round that straggles or yields never counts as fruitless. The error gives the shortest forecast, which may be a straggling round's.
+**Cause.** On such a link nearly every round ends with stragglers, and such a round neither steered the throttle nor counted as fruitless. So a guest ran at full speed through 200 rounds of 25 s.
+A round was also excused if its last half second had yielded the link at all, and not if the rest of it had. A short straggling round only fills the sockets, so its rate was up to ten times the link's.
+It gave the 11 ms, and later forecasts that were too short. So did a round that fitted into one burst of the shaper. The round of 210 s was no fault: a guest of 192 MiB needs that at a third of this link.
 
-**Test.** None yet.
+**Fix.** A straggling round counts if it lasts a second more than four times the goal. A round has yielded if it was held back for over a quarter of its time, which the scheduler now measures.
+A short straggling round cannot raise the link's rate, nor a round of under 1 MiB exceed the best rate of a long one. The message gives a downtime that misses the goal, rounded up, or else blames the stragglers.
+The message for a move that got no page through for 10 s now names a full link too: TCP starved two moves for that long.
 
-**Still open.** All of it. No fix was tried.
+**Cost.** On a slow link guests are now throttled, and moves give up, as on a fast one.
+
+**Test.** The `c18_` tests in `engine/src/source/policy/never.rs`, `only_the_time_for_which_…` in `engine/src/link/tests/limits.rs`, and the one in `engine/src/error.rs`.
+
+**Still open.** The pause. The forecast leaves out the queue that other sources' sockets keep full, the wait of up to 0.25 s for it to drain, and the device state: `known_issue_c18_…` shows the first.
+With guests of 8 MiB, 19 of 25 pauses were over their goal, by up to 0.8 s, on a machine with a load of 150. Withdrawing a forecast after a long wait for the link was tried. It made the worst pauses shorter in one run and not in the next,
+and most still missed their goal, so it is not in use.
+
+A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, up to 200. On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
+With `--sizes 8` every move ended and the fleet came to rest, which it did not before.
+It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent twice ([C1](bug-c1-slow-link-livelock.md)), and a move can fail because its dials or the controller's calls do not get through.

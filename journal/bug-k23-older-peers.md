@@ -22,5 +22,7 @@ That stricter simulator found one more move that never ended (seed 950583965): a
 **Second reader.** A million runs found three more, in which the guest waited on a slow link until it was killed. Without failover a timeout closes its stream, so no late acknowledgement ever lengthened the timeout of 0.3 s,
 and every replacement was closed in mid-frame. Now a replacement that times out raises it to 3 s, until the next acknowledgement. That is the cost too, where replacements are dead:
 `without_failover_a_slow_link_does_not_lose_one_replacement_after_another`, and the seeds in `simulator/tests/seeds.rs`. A frame that takes over 3 s still never reaches such a peer. A second reader saw that test and the seeds fail without the change.
-Nor does a slow one if the urgent connection fails too, and ends each session before a replacement has been tried. The next million runs showed that once, and nothing else: `known_issue_k23_no_session_…`.
-Giving a first stream 3 s as well would make sixteen dead ones outlast the search. The simulator's old peer is today's code without failover; no old binary was run on such a link.
+
+The next million runs showed one more (seed 1300343203). The urgent connection failed too, and ended each session before a replacement had been tried. Now a session that follows one whose last batches all timed out
+gives its first batch 3 s. Only that one, or sixteen dead streams would outlast the search; so it costs 2.7 s a session at most: `without_failover_a_session_that_follows_…`, and that seed.
+The simulator's old peer is today's code without failover; no old binary was run on such a link.

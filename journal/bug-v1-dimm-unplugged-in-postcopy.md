@@ -31,6 +31,6 @@ No real VFIO device was tried.
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. That was [C14](bug-c14-pause-on-a-full-link.md).
 
-**Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit, which remains: 1 of 10 such moves timed out on the full link, and the VM stayed.
+**Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit: 1 of 10 such moves timed out on the full link, and the VM stayed. It has that set-up again since C14 was fixed.
 
 **Second reader.** Read the inherited job, and found no way to leave one behind but a rollback in mid-move. `unprotected-in-postcopy.sh` now waits until libvirtd has the job's connection, and not for two seconds.

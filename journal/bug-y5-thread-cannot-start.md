@@ -16,8 +16,13 @@ The controller aborted likewise at its next write to the store, and the proxy cu
 
 **Test.** `engine/tests/engine/threads.rs`, `life::an_agent_without_threads_…`, `a_controller_without_threads_…` in `fleet/tests/fake_agents.rs`, and `y5_…` in `proxy/src/tests.rs`.
 
-**Still open.** A new connection needs a thread on its destination, and a new session one on its source. So if a committed move loses all its connections during a shortage, the shortage counts as silence, towards the postcopy timeout.
-`known_issue_y5_…` shows it. No fix was built: it needs standby threads that strangers cannot take, though a connection names its move only after its handshake. The threads of the lost connections do end, which makes room unless another process takes it.
+**A shortage in postcopy.** Each new connection needs a thread on its destination. A move that lost all its connections during a shortage was charged that time as silence, and its guest was killed.
+Now each caller that is dropped for lack of a thread starts the timeout of every guest in postcopy afresh, since it may have been the source. So a source that is really lost is reported late if others call during a shortage.
+The two `y5_` tests in `core/src/destination/machine/tests.rs` and `engine/tests/engine/threads.rs` show it.
+
+**Still open.** That guest waits until there are threads, and its source's copy is `held` meanwhile: `known_issue_y5_…`. A fix needs standby threads that strangers cannot take, though a connection names its move only after its handshake.
+And a new session needs a thread on its source. Without one the source only answers fetches, so a guest that makes none is killed 20 s after its postcopy timeout. No fix was tried for that.
+The threads of the lost connections do end, which makes room unless another process takes it.
 
 **Second reader.** Read for work that waits behind a blocked call on the spare thread. A resume before the commit has nothing ahead of it. After the commit a resume can wait behind a dial, and a destination's kill behind a resume,
 each until that call's timeout or the next free thread. Neither lets a second copy run. Only the limit above was run.

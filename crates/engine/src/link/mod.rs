@@ -283,6 +283,11 @@ impl Flow {
         self.with(|scheduler, _| scheduler.take_yielded(self.id))
     }
 
+    /// For how long other migrations have kept this one off the link.
+    pub fn time_held(&self) -> Duration {
+        self.with(|scheduler, _| scheduler.time_held(self.id))
+    }
+
     /// The most bytes that a frame should have.
     pub fn frame_bytes(&self) -> usize {
         self.frame_bytes.load(Relaxed)

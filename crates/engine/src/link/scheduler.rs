@@ -102,6 +102,9 @@ struct Flow {
     remaining_bytes: u64,
     /// The flow has been held back since the last [`Scheduler::take_yielded`].
     has_yielded: bool,
+    /// For how long its frames have been held back in all, and since when one is.
+    held: Duration,
+    held_since: Option<Instant>,
 }
 
 impl Flow {
@@ -117,6 +120,10 @@ impl Flow {
 
     fn is_sending(&self, time: Duration, now: Instant) -> bool {
         self.is_backlogged(time, now) || now < self.last_frame + time
+    }
+
+    fn end_hold(&mut self, now: Instant) {
+        self.held += self.held_since.take().map_or(Duration::ZERO, |since| now - since);
     }
 
     fn is_in_long_postcopy(&self, now: Instant) -> bool {
@@ -171,6 +178,8 @@ impl Scheduler {
             queues: SocketQueues::default(),
             remaining_bytes: u64::MAX,
             has_yielded: false,
+            held: Duration::ZERO,
+            held_since: None,
         };
         self.flows.insert(self.last_flow, flow);
         self.last_flow
@@ -290,6 +299,7 @@ impl Scheduler {
             && self.on_path(own.to).any(|it| !it.is_urgent && it.last_frame > own.last_frame);
         let flow = self.flow(id);
         flow.waiting -= 1;
+        flow.end_hold(now);
         if !was_behind {
             flow.last_backlog = now;
         }
@@ -399,9 +409,11 @@ impl Scheduler {
 impl Scheduler {
     /// When a frame of `id` may go, or at least when to ask again.
     pub fn next_turn(&mut self, id: FlowId, now: Instant) -> Instant {
+        self.flow(id).end_hold(now);
         let flow = &self.flows[&id];
         if self.is_held_back(flow, now) {
-            self.flow(id).has_yielded = true;
+            let flow = self.flow(id);
+            (flow.has_yielded, flow.held_since) = (true, Some(now));
             return now + BACKLOG_LINGER;
         }
         let host_cap = self.cap.map(|_| self.cap_pacer.next());
@@ -420,6 +432,11 @@ impl Scheduler {
     /// Whether `id` has been held back since the last call.
     pub fn take_yielded(&mut self, id: FlowId) -> bool {
         std::mem::take(&mut self.flow(id).has_yielded)
+    }
+
+    /// For how long `id` has been held back in all.
+    pub fn time_held(&self, id: FlowId) -> Duration {
+        self.flows[&id].held
     }
 
     /// How long `id` can go without a new frame, and lose none of the rate that it may have.

@@ -268,17 +268,12 @@ impl Precopy<'_> {
             cold_left,
             link_bound: self.flow.is_link_bound(),
             yielded: self.flow.has_yielded(),
+            held: self.flow.time_held(),
             straggling,
         };
         let decision = match self.this.is_supervised() {
             true => self.policy.decide_within(parameters, stats),
             false => self.policy.decide(stats),
-        };
-        let decision = match decision {
-            Decision::SwitchOver(_) if is_promised && self.is_forecast_stale() => {
-                Decision::Continue
-            }
-            decision => decision,
         };
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
@@ -326,13 +321,6 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
-    }
-
-    /// The guest goes on writing while other moves leave the link. If that takes long, another round must follow.
-    fn is_forecast_stale(&mut self) -> bool {
-        let began = Instant::now();
-        self.flow.await_drained_link();
-        self.policy.is_stale_after(began.elapsed()) && self.may_go_on(Duration::ZERO)
     }
 
     /// Whether another round may follow this one. See [`Ration`].

@@ -36,6 +36,40 @@ fn x10_a_suspended_guest_goes_ahead_of_an_older_move_that_does_not_converge() {
     assert!(scheduler.next_turn(hot, now) > now);
 }
 
+#[test]
+fn only_the_time_for_which_a_frame_waits_for_another_move_counts_as_held() {
+    let (start, to) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
+    let at = |ms| start + Duration::from_millis(ms);
+    let mut scheduler = Scheduler::new(None, start);
+    let [older, newer] = [(); 2].map(|()| scheduler.open(to, None, start));
+    scheduler.set_sockets_full(older, true, start);
+    assert!(!scheduler.on_ready(newer, 1, at(100)));
+    scheduler.set_sockets_full(older, false, at(390));
+    assert_eq!(scheduler.next_turn(newer, at(400)), at(400));
+    scheduler.on_turn(newer, 1, at(400));
+    assert!(scheduler.on_ready(newer, 1, at(900)));
+    assert_eq!([older, newer].map(|id| scheduler.time_held(id).as_millis()), [0, 300]);
+}
+
+/// What another source's sockets hold keeps a slow link's queue full for a second. The forecast of the
+/// downtime counts only the RTT with no queue.
+#[test]
+#[should_panic(expected = "the guest is paused behind a queue")]
+fn known_issue_c18_no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
+    let start = Instant::now();
+    let mut scheduler = Scheduler::new(None, start);
+    let id = scheduler.open([192, 0, 2, 1].into(), None, start);
+    let share = Some(FairShare { rate: 1_250_000, is_full: true });
+    let (advice, queue) = (Advice { share, ..Advice::default() }, Duration::from_millis(130));
+    scheduler.on_pong(id, Duration::from_micros(100), advice, start);
+    for now in (1..8).map(|pong| start + pong * queue) {
+        scheduler.on_pong(id, queue, advice, now);
+        let is_forecast = scheduler.path_of(id).estimator.min_rtt() >= queue;
+        let is_paused = scheduler.clear_link(id, start, now);
+        assert!(is_forecast || !is_paused, "the guest is paused behind a queue");
+    }
+}
+
 /// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
 fn measured_path(bytes: usize) -> (Path, Instant) {
     let mut now = Instant::now();

@@ -61,6 +61,8 @@ pub struct PrecopyStats {
     pub link_bound: bool,
     /// This migration has yielded the link to another since the last sample.
     pub yielded: bool,
+    /// For how long it has done so in all.
+    pub held: Duration,
     /// A stream has stalled with pages in flight, so the downtime cannot be forecast.
     pub straggling: bool,
 }
@@ -152,11 +154,6 @@ impl Policy {
             Decision::GiveUp { .. } => decision,
             _ => Decision::GiveUp { downtime: self.forecast.brownout, fixed: stats.scan },
         }
-    }
-
-    /// With postcopy forbidden: whether a decision to switch over is withdrawn, after so long a `wait`.
-    pub fn is_stale_after(&mut self, wait: Duration) -> bool {
-        self.never.is_stale_after(wait)
     }
 
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.

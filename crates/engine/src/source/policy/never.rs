@@ -39,10 +39,6 @@ const OUTLASTS_STRAGGLERS: Duration = Duration::from_secs(1);
 /// A round of fewer pages on the wire may pass in one burst of a shaper, however slow the link is.
 const BURST_PAGES: f64 = 256.0;
 
-/// A forecast is withdrawn at most so often, and only after a longer wait than this.
-const MAX_STALE_FORECASTS: u32 = 8;
-const MIN_STALE_WAIT: Duration = Duration::from_millis(20);
-
 /// Throttling starts above this waste. Below it, a guest converges by itself.
 const MAX_WASTE: f64 = 0.9;
 
@@ -70,20 +66,18 @@ pub struct Never {
     peak_link_rate: f64,
     /// The counters at the start of this round.
     base: PrecopyStats,
-    /// When the latest sample was taken, and the length of this round's samples that yielded the link.
-    sampled: Duration,
-    yielded: Duration,
     rounds: u8,
     /// The shortest forecast, and the shortest after a round with no stragglers.
     shortest: Duration,
     shortest_settled: Duration,
     fruitless: u32,
-    stale_forecasts: u32,
 }
 
 /// What a round measured.
 struct RoundRates {
     time: Duration,
+    /// The part of that in which other moves had the link.
+    held: Duration,
     /// Pages a second that were sent; `dirty` is those that were dirtied.
     sent: f64,
     dirty: f64,
@@ -98,6 +92,7 @@ impl RoundRates {
         let rate = |count: u64| count as f64 / time.as_secs_f64().max(1e-6);
         Self {
             time,
+            held: now.held - base.held,
             sent: rate(sent),
             dirty: rate((sent + now.missing).saturating_sub(base.missing)),
             wire: rate(bytes) / PAGE_BYTES as f64,
@@ -119,13 +114,10 @@ impl Never {
             link_rate: 0.0,
             peak_link_rate: 0.0,
             base: PrecopyStats { missing, ..PrecopyStats::default() },
-            sampled: Duration::ZERO,
-            yielded: Duration::ZERO,
             rounds: 0,
             shortest: Duration::MAX,
             shortest_settled: Duration::MAX,
             fruitless: 0,
-            stale_forecasts: 0,
         }
     }
 
@@ -138,13 +130,10 @@ impl Never {
     }
 
     pub fn decide(&mut self, now: &PrecopyStats) -> Decision {
-        let sample = now.elapsed - std::mem::replace(&mut self.sampled, now.elapsed);
-        self.yielded += if now.yielded { sample } else { Duration::ZERO };
         if !now.round_over {
             return Decision::Continue;
         }
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
-        let has_yielded = 4 * std::mem::take(&mut self.yielded) > round.time;
         self.rounds += 1;
         let long_round = LONG_ROUND_PAUSES * self.max_downtime;
         let is_measured = !now.straggling || round.time >= long_round + OUTLASTS_STRAGGLERS;
@@ -175,7 +164,7 @@ impl Never {
         }
         let speed = self.speed;
         // A round that waited much for another move, or for a stalled stream, says little about the guest.
-        let is_fair = is_measured && !has_yielded;
+        let is_fair = is_measured && 4 * round.held <= round.time;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
@@ -185,12 +174,6 @@ impl Never {
             return Decision::GiveUp { downtime: self.on_offer(downtime, now), fixed };
         }
         Decision::Continue
-    }
-
-    pub fn is_stale_after(&mut self, wait: Duration) -> bool {
-        let is_late = wait > MIN_STALE_WAIT.max(self.max_downtime / 4);
-        self.stale_forecasts += u32::from(is_late);
-        is_late && self.stale_forecasts <= MAX_STALE_FORECASTS && self.rounds < Round::LAST.0
     }
 
     /// The downtime to give as the reason, after a round that forecast `latest`. It is within the limit
@@ -286,7 +269,8 @@ mod tests {
             missing = hot * (1.0 - (-writes * time.as_secs_f64() / hot).exp());
             now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
             (now.elapsed, now.sent) = (now.elapsed + time, now.sent + sent);
-            (now.missing, now.yielded) = (missing as u64, yielded);
+            now.missing = missing as u64;
+            now.held += if yielded { time / 2 } else { Duration::ZERO };
             // On a slow link, the rounds that fill the sockets.
             now.straggling = model.straggling && sent > 200;
             worst = worst.min(writes / model.writes);
@@ -406,16 +390,13 @@ mod tests {
     }
 
     #[test]
-    fn c18_a_round_has_yielded_if_much_of_it_did_and_not_just_its_last_sample() {
-        for (yielding, is_throttled) in [(1..10, false), (10..11, true)] {
+    fn c18_a_round_has_yielded_if_much_of_it_did_whatever_its_last_sample_says() {
+        for (held_ms, yielded) in [(9000, false), (100, true)] {
             let mut policy = Never::new(Parameters::default(), 6000);
-            for second in 1..=10 {
-                let (elapsed, yielded) = (Duration::from_secs(second), yielding.contains(&second));
-                let (sent, missing, round_over) = (600 * second, 6000, second == 10);
-                let now = PrecopyStats::default();
-                policy.decide(&PrecopyStats { elapsed, yielded, sent, missing, round_over, ..now });
-            }
-            assert_eq!(policy.throttle_percent() > 0, is_throttled, "{yielding:?}");
+            let (elapsed, held) = (Duration::from_secs(10), Duration::from_millis(held_ms));
+            let now = PrecopyStats { elapsed, held, yielded, ..PrecopyStats::default() };
+            policy.decide(&PrecopyStats { sent: 6000, missing: 6000, round_over: true, ..now });
+            assert_eq!(policy.throttle_percent() > 0, held_ms == 100);
         }
     }
 
@@ -423,14 +404,6 @@ mod tests {
     fn c18_the_rate_of_a_shapers_burst_is_not_taken_for_the_links() {
         let decision = decide_after([(10_000, 6000, 60, false), (10, 60, 50, false)]);
         assert_eq!(decision, Decision::Continue, "50 pages take 83 ms");
-    }
-
-    #[test]
-    fn c18_a_forecast_is_withdrawn_after_a_long_wait_for_the_link_but_not_for_ever() {
-        let mut policy = Never::new(Parameters::default(), 0);
-        assert!(!policy.is_stale_after(Duration::from_millis(10)));
-        let is_stale = |_: &u32| policy.is_stale_after(Duration::from_millis(200));
-        assert_eq!((0..100).take_while(is_stale).count(), 8);
     }
 
     #[test]
