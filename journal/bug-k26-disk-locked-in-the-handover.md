@@ -21,3 +21,6 @@ opens each image that the domain writes, and holds a second claim until QEMU has
 A domain's second claim is for files only, and not for a block device.
 
 **Second reader.** Found, with a QEMU that was started as libvirt does, that a domain loses its claim. The adapted tests assert what they did before.
+
+**Second reader, of the second claim.** A dry run left such a process on each image of each domain that it asked about. It no longer does: `libvirt/claim-keepers.sh`, which also counts them through two cancelled moves and one that completes.
+From reading: after a failed move, an image that a snapshot makes a backing file stays claimed, so no agent boots a reader on it until that domain has moved or stopped.

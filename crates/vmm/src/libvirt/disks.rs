@@ -206,7 +206,10 @@ impl Libvirt {
         }
         // The fallback has no later step at which to look, since QEMU decides when to pause.
         let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
-        let is_fit = is_fit.and_then(|()| keep_claims(qemu.pid()));
+        let is_fit = match purpose {
+            Purpose::Move => is_fit.and_then(|()| keep_claims(qemu.pid())),
+            Purpose::DryRun => is_fit,
+        };
         is_fit.and_then(|()| check_locks(qemu.pid())).map_err(|it| text(&it))?;
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
