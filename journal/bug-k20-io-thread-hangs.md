@@ -36,3 +36,5 @@ Both now count as VFIO does (`no_doorbell_is_rung`). No such device was run, and
 That costs one AIO context for the agent's life. Where it can get none, as when `fs.aio-max-nr` is used up, it writes as before, and can still be held. The test is `k20_an_eventfd_that_is_full_…`.
 
 **Second reader, of the doorbells.** `no_doorbell_is_rung` fails without that mend. The rest was only read. The match is on the XML's text, so a description that names such a device counts too, which errs towards refusing.
+
+**Second reader, of the signal.** No fault found. A host without AIO had no test: `known_issue_k20_without_aio_…` shows the held thread, and `a_disk_is_woken_without_aio_too` the write.

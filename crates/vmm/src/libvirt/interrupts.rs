@@ -95,20 +95,59 @@ fn eventfds_among(descriptors: Vec<(RawFd, PathBuf)>) -> io::Result<Vec<RawFd>> 
 #[cfg(test)]
 mod tests {
     use std::io::Read;
+    use std::sync::mpsc;
     use std::time::Duration;
 
     use rustix::event::{EventfdFlags, eventfd};
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
     use super::*;
+
+    /// Signals an eventfd that blocks and has that `count`. Gives its new count, unless that takes too long.
+    fn signal_within(timeout: Duration, count: u64, has_aio: bool) -> Option<u64> {
+        let mut counter = File::from(eventfd(0, EventfdFlags::CLOEXEC).unwrap());
+        counter.write_all(&count.to_ne_bytes()).unwrap();
+        let (copy, (done, signalled)) = (counter.try_clone().unwrap(), mpsc::channel());
+        let thread = std::thread::spawn(move || {
+            if !has_aio {
+                forbid_aio();
+            }
+            let outcome = signal(copy);
+            _ = done.send(());
+            outcome
+        });
+        let is_in_time = signalled.recv_timeout(timeout).is_ok();
+        // This also frees a thread that is held.
+        let mut count = [0; 8];
+        counter.read_exact(&mut count).unwrap();
+        thread.join().unwrap().unwrap();
+        is_in_time.then_some(u64::from_ne_bytes(count))
+    }
+
+    /// For the calling thread, as on a kernel that was built without it.
+    fn forbid_aio() {
+        let calls = [libc::SYS_io_setup, libc::SYS_io_submit].map(|it| (it, vec![]));
+        let refusal = SeccompAction::Errno(libc::ENOSYS.cast_unsigned());
+        let arch = std::env::consts::ARCH.try_into().unwrap();
+        let filter = SeccompFilter::new(calls.into(), SeccompAction::Allow, refusal, arch).unwrap();
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+    }
 
     /// As a guest that has taken QEMU over can leave it, just after the agent has looked at its flags.
     #[test]
     fn k20_an_eventfd_that_is_full_and_blocks_holds_no_thread() {
-        let mut full = File::from(eventfd(0, EventfdFlags::CLOEXEC).unwrap());
-        full.write_all(&(u64::MAX - 1).to_ne_bytes()).unwrap();
-        let (done, signalled) = std::sync::mpsc::channel();
-        std::thread::spawn(move || done.send(signal(full)));
-        signalled.recv_timeout(Duration::from_secs(30)).expect("the thread is held").unwrap();
+        signal_within(Duration::from_secs(30), u64::MAX - 1, true).expect("the thread is held");
+    }
+
+    #[test]
+    #[should_panic(expected = "the thread is held")]
+    fn known_issue_k20_without_aio_a_full_eventfd_holds_a_thread() {
+        signal_within(Duration::from_secs(2), u64::MAX - 1, false).expect("the thread is held");
+    }
+
+    #[test]
+    fn a_disk_is_woken_without_aio_too() {
+        assert_eq!(signal_within(Duration::from_secs(30), 1, false), Some(2));
     }
 
     /// More often than AIO has room for, unless each completion is collected.
