@@ -362,3 +362,48 @@ fn set(cgroup: &Path, name: &str, value: impl ToString) -> io::Result<()> {
 fn at(path: &Path, error: io::Error) -> io::Error {
     io::Error::other(format!("{}: {error}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    /// What the cgroup has not been charged, an escaped guest can take besides its RAM.
+    #[test]
+    #[should_panic(expected = "the guest can take its RAM's size again")]
+    fn known_issue_k41_ram_that_has_arrived_counts_towards_its_vmms_limit() {
+        let program = std::env::current_exe().unwrap();
+        let script = format!("{program:?} --ignored --nocapture print_room_after_an_arrival");
+        let output = decant_nested::run("", &script).unwrap();
+        let room = output.split_once("room in MiB: ").unwrap().1.lines().next().unwrap();
+        assert!(room.parse::<u64>().unwrap() < 64 + 8, "the guest can take its RAM's size again");
+    }
+
+    /// It stores the pages as a destination does. A whole move would time out there on a busy machine.
+    #[test]
+    #[ignore = "what the test above runs in its nested machine"]
+    fn print_room_after_an_arrival() {
+        decant_nested::test("", || {
+            let home = tempfile::tempdir_in("/dev/shm").unwrap();
+            let (directory, ram) = (home.path(), &home.path().join("ram"));
+            File::create(ram).unwrap().set_len(16 << 20).unwrap();
+            let mut vmm = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+            let cgroups = Cgroups { parent: "/decant".into(), overhead_mib: 64, max_tasks: 16 };
+            let (name, settings, migration) = ("vm", &serde_json::Value::Null, Some("1"));
+            let plan = Plan { name, settings, ram, directory, migration, epoch: 1, cgroups: None };
+            cgroups.confine(vmm.id(), plan, None);
+
+            let ram = decant_memory::Ram::open(ram).unwrap();
+            ram.allocate(ram.all())
+                .and_then(|()| ram.write(ram.all(), &vec![1; 16 << 20]))
+                .unwrap();
+            let read = |name| fs::read_to_string(recorded(directory)[0].join(name)).unwrap();
+            let (limit, usage) = (read("memory.max"), read("memory.stat"));
+            let charged = usage.lines().find_map(|line| line.strip_prefix("shmem ")).unwrap();
+            let [limit, charged] = [&*limit, charged].map(|it| it.trim().parse::<u64>().unwrap());
+            println!("room in MiB: {}", (limit - charged) >> 20);
+            vmm.wait().unwrap();
+        });
+    }
+}

@@ -106,38 +106,6 @@ fn a_mix_of_cgroup_v1_and_v2_bounds_an_escaped_guest() {
     });
 }
 
-/// What the cgroup has not been charged, an escaped guest can take besides its RAM.
-#[test]
-#[should_panic(expected = "the guest can take its RAM's size again")]
-fn known_issue_k41_ram_that_has_arrived_counts_towards_its_vmms_limit() {
-    let program = std::env::current_exe().unwrap();
-    let script = format!("{program:?} --ignored --nocapture print_room_after_a_move");
-    let output = decant_nested::run("", &script).unwrap();
-    let room = output.split_once("room in MiB: ").unwrap().1.lines().next().unwrap();
-    assert!(room.parse::<u64>().unwrap() < 64 + 8, "the guest can take its RAM's size again");
-}
-
-#[test]
-#[ignore = "what the test above runs in its nested machine"]
-fn print_room_after_a_move() {
-    nested(async {
-        let ([a, mut b], _certs) = crate::hosts(["a", "b"]).await;
-        b.reconfigure("cgroup = { parent = 'decant', overhead_mib = 64 }").await;
-        let vm = a.api.start_vm(&VmSpec::new("vm", 16, "idle")).await.unwrap();
-        crate::ram(&a).write_all(&vec![1; 16 << 20]).unwrap();
-        let outgoing = crate::plan(1, &vm, &a, &b);
-        b.api.incoming(&outgoing.attempt).await.unwrap();
-        a.api.outgoing(&outgoing).await.unwrap();
-        a.until_bare().await;
-        let [cgroup] = &children("/sys/fs/cgroup/decant".as_ref())[..] else { panic!("not one") };
-        let read = |name| fs::read_to_string(cgroup.join(name)).unwrap();
-        let (limit, usage) = (read("memory.max"), read("memory.stat"));
-        let charged = usage.lines().find_map(|line| line.strip_prefix("shmem ")).unwrap();
-        let [limit, charged] = [&*limit, charged].map(|it| it.trim().parse::<u64>().unwrap());
-        println!("room in MiB: {}", (limit - charged) >> 20);
-    });
-}
-
 /// The kernel's NFS server exports a tmpfs on loopback, and is told by hand what `rpc.mountd` would tell it.
 const MOUNT_NFS: &str = r#"
     modprobe -a nfsd nfsv4; mkdir /run/export /run/nfsd /run/nfs
