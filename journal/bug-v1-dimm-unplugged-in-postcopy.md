@@ -19,14 +19,18 @@ The next agent leaves that job alone, and ends it by replacing the descriptors.
 A vhost-user disk that was plugged in at either of the first two moments had its backend map the RAM's file.
 
 **Fix, for those.** A change can still get in there, but no device gets the files. The library that is preloaded into an arriving QEMU (`vmm/src/libvirt/align.c`) refuses to send a file's descriptor, or to give it to iommufd, while QEMU's mapping of that file is registered for minor faults.
+Nor does it let a vDPA device start.
 That holds from before the load until the last page, and it is the kernel's own state, so it needs no record, no agent and no libvirtd. Every other use of RAM goes through QEMU's mapping, and waits for its page.
 
 An outgoing migration that is parked in `setup` makes QEMU refuse every device, and worked by hand on 10.0. It was not taken: libvirt passes no monitor command on before Finish, so a gap would remain, and every move would pay for it in its pause.
 
 **Cost.** To QEMU such a device's backend has failed, so it stays dead until it is plugged in again; the domain's log says so. For as long as that QEMU lives, it reads `/proc/self/smaps` whenever it sends a regular file's descriptor, as when a vhost-user device starts.
 
-**Test.** `v1_no_device_gets_…` in `vmm/tests/attach/preload.rs`, and `plugged-in-postcopy.sh resume` and `libvirtd`, with a real backend. Those replace two modes of `unprotected-in-postcopy.sh`, which asked at the same moments that no change at all get in, and would still fail.
+**Test.** `v1_no_device_gets_…` in `vmm/tests/attach/preload.rs`, and `plugged-in-postcopy.sh resume` and `libvirtd`, with a real backend.
 No real VFIO device was tried.
+
+**Still open.** Such a device is dead though `virsh attach-device` has reported success, and a guest that uses it waits. The gaps are shown by `unprotected-in-postcopy.sh resume` and `libvirtd`.
+The library knows only these three roads to the files, and a destination of an earlier release has none of this.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
 The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled the link, which then dropped the handover, in 3 of 7 such moves. That was [C14](bug-c14-pause-on-a-full-link.md).
@@ -34,3 +38,8 @@ The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled 
 **Third reader.** `changed-in-postcopy.sh` asserts what it did. Its old set-up met a real limit: 1 of 10 such moves timed out on the full link, and the VM stayed. It has that set-up again since C14 was fixed.
 
 **Second reader.** Read the inherited job, and found no way to leave one behind but a rollback in mid-move. `unprotected-in-postcopy.sh` now waits until libvirtd has the job's connection, and not for two seconds.
+
+**Second reader, of the library.** It missed a road: the kernel gives a VDUSE daemon the file behind any address that QEMU names. On Linux 6.12, with a page of a real QEMU's RAM registered by hand, `qemu-storage-daemon` mapped that file.
+With the mend it does not, and it still does outside postcopy. The two modes that show the gaps had been removed, and are back.
+`save`, `managedsave`, `dump`, an internal snapshot and libvirt's own migration onward were each run in the second gap: each ended once the agent was back, and no guest that was resumed from one found a wrong page.
+From reading: the refusal ends before the move does, and libvirt's own postcopy does not register for minor faults.

@@ -19,6 +19,8 @@
 #define HUGE_PAGE ((size_t)2 << 20)
 #define GUARD_PAGE 4096
 #define IOMMU_IOAS_MAP_FILE _IO(';', 0x8f)
+#define VHOST_VDPA_SET_STATUS _IOW(0xaf, 0x72, uint8_t)
+#define ANY_FILE (-1)
 
 /* QEMU aligns RAM in a file only to that file system's page size, which is 4 KiB on a tmpfs, and no
  * XML asks for more. It first reserves the range and a guard page, with PROT_NONE, and then maps the
@@ -44,8 +46,8 @@ void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64
  * no word from the agent or libvirtd, which may both be down. In doubt, it says yes. */
 static int is_in_postcopy(int fd)
 {
-    struct stat file;
-    if (fstat(fd, &file) < 0 || !S_ISREG(file.st_mode))
+    struct stat file = { 0 };
+    if (fd != ANY_FILE && (fstat(fd, &file) < 0 || !S_ISREG(file.st_mode)))
         return 0;
     FILE *mappings = fopen("/proc/self/smaps", "re");
     if (!mappings)
@@ -57,7 +59,7 @@ static int is_in_postcopy(int fd)
         unsigned major, minor;
         unsigned long inode;
         if (sscanf(line, "%*x-%*x %*s %*x %x:%x %lu", &major, &minor, &inode) == 3)
-            is_that_file = makedev(major, minor) == file.st_dev && inode == file.st_ino;
+            is_that_file = fd == ANY_FILE || (makedev(major, minor) == file.st_dev && inode == file.st_ino);
         else
             is_hidden = is_that_file && !strncmp(line, "VmFlags:", 8) && strstr(line, " ui ");
     }
@@ -89,7 +91,8 @@ ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
     return syscall(SYS_sendmsg, (long)socket, message, (long)flags);
 }
 
-/* How a VFIO device on iommufd gets them. Other devices go through the mapping, and so wait for each page. */
+/* How a VFIO device on iommufd gets them. A vDPA device may be a process (VDUSE), to which the kernel gives
+ * the file behind any address, so none may start. Other devices go through the mapping, and so wait for each page. */
 int ioctl(int fd, unsigned long request, ...)
 {
     va_list rest;
@@ -98,6 +101,8 @@ int ioctl(int fd, unsigned long request, ...)
     va_end(rest);
     const struct { uint32_t size, flags, ioas_id; int32_t fd; } *map = argument;
     if (request == IOMMU_IOAS_MAP_FILE && is_in_postcopy(map->fd))
+        return refuse();
+    if (request == VHOST_VDPA_SET_STATUS && is_in_postcopy(ANY_FILE))
         return refuse();
     return syscall(SYS_ioctl, (long)fd, request, argument);
 }

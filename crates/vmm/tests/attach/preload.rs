@@ -8,6 +8,7 @@ const PROGRAM: &str = r#"
     #define _GNU_SOURCE
     #include <errno.h>
     #include <linux/userfaultfd.h>
+    #include <linux/vhost.h>
     #include <stdio.h>
     #include <string.h>
     #include <sys/ioctl.h>
@@ -24,7 +25,8 @@ const PROGRAM: &str = r#"
         socketpair(AF_UNIX, SOCK_STREAM, 0, pair);
         int to_backend = sendmsg(pair[0], &message, 0) != 1;
         int to_iommufd = ioctl(-1, _IO(';', 0x8f), map) < 0 && errno != EBADF;
-        printf("%s %d%d, ", name, to_backend, to_iommufd);
+        int to_vdpa = ioctl(-1, VHOST_VDPA_SET_STATUS, "") < 0 && errno != EBADF;
+        printf("%s %d%d%d, ", name, to_backend, to_iommufd, to_vdpa);
     }
     int main(void) {
         int ram = memfd_create("ram", 0), other = memfd_create("other", 0), faults = syscall(SYS_userfaultfd, 0);
@@ -49,5 +51,5 @@ fn v1_no_device_gets_a_ram_file_while_its_pages_are_hidden() {
     fs::write(path("align.so"), include_bytes!(concat!(env!("OUT_DIR"), "/align.so"))).unwrap();
     let output = Command::new(path("qemu")).env("LD_PRELOAD", path("align.so")).output().unwrap();
     let refusals = String::from_utf8_lossy(&output.stdout);
-    assert_eq!(refusals, "before 00, postcopy 11, other 00, after 00, ");
+    assert_eq!(refusals, "before 000, postcopy 111, other 001, after 000, ");
 }
