@@ -8,4 +8,4 @@
 
 **Cost.** A grant can stay for an hour, or longer if that agent keeps restarting. So a short soak may still count some.
 
-**Test.** `x16_only_a_grant_that_has_outlasted_its_request_is_stale` covers the choice. The removal itself, which is the one that takes a grant, has no test.
+**Test.** `x16_only_a_grant_that_has_outlasted_its_request_is_stale` covers the choice. The removal was run once by hand, with a shorter interval.
