@@ -17,3 +17,5 @@ The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug 
 
 **Second reader.** No fault found. The tracer was killed at random 1,500 times under 44,000 signals, and none was lost; the old tracer lost none that way either, so only the test shows the bug.
 In 150 runs its process got `SIGKILL`, `SIGTERM` or `SIGSTOP` in mid-slice. The tracer never spun, and left no thread stopped.
+
+**Second reader, of the v1 freezer.** No fault found. Its test fails without the move, and passed 5 times side by side at a load of 200. The rest was only read.

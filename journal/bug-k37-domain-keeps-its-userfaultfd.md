@@ -17,3 +17,5 @@ Nor does one that an earlier release injected. A QEMU that was taken over before
 **Second reader.** No fault found. A sandboxed QEMU 10.0 with the filter was dumped, saved to a file, and moved by its own postcopy; the QEMU that arrived was injected and moved so again. That was over QMP, without libvirt.
 From reading: the filter would be fatal to a QEMU that is still receiving its own postcopy, but a source is injected only inside libvirt's migration job, which that postcopy excludes, and a destination is prepared without postcopy.
 No other `ioctl` has that type. If a thread has other filters, the kernel installs nothing. The agent now logs each QEMU that gets no filter, that case too: `k37_a_process_that_takes_no_filter_is_logged`.
+
+**Second reader, of that log.** Its test fails without it, and passed 5 times side by side.
