@@ -1,6 +1,6 @@
 # K45. An agent on the emulated machine answered too late
 
-**Showed.** Once, beside a load of 80 and before any move, a test failed because an agent did not answer its controller in time. It was not seen again at loads of up to 300.
+**Showed.** Once, beside a load of 80 and before any move, a test failed because an agent did not answer its controller in time. The like was seen once more, at a load of about 200: in a paging test there, a host did not answer when its first move was ordered.
 
 **Cause.** Not traced, and its logs are gone. A controller gives an agent 3 s to connect and 4 s to answer a ping. On an overloaded host the emulated machine [can be silent for 10 s](flaky-tests.md), which would explain it.
 

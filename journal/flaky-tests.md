@@ -6,6 +6,8 @@
 
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md#the-bound-was-not-always-applied) was a real bug, which its test showed in half of its runs.
 - [E25](bug-e25-abort-at-exit.md) was one too, and [K49](bug-k49-address-in-a-random-name.md) a fault of the tests.
+- Two tests of a revocation in precopy failed in 2 runs of 40. Their copy was meant to take half a minute, but its pages compress, so it could end before the revocation was saved.
+  They now copy noise, and assert the same. With the revocation 3 s late, both failed before and both pass now.
 
 A failure's own output was lost in the long log. `make test` now runs all its stages, and ends by repeating the failures.
 
@@ -16,5 +18,8 @@ These failed at a load of 130 or more, none with a wrong page. No limit was chan
 | test | how |
 | --- | --- |
 | `cgroup_v2_bounds_…`, and its twin for v1 | The guest must fill 144 MiB of swap within 60 s. Watched once, the emulated machine went on steadily at 2 MB/s, and was too late. |
-| `paging::`, and five tests `…_on_debians_kernel` | A move in the emulated machine did not end in time, or a host there was silent for 10 s. We infer that its vCPUs waited for one another. |
+| `paging::`, `swap::`, and five tests `…_on_debians_kernel` | A move in the emulated machine was too slow, or a host there fell silent. We infer that its vCPUs waited for one another. |
 | The workload `fault-mtu-on-streams` | Once, its forced postcopy began 4 s late, and ended before the fault. Not traced. |
+| The workload `fault-control-alone` | Once, the lab took 1.7 s to make eleven cuts that were due at one moment, and the last two found no stream. |
+
+The 186 scripts of `make test` passed three times of three at those loads.
