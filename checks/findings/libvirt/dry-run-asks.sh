@@ -46,5 +46,7 @@ says "$plan" host drain a --dry-run
 ! grep -q 'not known' "$W/said" || bug "the dry run has doubts, though both hosts answered"
 is_unchanged() { files | diff "$W/before" -; }
 await 20 is_unchanged || { is_unchanged; bug "a dry run has changed files"; }
+claims() { grep -sh '^lock:.*OFDLCK.* WRITE ' /proc/[0-9]*/fdinfo/* | grep -E ' [0-9]{16}$'; }
+[ -z "$(claims)" ] || bug "a dry run has left a claim on a disk: $(claims)"
 [ -z "$(v b list --all; v c list --all)" ] && advances a web || bug "a dry run has touched a domain"
 fine "every dry run knew, and changed nothing"

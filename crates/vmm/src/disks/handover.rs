@@ -43,10 +43,19 @@ pub fn load_with_fresh_sizes(pid: i32, load: impl FnOnce() -> io::Result<()>) ->
 /// could take it. Each such image is first [claimed](CLAIMS), so that a reader that is being booted is
 /// either found here, or finds the claim.
 pub fn check_locks(pid: i32) -> io::Result<()> {
+    look_at_locks(pid, true)
+}
+
+/// The same for a dry run, whose claims would stay for as long as the guest.
+pub fn check_locks_unclaimed(pid: i32) -> io::Result<()> {
+    look_at_locks(pid, false)
+}
+
+fn look_at_locks(pid: i32, claims: bool) -> io::Result<()> {
     let storage = Storage::spawn()?;
     for (fd, path) in open_files(pid)? {
         let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
-        if has_lock(&info, WRITES) {
+        if claims && has_lock(&info, WRITES) {
             // A reader's lock on that byte must not keep the guest from moving.
             _ = storage.lock_to_write(storage.take(pid, fd)?, CLAIMS + i64::from(pid));
         }

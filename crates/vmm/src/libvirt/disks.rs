@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::places::Places;
 use super::{Libvirt, find_qemu};
-use crate::disks::handover::{check_locks, keep_claims};
+use crate::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
 use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, is_within, verify};
 use crate::qemu::await_sleeping_requests;
 use crate::storage::Storage;
@@ -206,11 +206,11 @@ impl Libvirt {
         }
         // The fallback has no later step at which to look, since QEMU decides when to pause.
         let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
-        let is_fit = match purpose {
-            Purpose::Move => is_fit.and_then(|()| keep_claims(qemu.pid())),
-            Purpose::DryRun => is_fit,
-        };
-        is_fit.and_then(|()| check_locks(qemu.pid())).map_err(|it| text(&it))?;
+        let is_fit = is_fit.and_then(|()| match purpose {
+            Purpose::Move => keep_claims(qemu.pid()).and_then(|()| check_locks(qemu.pid())),
+            Purpose::DryRun => check_locks_unclaimed(qemu.pid()),
+        });
+        is_fit.map_err(|it| text(&it))?;
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
     }
