@@ -87,7 +87,7 @@ impl Agent {
                 .vmm
                 .libvirt
                 .as_ref()
-                .map(|_| StartLock::recover())
+                .map(|_| StartLock::unlocked())
                 .unwrap_or_default(),
             config,
             host,

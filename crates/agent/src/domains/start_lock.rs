@@ -1,7 +1,7 @@
 //! Keeps `virsh` from starting a domain on a drained host.
 //!
 //! The package gives libvirt a hook, which refuses a start while [`LOCK`] is locked. The lock dies with
-//! the agent and the file with the boot, so neither can be stale.
+//! the agent, and only a controller has it taken.
 
 use std::fs::{self, File};
 use std::io;
@@ -27,10 +27,9 @@ struct State {
 }
 
 impl StartLock {
-    /// Takes an earlier agent's lock again, since its host may still be about to reboot.
-    pub fn recover() -> Self {
-        let file = Path::new(LOCK).exists().then(lock).and_then(Result::ok);
-        let this = Self(State { is_in_force: file.is_some(), file, ..State::default() }.into());
+    /// An earlier agent's lock is not taken again: if the host has left the fleet since, nobody would lift it.
+    pub fn unlocked() -> Self {
+        let this = Self::default();
         this.refresh();
         this
     }
