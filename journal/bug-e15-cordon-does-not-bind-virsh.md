@@ -13,5 +13,5 @@ With every controller lost, a drained host starts no domain until that file is r
 
 **Test.** `libvirt/started-on-drained.sh`, which now installs the hook, and `e15_a_host_is_drained_only_once_libvirt_refuses_starts_there`.
 
-**Limits.** Nothing is refused while the agent is down, or after a reboot until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
+**Limits.** Nothing is refused while the agent is down, or after its restart until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
 Nor is it without the hook, or before libvirtd has been reloaded. Such a start takes the host out of `drained` at once, as before.

@@ -727,6 +727,13 @@ The self-test has 13 new cases, and gives 46 of 46.
 
 Not covered: KVM, attackers, etcd's disks under `disks`, and links as slow as C18's.
 
+**Second reader,** of the first and the last of these. Each case of the self-test was put to the old judge and to the new.
+
+- **The cut of one way was not as strict.** A connection counted as a move's own unless a controller had named it as another's. So with no controller, another move's bytes excused a kill that was 4 s late, which the old judge caught.
+  Such a connection now counts only if no other move was under way between those hosts, and that case is the self-test's 47th. Besides it, the old judge failed only the case that the change was meant to allow.
+  The rule for a kill that comes too soon is unchanged. The runs above were judged before this mend.
+- **`host confirm` is stricter.** It matches every demand that the old rule did, and catches two cases that the old one missed.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
