@@ -14,3 +14,5 @@ The proxy's moves have no order. A new leader publishes those that both hosts re
 **Still open.** There is no event if that move is `in-doubt`, if it is the proxy's and one of its hosts is silent, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
 
 **Second reader.** Read it, and saw its test fail without the fix. Found nothing new.
+
+**Second reader, of the proxy's moves.** Only read. The first release stored no outcomes, so the first leader after an upgrade from it gives an event for each ended move that both hosts still list.

@@ -15,3 +15,7 @@ With every controller lost, a drained host starts no domain until that file is r
 
 **Limits.** Nothing is refused while the agent is down, or after its restart until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
 Nor is it without the hook, or before libvirtd has been reloaded. Such a start takes the host out of `drained` at once, as before.
+
+**Second reader.** A restarted agent took its lock again by itself. So a host that had been removed while its agent was down refused every start once that was back, and could not be uncordoned. Only a controller now has it taken; the script ends with that case.
+Starts worked after an uncordon with the agent down, a lost store, a reboot with autostart, and the hook's removal with no reload. So did arrivals by both engines, with the operator's own hook and 200 kB of XML.
+After a rollback of the controller, a host that was drained before refuses starts until it is sent a domain, its agent restarts, or that file is removed.

@@ -25,3 +25,5 @@ The loop's test expects its kills 5 s sooner than it did, since the first agent'
 With a timeout of 20 s, it killed a guest after a cut of 7 s (`libvirt/k25-full-state-dir.sh`). A save that fails now lengthens the step file by a byte, which needs no room, and no agent believes the silence of such a record:
 `k25_a_silence_whose_end_could_not_be_saved_…`. Earlier releases read only the first byte. The cost is that a restart begins the timeout afresh while `state_dir` is full.
 By reading: a silence that is first saved just as it ends can outlive that by a tick. It is then under a second long.
+
+**Second reader, of the second byte.** The script passed five times, after one failure of its set-up that was not traced. By reading, c4d8218, 1d217ea and 068580b take only the first byte, and the step is written before any save can lengthen its file.

@@ -43,3 +43,7 @@ A writer's lock now counts only if none of the destination's VMs names that path
 The probe for markers holds against 1d217ea too, and `upgrade-soak.sh` passes from both old releases. A domain with its base image and ISO on a read-only mount that shares locks moves by both engines.
 
 **Second reader, of the neighbour's lock.** Both cases of `l6-neighbours-lock.sh` fail with that mend taken out. The rest was only read: it compares paths, so it does not know a neighbour that names the file by a link.
+
+**Second reader, of the dry runs.** Each left a move's [claims](../crates/vmm/src/disks/handover.rs) on every written disk: two exclusive locks and a process, for as long as the guest stayed. The doctor did that to the whole fleet.
+A dry run now only tests the locks, and `dry-run-asks.sh` looks for claims. 28 moves by both engines completed beside three loops of dry runs, and an old destination gave a doubt.
+Only read: hung storage, large fleets, and that only an operator may ask. A VM that leaves just as its source is asked may be listed as refused.
