@@ -141,7 +141,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.
-- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped.
+- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped. *Open.*
 - [L13](bug-l13-power-cut-brings-definition-back.md). A power cut after `drained` brought back the source's definition.
 - [L14](bug-l14-drained-while-libvirtd-is-frozen.md). `drained` while libvirtd was frozen and a guest ran.
 - [L15](bug-l15-fallback-false-completed.md). `completed`, of a domain that never left.

@@ -62,11 +62,24 @@ The next agent then resumed the first destination's stale copy, and **two ran** 
 
 - In the plain fallback, an agent that only stood still vouched for a guest that root had resumed and deleted, and the stale source ran (`fallback-faults.sh deleted-frozen`). It now says `in-doubt` if libvirt has announced a resume.
   If its libvirtd was restarted in that time too, it has no such event (`deleted-deaf`), and says `in-doubt` if the domain's log has an end that was no failure.
-  **Still open:** if that QEMU crashed instead, nothing tells it from one that never ran (`known_issue_l1_a_guest_that_ran_unseen_…`). Doubting every such end would hold the source whenever a destination's libvirtd dies before Finish.
+  That left out a crash: see below.
 - The witness took any event that came during its calls for a use of the guest, even the end that it waited for, and the source was held (`lost-finish.py belated`). A connection now keeps its domain's events, so the witness needs only one.
 - A destination that had a definition of its own showed `shut off (destroyed)`, and the source was held though the witness could vouch (`defined`). The witness now decides for any domain that is shut off.
 
 The made-up end had no test that fails without it, and now has `unannounced`. In 2,528 resumes, libvirt's event always came before the reply to the first later call. `soon`, `onward`, `frozen` and `deleted-unseen` each fail with their mend taken out.
+
+**Second reader, of those mends.** Each of these failed before its mend.
+
+- A guest that root had resumed unseen, and whose QEMU then crashed, was vouched for (`fallback-faults.sh deleted-crashed`). After a gap in its events, an agent now vouches only if the log says that a restarted libvirtd ended the QEMU,
+  as it does one that still waits for Finish. Any other such end holds the source for an operator. From the code alone, a QEMU that has ended, and that libvirt still shows, no longer closes that gap.
+  **Still open:** libvirtd logs the same if it cannot reconnect to a running guest (`known_issue_l1_a_guest_that_ran_unseen_…`, which tests only the reading of the log). Doubting that too would hold the source whenever a destination's libvirtd dies before Finish (`lost-finish`).
+- With no bar, a source that libvirt had resumed, and that root paused and dumped while its agent was down, looked sent. It was **ended, and the stale copy ran** (`lost-finish.py dumped`).
+  With no bar, no source now gives way to a paused copy. It is held, and `vm resolve` ends either one. That also costs an operator where such a source's libvirtd dies between Finish and Confirm, or a paused guest's Finish loses its reply.
+- If the proxy or the agent died, the escort gave libvirt one second to begin, and then lowered the bar and gave autostart back. But a call can wait 30 s for the domain's job (`proxy/queued-call.py agent`).
+  Until the migration is seen or logged, or its reply comes, the escort now waits 32 s. So a call that died with the proxy fails that much later, and its domain cannot be escorted again meanwhile (`lost`).
+  The cancel that follows a proxy's death also aborted the backup behind which the call waited (`proxy`), and now spares any job that is no migration.
+
+The changes to `lost-finish.py` and to the `deleted` cases keep every assertion.
 
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.

@@ -21,3 +21,9 @@ and so does `proxy/old-destination.py` with a build of 1d217ea, which `make test
 
 **Second reader, of the proxy's escort.** A domain that was destroyed and started in libvirt's precopy lost its autostart link, though libvirtd went on showing autostart (`proxy/left-behind.py restarted`, which failed before).
 It now gets the link back, unless its log says that it had left.
+
+**Second reader, of that.** A domain that ended in precopy while its agent was down lost its autostart too (`left-behind.py ended`, which failed before).
+It now gets it back if its log shows no migration that ended it, and the destination's agent vouches that the guest never ran there.
+
+**Still open.** That agent cannot vouch after a restart, or after 10 minutes (`left-behind.py unvouched`). Nothing on the source says whether the guest was sent whole before it ended, so it may have run there and moved on,
+and autostart could boot a second copy. It stays off, and the agent logs how to turn it on.

@@ -725,6 +725,10 @@ The self-test has 13 new cases, and gives 46 of 46.
 | A source that has waited out the timeout may stand while its guest is whole and the controller is out of reach | For (a). With a controller, or with a copy that was never held, it is still a stall. |
 | `host confirm` | Stricter. The driver said it only on demand already, but after a real loss each host could raise one false alarm, and a reworded demand was obeyed unjudged. The driver now asks every 2 s, and a host that has been heard for 10 s without a demand may make none. |
 
+**Second reader, of the rule for a held source** (`7cbd0e2`; it was read, and the self-test gave 46 of 46). It is as strict wherever the promises ask for progress. The only time that it newly excuses is a fault of the controller or of its paths,
+after the guest has checked all its pages on the destination, in a move that had a silence as long as its timeout. [The promises](../docs/promises.md) leave such a copy to the controller. Waits for a page, second copies and
+moves that never end are judged as before, and no earlier case of the self-test changed. It infers `held` from the silence, with 0.3 s of slack, and does not read it from a report.
+
 Not covered: KVM, attackers, etcd's disks under `disks`, and links as slow as C18's.
 
 **Second reader,** of the first and the last of these. Each case of the self-test was put to the old judge and to the new.

@@ -15,6 +15,7 @@
 #   deleted-unseen  the same, but b's agent is down from precopy on, and it is root who resumes the guest there
 #   deleted-frozen  the same, but b's agent only stands still
 #   deleted-deaf    the same again, and b's libvirtd is restarted before the resume
+#   deleted-crashed as deleted-deaf, but that QEMU is killed
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
@@ -67,9 +68,13 @@ deleted*)
     away() { if [ "$CASE" != deleted-unseen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
     back() { if [ "$CASE" != deleted-unseen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; }
     [ "$CASE" = deleted ] || { copying; away; v a migrate-setspeed web 10000; struck; }
-    [ "$CASE" != deleted-deaf ] || { end "${LIBVIRTD[b]}"; start_libvirtd b; }
+    case $CASE in deleted-deaf | deleted-crashed) end "${LIBVIRTD[b]}"; start_libvirtd b ;; esac
+    stop() {
+        [ "$CASE" = deleted-crashed ] || { v b destroy web; return; }
+        kill -9 "$(cat "$W/b/run/libvirt/qemu/web.pid")" && await 60 sh -c "grep -q reason=crashed $W/b/var/log/libvirt/qemu/web.log"
+    }
     [ "$CASE" = deleted ] || v b resume web
-    struck; await 60 runs b web && v b destroy web && v b undefine --checkpoints-metadata web || fail "it was not deleted on b"
+    struck; await 60 runs b web && stop && v b undefine --checkpoints-metadata web || fail "it was not deleted on b"
     [ "$CASE" = deleted ] || back
     kill $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
     decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"

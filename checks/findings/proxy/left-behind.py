@@ -4,7 +4,8 @@
 `refused`: a caller that is not peer to peer, and stays connected, is refused. The domain's job must end.
 `restarted`: the domain is destroyed and started in libvirt's precopy. It must keep its autostart.
 `onward`: a's proxy dies, and its agent stands still while the guest goes to b, and on to c. a must not get autostart back.
-`copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop."""
+`copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop.
+`ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too."""
 from rig import *
 
 def migrate(host, words):
@@ -52,6 +53,16 @@ def test():
         if CASE == "restarted":
             return ["the domain has lost its autostart"] * (not has_autostart)
         return ["a's next boot would start a second copy"] * has_autostart
+    if CASE in ("ended", "unvouched"):
+        migrate(a, "--p2p --listen-address 0.0.0.0 web qemu+tcp://b/system")
+        a.kill("agent")
+        a.virsh("destroy web")
+        a.slow(None)
+        wait(lambda: b.state() == "undefined", 60, "b's copy to end")
+        CASE == "unvouched" and (b.kill("agent"), b.start("agent"))
+        a.start("agent")
+        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the escort's end")
+        return ["the domain has lost its autostart"] * (not os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml"))
     if CASE == "copied":
         b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")
         said = migrate(a, "--postcopy --copy-storage-all web qemu+tcp://b/system")

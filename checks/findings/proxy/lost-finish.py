@@ -10,7 +10,7 @@ In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for
 `frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost.
 `elsewhere` is `stale`, but the resumed source is sent to c by libvirtd's own socket, and keeps its definition.
 `defined` is `call` where b has a definition of its own. `unannounced` is `refused` where b's agent gets no event for the end of a QEMU.
-In `belated` it gets that event only during its next call."""
+In `belated` it gets that event only during its next call. `dumped` is `stale`, but the resumed source is paused and dumped, and so looks sent."""
 from rig import *
 
 FINISH, LIFECYCLE, STOPPED = 306, 318, 5
@@ -34,7 +34,7 @@ def relay(listener):
                             broken.append(sink.sendall(message))
                             continue
                         hosts["a"].signal("agent", signal.SIGSTOP)
-                    part = {"agent": "agent", "stale": "agent", "elsewhere": "agent", "restart": "libvirtd"}.get(CASE)
+                    part = {"agent": "agent", "stale": "agent", "elsewhere": "agent", "dumped": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
                 if procedure == FINISH and not is_reply and IS_REFUSED:
@@ -80,7 +80,7 @@ def rewrite(listener, upstream, change):
 
 def test():
     a, b, said = Host("a", agent=False), Host("b", agent=False), []
-    if CASE in ("old", "stale", "elsewhere", "restart", "frozen", "orphan", "unannounced", "belated"):
+    if CASE in ("old", "stale", "elsewhere", "dumped", "restart", "frozen", "orphan", "unannounced", "belated"):
         host, change = (b, hide_end) if IS_REFUSED else (a, age_qemu)
         open(f"{host.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
         ends = socket.create_server(f"{host.dir}/run/relay", family=socket.AF_UNIX), f"{host.dir}/run/libvirt/libvirt-sock"
@@ -110,6 +110,11 @@ def test():
         wait(lambda: runs(a), 60, "libvirt to resume the source")
         a.virsh("migrate --live --p2p web qemu+tcp://c/system" if CASE == "elsewhere" else "destroy web")
         a.signal("agent", signal.SIGCONT) if CASE == "frozen" else a.start("agent")
+    if CASE == "dumped":
+        wait(lambda: runs(a), 60, "libvirt to resume the source")
+        a.virsh("'suspend web; dump web /run/web.dump'")
+        assert "postmigrate" in a.virsh("qemu-monitor-command web query-status")
+        a.start("agent")
     CASE == "restart" and a.start("libvirtd")
     wait(lambda: said, 100, "the answer")
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
@@ -117,6 +122,11 @@ def test():
         return ["two copies run"]
     if CASE in ("stale", "frozen", "elsewhere"):
         return ["b runs a copy that is older than its disk"] * runs(b)
+    if CASE == "dumped":
+        if runs(b) or not a.qemu():
+            return ["the newer copy has given way to one that is older than its disk"]
+        a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
+        return [] if runs(a) and wait(lambda: not b.qemu(), 60) else ["the source does not have the only copy"]
     if CASE in ("late", "soon", "onward"):
         return ["a runs a copy that is older than its disk"] * runs(a)
     if CASE == "orphan":

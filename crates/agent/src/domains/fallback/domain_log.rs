@@ -23,16 +23,25 @@ pub fn says_migrated(domain: &Domain, from: u64) -> bool {
     read(domain, from).is_ok_and(|log| ends_by_its_migration(&log))
 }
 
-/// Whether its last QEMU was ended by someone's order or by its guest, and not by a failure.
-pub fn says_ended_on_purpose(domain: &Domain) -> bool {
-    let from = length(domain).unwrap_or(0).saturating_sub(MAX_BYTES);
-    read(domain, from).is_ok_and(|log| ends_on_purpose(&log))
+/// Whether a migration has begun since then. In doubt, the answer is no.
+pub fn says_begun(domain: &Domain, from: u64) -> bool {
+    read(domain, from).is_ok_and(|log| log.contains(": initiating migration\n"))
 }
 
-fn ends_on_purpose(log: &str) -> bool {
-    log.rsplit_once(": shutting down, reason=").is_some_and(|(_, reason)| {
-        ["destroyed", "shutdown", "migrated", "saved"].iter().any(|it| reason.starts_with(it))
-    })
+/// Whether no migration at all has ended a QEMU since then. In doubt, the answer is no.
+pub fn says_never_migrated(domain: &Domain, from: u64) -> bool {
+    let is_whole = length(domain).is_some_and(|it| (from..from + MAX_BYTES).contains(&it));
+    is_whole && read(domain, from).is_ok_and(|log| !log.contains("reason=migrated\n"))
+}
+
+/// Whether its last QEMU was ended by a restarted libvirtd, as one is that still waits for Finish.
+pub fn says_ended_by_restart(domain: &Domain) -> bool {
+    let from = length(domain).unwrap_or(0).saturating_sub(MAX_BYTES);
+    read(domain, from).is_ok_and(|log| ends_by_restart(&log))
+}
+
+fn ends_by_restart(log: &str) -> bool {
+    log.rsplit_once(": shutting down, reason=").is_some_and(|(_, it)| it.starts_with("daemon\n"))
 }
 
 fn read(domain: &Domain, from: u64) -> io::Result<String> {
@@ -63,8 +72,13 @@ mod tests {
     }
 
     #[test]
+    fn l1_a_crash_is_not_taken_for_the_end_of_a_guest_that_never_ran() {
+        assert!(!ends_by_restart("1: shutting down, reason=crashed\n"));
+    }
+
+    #[test]
     #[should_panic(expected = "it is vouched for")]
-    fn known_issue_l1_a_guest_that_ran_unseen_and_crashed_is_taken_for_one_that_never_ran() {
-        assert!(ends_on_purpose("1: shutting down, reason=crashed\n"), "it is vouched for");
+    fn known_issue_l1_a_guest_that_ran_unseen_and_that_libvirtd_ended_is_taken_for_unused() {
+        assert!(!ends_by_restart("1: shutting down, reason=daemon\n"), "it is vouched for");
     }
 }

@@ -38,6 +38,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long libvirtd gets to take up a call that was sent as the proxy or the agent died.
 const QUEUED_CALL: Duration = Duration::from_secs(1);
+/// libvirt lets such a call wait 30 s for the domain's job.
+const JOB_WAIT: Duration = Duration::from_secs(32);
 /// How long a caller waits for a destination that is still arriving. libvirt's keepalive takes 30 s.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -50,6 +52,8 @@ const HELD: &str = "the guest may have run on the destination, so it is kept pau
                     that host shows the guest, or until `decant vm resolve --local`";
 const STALE: &str = "the destination's copy stays paused, since the guest may have run on here after \
                      it was sent; `virsh destroy` it there, or `virsh resume` it if you know better";
+const NO_AUTOSTART: &str = "the domain has ended here, and may run elsewhere, so its autostart stays \
+                            off; if it does not, `virsh autostart --disable` it, and then enable that";
 
 /// This host's escorted migrations: the latest of each domain, by its name.
 pub struct Escorts {
@@ -112,6 +116,10 @@ struct Seen {
     /// Whether this copy ended without having run again.
     has_left: bool,
     has_warned: bool,
+    /// Whether libvirt was seen at work on the migration.
+    has_begun: bool,
+    /// When the domain was first found with no migration.
+    idle_since: Option<Instant>,
 }
 
 /// The source's copy.
@@ -337,7 +345,12 @@ impl Escorts {
         let Record { name, uuid, .. } = escort.record.clone();
         let is_done = escort.status.lock().is_done;
         if !is_done && let Ok(uuid) = uuid.parse() {
-            _ = self.libvirt.connect().and_then(|mut it| it.abort_job(&Domain { name, uuid }));
+            let domain = Domain { name, uuid };
+            _ = self.libvirt.connect().and_then(|mut it| match it.job(&domain, false) {
+                // Such as a backup, behind which the call waits.
+                Ok(Some(job)) if !job.is_outgoing_migration() => Ok(()),
+                _ => it.abort_job(&domain),
+            });
         }
     }
 
@@ -477,7 +490,19 @@ impl Escorts {
             return Ok((Here::Replaced, Action::Forget));
         }
         let mut local = self.open(record)?;
-        let (domain, mut here) = (local.domain.clone(), look(&mut local, record)?);
+        let domain = local.domain.clone();
+        // A call whose reply is lost may still wait for the domain's job, and will need the bar.
+        let may_begin = record.uri.is_some()
+            && status.has_succeeded.is_none()
+            && !seen.has_begun
+            && seen.idle_since.is_none_or(|it| it.elapsed() < JOB_WAIT)
+            && !record.log_bytes.is_some_and(|it| domain_log::says_begun(&domain, it));
+        let mut here = look(&mut local, record)?;
+        seen.has_begun |= here == Here::Migrating;
+        if here == Here::Intact && may_begin {
+            seen.idle_since.get_or_insert_with(Instant::now);
+            return Ok((Here::Migrating, Action::Wait));
+        }
         let ask = async |peer: AgentClient| peer.domain_state(&record.uuid).await;
         let ask = || self.peers.ask(&record.destination, &record.host, None, ask);
         let there = match here {
@@ -497,8 +522,9 @@ impl Escorts {
                     Some(from) => domain_log::says_migrated(&domain, from),
                     None => local.state()? == Some(State::ShutOff { has_migrated: true }),
                 };
-                // With no bar, libvirt may have resumed this copy, which then ran on until it ended.
-                let may_be_stale = here == Here::Ended && !record.is_barred && !seen.has_left;
+                // With no bar, libvirt may have resumed this copy, which then ran on until it ended, or until
+                // a dump or a snapshot left it looking sent.
+                let may_be_stale = !record.is_barred && !seen.has_left;
                 match state.as_ref().map(Option::as_deref) {
                     Ok(Some(WAITING)) if may_be_stale => {
                         if !std::mem::replace(&mut seen.has_warned, true) {
@@ -517,9 +543,17 @@ impl Escorts {
             }
             _ => There::Unclear,
         };
+        let never_ran = || ask().is_ok_and(|it| it.never_ran == Some(record.id));
         if seen.is_prompt && (here, there) == (Here::Sent, There::Absent) {
             // It may have run, and been deleted or moved on, while libvirt waited for Finish's reply.
-            seen.is_prompt = ask().is_ok_and(|it| it.never_ran == Some(record.id));
+            seen.is_prompt = never_ran();
+        }
+        if !seen.is_prompt && (here, there) == (Here::Ended, There::Absent) && !seen.has_left {
+            let has_stayed = |from| domain_log::says_never_migrated(&domain, from);
+            seen.is_prompt = record.log_bytes.is_some_and(has_stayed) && never_ran();
+            if !seen.is_prompt && record.autostart {
+                tracing::warn!(vm = record.name, "{NO_AUTOSTART}");
+            }
         }
         let action = match next(here, there, seen.is_prompt, status.order) {
             // It may have moved on, or be leaving again. Autostart would then boot a second copy.
@@ -533,7 +567,7 @@ impl Escorts {
             Action::Keep => {
                 keep(&mut local, record, here)?;
                 if !record.is_barred
-                    && here == Here::Intact
+                    && matches!(here, Here::Intact | Here::Sent)
                     && let Err(error) = self.hand_over(record, true)
                 {
                     tracing::warn!(

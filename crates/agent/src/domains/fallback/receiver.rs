@@ -93,7 +93,10 @@ impl Receiver {
         let (notes, seen) = (self.fallback.notes(), self.look(local)?);
         if !matches!(seen, Seen::Absent { .. }) {
             self.deadline = Instant::now() + MARGIN;
-            (self.is_blind, local.has_missed_events) = (false, false);
+            // A QEMU that has ended, and that libvirt still shows, proves nothing.
+            if self.qemu.is_some() {
+                (self.is_blind, local.has_missed_events) = (false, false);
+            }
         }
         self.follow_definition(local, seen)?;
         let (action, then) = next(stage, notes.handover, seen, (give_up, notes.verdict));
@@ -102,7 +105,7 @@ impl Receiver {
             DiskOwner::restore_all(&notes.disk_owners);
             let may_have_run = self.is_blind
                 || local.connection.history().contains(&Lifecycle::Resumed)
-                || local.has_missed_events && domain_log::says_ended_on_purpose(&local.domain);
+                || local.has_missed_events && !domain_log::says_ended_by_restart(&local.domain);
             self.fallback.note(|notes| notes.has_ended_unseen = may_have_run)?;
         }
         if then != stage {

@@ -1,0 +1,60 @@
+#!/usr/bin/env -S python3 -B
+"""queued-call.py CASE: a daemon dies before libvirt has begun a migration that the proxy has left to it.
+
+In `proxy` Perform waits behind a backup, and in `agent` it is held up on its way. The bar must stay.
+In `lost` it dies with the proxy, and the bar must go."""
+from rig import *
+
+PERFORM = 305
+
+def relay(listener, upstream, at_perform):
+    def pump(source, sink):
+        try:
+            while len(header := source.recv(28, socket.MSG_WAITALL)) == 28:
+                length, _, _, procedure, kind, _, _ = struct.unpack(">7I", header)
+                message = header + (source.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b"")
+                at_perform(lambda call=message: sink.sendall(call)) if (procedure, kind) == (PERFORM, 0) else sink.sendall(message)
+            sink.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            pass
+    while True:
+        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
+        ends[1].connect(upstream)
+        for it in ends, ends[::-1]:
+            threading.Thread(target=pump, args=it, daemon=True).start()
+
+def test():
+    a, b, calls, said = Host("a", proxy=False), Host("b"), [], []
+    ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
+    threading.Thread(target=relay, args=(*ends, calls.append), daemon=True).start()
+    open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+    a.start("proxy")
+    a.boot_guest(mib=32)
+    a.virsh("autostart web")
+    command = "migrate --live --p2p --listen-address 0.0.0.0 web qemu+tcp://b/system"
+    threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
+    pass_on = wait(lambda: calls, 60, "Perform")[0]
+    guards = lambda: ["decant-bar" in a.virsh("""qemu-monitor-command web query-blockstats '{"query-nodes":true}'"""),
+                      not os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml")]
+    assert all(guards())
+    if CASE == "lost":
+        a.kill("proxy")
+        return [] if wait(lambda: said, 100) and said[0] and not any(guards()) else ["the domain is not back as it was"]
+    if CASE == "proxy":
+        open(f"{W}/shared/backup.xml", "w").write(f"<domainbackup mode='pull'><server transport='unix' socket='{W}/shared/nbd'/></domainbackup>")
+        a.virsh(f"backup-begin web {W}/shared/backup.xml")
+        pass_on()
+    a.kill(CASE)
+    CASE == "agent" and a.start("agent")
+    time.sleep(3)  # The agent waits a second for the proxy's word.
+    if CASE == "proxy" and "Backup" not in a.virsh("domjobinfo web", check=False):
+        return ["the backup was aborted"]
+    wrong = ["the bar is down, or autostart is back, and the migration may yet begin"] * (not all(guards()))
+    if CASE == "proxy":
+        return wrong
+    pass_on()
+    say(wait(lambda: said, 60, "the answer")[0] or "success", "| on a:", a.state(), "| on b:", b.state())
+    return wrong + ["the move has not ended well"] * bool(said[0] or b.state() != "running (migrated)" or a.qemu())
+
+CASE = sys.argv[1]
+main(test)
