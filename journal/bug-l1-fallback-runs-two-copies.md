@@ -76,7 +76,7 @@ The made-up end had no test that fails without it, and now has `unannounced`. In
 - With no bar, a source that libvirt had resumed, and that root paused and dumped while its agent was down, looked sent. It was **ended, and the stale copy ran** (`lost-finish.py dumped`).
   With no bar, no source now gives way to a paused copy. It is held, and `vm resolve` ends either one. That also costs an operator where such a source's libvirtd dies between Finish and Confirm, or a paused guest's Finish loses its reply.
 - If the proxy or the agent died, the escort gave libvirt one second to begin, and then lowered the bar and gave autostart back. But a call can wait 30 s for the domain's job (`proxy/queued-call.py agent`).
-  Until the migration is seen or logged, or its reply comes, the escort now waits 32 s. So a call that died with the proxy fails that much later, and its domain cannot be escorted again meanwhile (`lost`).
+  Until the migration is seen or logged, or its reply comes, the escort now waits 32 s. So a call that died with the proxy fails that much later, and its domain cannot be moved meanwhile (`lost`).
   The cancel that follows a proxy's death also aborted the backup behind which the call waited (`proxy`), and now spares any job that is no migration.
 
 The changes to `lost-finish.py` and to the `deleted` cases keep every assertion.

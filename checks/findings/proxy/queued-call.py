@@ -2,7 +2,7 @@
 """queued-call.py CASE: a daemon dies before libvirt has begun a migration that the proxy has left to it.
 
 In `proxy` Perform waits behind a backup, and in `agent` it is held up on its way. The bar must stay.
-In `lost` it dies with the proxy, and the bar must go."""
+In `lost` it dies with the proxy, and the bar must go. Until then no other move may begin."""
 from rig import *
 
 PERFORM = 305
@@ -39,6 +39,9 @@ def test():
     assert all(guards())
     if CASE == "lost":
         a.kill("proxy")
+        a.start("proxy")
+        if not a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False):
+            return ["the engine has moved a domain that is still escorted"]
         return [] if wait(lambda: said, 100) and said[0] and not any(guards()) else ["the domain is not back as it was"]
     if CASE == "proxy":
         open(f"{W}/shared/backup.xml", "w").write(f"<domainbackup mode='pull'><server transport='unix' socket='{W}/shared/nbd'/></domainbackup>")

@@ -112,6 +112,10 @@ fn answer(
             return send(socket, &Update::Ended(escorts.await_outcome(&escort)));
         }
         Request::Follow(id) => id,
+        Request::Start(_, order) if escorts.is_undecided(&order.uuid) => {
+            let why = "another migration of the domain has not ended".into();
+            return send(socket, &Update::Ended(Outcome::Failed(why)));
+        }
         Request::Start(id, order) => match agent.start_proxied(id, &order, peers) {
             Ok(()) => id,
             Err(error) => {

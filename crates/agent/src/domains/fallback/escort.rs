@@ -340,6 +340,16 @@ impl Escorts {
         self.all.lock().values().find(|it| it.record.id == id).cloned()
     }
 
+    /// Whether the domain has a migration with no answer yet, whose escort would take another for its own.
+    pub fn is_undecided(&self, uuid: &str) -> bool {
+        let escort = self.all.lock().values().find(|it| it.record.uuid == uuid).cloned();
+        escort.is_some_and(|it| {
+            let mut status = it.status.lock();
+            it.changed.wait_while_for(&mut status, |it| it.ending.is_none(), 2 * QUEUED_CALL);
+            status.ending.is_none()
+        })
+    }
+
     /// Tries to cancel a migration whose caller can no longer steer it.
     pub fn abort(&self, escort: &Escort) {
         let Record { name, uuid, .. } = escort.record.clone();
