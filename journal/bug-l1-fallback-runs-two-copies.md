@@ -79,7 +79,7 @@ The made-up end had no test that fails without it, and now has `unannounced`. In
   Until the migration is seen or logged, or its reply comes, the escort now waits 32 s. So a call that died with the proxy fails that much later, and its domain cannot be moved meanwhile (`lost`).
   The cancel that follows a proxy's death also aborted the backup behind which the call waited (`proxy`), and now spares any job that is no migration.
 
-The changes to `lost-finish.py` and to the `deleted` cases keep every assertion.
+The changes to `lost-finish.py` and to the `deleted` cases keep every assertion. The new cases of both readers each passed five times or more side by side, and so did, once, the lab's tests of the proxy and two short soaks.
 
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.
