@@ -39,3 +39,6 @@ That costs a wait, with no limit, until libvirtd is back, also for a move that t
 **Second reader, of that cookie.** Finish needed more. Without `<nbd/>` the destination never stopped the server through which disks had been copied, so whoever reached its port could write to the running guest's disk
 (`proxy/left-behind.py copied`, which failed before). The cookie now always has it, also from a restarted agent; with no such server libvirt only logs a warning.
 Stock libvirt 11.3 does not take `--xml` for the definition, and neither does the cookie. `escorted.py unanswered` fails if the cookie has no definition.
+
+**Second reader, of the stand-by and of libvirtd's death.** `dead-proxy.py` failed once in 14 runs, where libvirtd dies in its own move. A poll that libvirtd had yet to answer then got an error, at which Nova records the source. With libvirtd frozen first, that happened at the first try.
+The job that the proxy adopts now answers that poll (`x6_a_poll_of_libvirts_own_move_…`). `both`, `child` and the two new cases of `escorted.py` passed every time.

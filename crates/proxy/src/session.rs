@@ -169,9 +169,10 @@ impl Session {
     /// Cancels the caller's moves. If it is too late for one, the caller keeps its connection until
     /// it has heard the end of them all, or it would record the guest on the wrong host.
     fn outlive_libvirtd(self: &Arc<Self>) {
-        let awaited = self.awaited.lock().take();
+        // First, so that no poll finds both libvirtd and its job missing.
         let escorted = std::mem::take(&mut *self.escorted.lock());
         escorted.into_values().for_each(|it| self.adopt(it));
+        let awaited = self.awaited.lock().take();
         let own = Vec::from_iter(self.own_jobs.lock().iter().flat_map(BTreeMap::values).cloned());
         if own.iter().filter(|job| !job.abandon()).count() == 0 {
             return;
@@ -296,6 +297,8 @@ impl Session {
                 self.report(uuid, job, message, replies::job_stats)
             }
             (Call::JobInfo(uuid), Some(job)) => self.report(uuid, job, message, replies::job_info),
+            (Call::JobStats(uuid), None) => self.poll(uuid, message, replies::job_stats),
+            (Call::JobInfo(uuid), None) => self.poll(uuid, message, replies::job_info),
             (Call::Subscribe { event, domain }, _) => self.ask(message, move |this, reply| {
                 if let (0, Ok(callback)) = (reply.status, Decoder::new(&reply.body).u32()) {
                     this.callbacks.lock().insert(callback, (event, domain));
@@ -472,6 +475,18 @@ impl Session {
                 this.forget(domain, &job);
             }
             this.reply(&reply, 0, encode(&status));
+        });
+    }
+
+    /// Passes on a poll of libvirt's own move. If libvirtd dies first, the adopted job answers it, since
+    /// at an error Nova would record the source.
+    fn poll(self: &Arc<Self>, domain: Uuid, call: Message, encode: fn(&Status) -> Encoder) {
+        self.ask(call, move |this, reply| {
+            let has_died = this.awaited.lock().is_none();
+            match this.own_job(domain).filter(|_| has_died) {
+                Some(job) => this.report(domain, job, reply, encode),
+                None => this.caller.send(&reply, &[]),
+            }
         });
     }
 

@@ -5,7 +5,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Escorted, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, Uuid, flags};
@@ -191,6 +191,25 @@ fn x6_a_call_that_libvirtd_left_unanswered_fails_at_once() {
     rig.expect_cancel(Err("it has committed"));
     assert_eq!(rig.reply(SUSPEND), Err(9));
     assert_eq!(rig.poll(1, None), Ok(2));
+}
+
+#[test]
+fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
+    let rig = Rig::new();
+    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
+    let (request, escort) = rig.request();
+    assert!(matches!(request, Request::Escort(..)), "{request:?}");
+    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+    assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PERFORM);
+    assert_eq!(rig.poll(1, Some(0)), Ok(0));
+    call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+    Message::read(&rig.libvirtd).unwrap();
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    // The move is followed and cancelled, in either order.
+    let requests = [rig.request(), rig.request()];
+    let cancel = requests.iter().find(|it| matches!(it.0, Request::Steer(_, Steer::Cancel)));
+    tell(&cancel.unwrap().1, &Err::<(), _>("it has committed"));
+    assert_eq!(rig.reply(JOB_STATS), Ok(2));
 }
 
 #[test]
