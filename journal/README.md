@@ -189,7 +189,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
-- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
+- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
 - [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.

@@ -47,3 +47,5 @@ The probe for markers holds against 1d217ea too, and `upgrade-soak.sh` passes fr
 **Second reader, of the dry runs.** Each left a move's [claims](../crates/vmm/src/disks/handover.rs) on every written disk: two exclusive locks and a process, for as long as the guest stayed. The doctor did that to the whole fleet.
 A dry run now only tests the locks, and `dry-run-asks.sh` looks for claims. 28 moves by both engines completed beside three loops of dry runs, and an old destination gave a doubt.
 Only read: hung storage, large fleets, and that only an operator may ask. A VM that leaves just as its source is asked may be listed as refused.
+
+**Second reader.** `host/upgrade-soak.sh` passed with `ROLLBACK=1` from c4d8218 and from 1d217ea, two rounds each. No earlier release refuses an unknown key in a format, and neither of those two is sent a fallback's offer.

@@ -28,3 +28,6 @@ The 5 s were also granted after a QEMU that had ended already, and no longer are
 **Third reader.** `migrate` in `hosts.sh` repeats only a move that a host was too busy to take, and the scripts that use it assert no less than before.
 
 **Second reader, of the boot's time.** `local-disk-written-unseen.sh power-cut` and `a_qemu_that_has_ended_writes_no_more` fail with those mends taken out. The rest was only read, and no new fault was found. Where `/run` has no birth time, the place is refused.
+
+**Second reader.** On a loaded machine, two runs each moved a domain with a local file there and back three times. Before each move, one was cancelled, one aborted and one had its new QEMU killed. None of the 48 attempts was refused.
+A zeroed device is no qcow2 image, so there the way on is to define the domain, or to make a new image on it.

@@ -38,4 +38,8 @@ The fallback had the same fault with no power cut: after a failed move it remove
 and leaves one that is newer than Finish. `libvirt/defined-on-destination.sh` failed before.
 
 **What is left.** In doubt the definition stays, without autostart: if the power goes between the define and the mark, if the fallback's agent was down at Finish, or if `/etc` has no extended attributes.
-The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure.
+
+**Second reader.** The scripts above were run three times each. The mark is an attribute of the file, so it is in no XML, and an edit ends it. By reading: a move turns autostart on only once the guest has run, so a definition that stays starts nothing at a boot.
+
+**Still open.** The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure. A frozen agent lengthens that (`defined-on-destination.sh frozen`).
+Finish defines the domain before it waits for QEMU to load it, so libvirt's events and log are the same for a Finish that failed. Keeping every such definition would leave the move's in place of the host's own.

@@ -1,15 +1,22 @@
 #!/bin/bash
 # Someone defines the domain on b while libvirt's own migration is in precopy, and the move is then cancelled. That definition must stay.
+# With `frozen`, b's agent does not look from before the define until the move has failed.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 FILL=100 boot a web "" "<iothreads>1</iothreads>"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
 await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
+[ "$1" != frozen ] || { await 60 grep -qF "Destination(Receiving)" "$W/b-agent.log" && kill -STOP "${AGENT[b]}"; } || fail "b's agent has not seen it"
 define b web "" "<description>by hand</description>"
-# b's agent has looked again once it has asked for the domain's state a few times more.
-printf '212: true\n%.0s' 1 2 3 4 5 6 >"$W/steps"; await 60 test ! -s "$W/steps" || fail "b's agent does not look"
-decant migration cancel web || fail "the cancel"
+if [ "$1" = frozen ]; then
+    v a domjobabort web && await 60 eval '[[ $(state b web) = "shut off"* ]]' || fail "the abort"
+    kill -CONT "${AGENT[b]}"
+else
+    # b's agent has looked again once it has asked for the domain's state a few times more.
+    printf '212: true\n%.0s' 1 2 3 4 5 6 >"$W/steps"; await 60 test ! -s "$W/steps" || fail "b's agent does not look"
+    decant migration cancel web || fail "the cancel"
+fi
 await 60 eval '! state b web | grep -q paused && decant vm list >"$W/list" && ! grep -q "^web .* b " "$W/list"' && await 60 listed web 'a .*running' || fail "the move does not end"
 v b dumpxml --inactive web | grep -q '<description>by hand<' || bug "b has removed a definition that the operator wrote"
 fine "b keeps the operator's definition"
