@@ -23,8 +23,17 @@ A file has the disks' owners from before the destroy, and the survey finishes wh
 
 The same loss had three more causes: the fallback's destroy of a copy for which libvirt refuses Begin, its kill of one that has bitmaps, and **any restart of the destination's libvirtd in precopy**, which ends the incoming domain as if it were no migration.
 Each now has the placeholder, the last from before Prepare, or under the proxy from when the agent first sees the domain. It costs four `fsync`s and a define for a domain with a TPM, and an optional field in the fallback's offer. A failed move leaves that TPM's empty directory on the destination.
-`killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination`, `unseen` and `proxy`, failed before. The kill has no test of its own.
+`killed-in-prepare.sh fallback tpm` and `engine agent-dies`, and `shared-tpm.sh source`, `destination`, `unseen` and `proxy`, failed before. So did `source killed`, for the kill.
 Debian's swtpm cannot share its state, so those scripts put the TPM into what libvirtd has saved, and run no emulator. A run by hand with a real one, whose state was local, showed that libvirt remembers a running domain's placeholder after the undefine. So that domain's own XML is defined first (`shared-tpm.sh no-fault`).
+
+**Second reader.** Three faults of the placeholder were shown, and mended.
+
+- Under the proxy, an agent that first saw the domain just before Finish defined the placeholder over what Finish had written, and then removed it: **the domain lost its definition** (`shared-tpm.sh proxy late`).
+  A placeholder that comes after Prepare is now only a file, which is linked into place if there is none, and which libvirtd reads if it restarts.
+- `decant doctor` removed the placeholder of a domain that was about to come, so the state could still be lost. Only the agent clears up now.
+- `virsh start` could start a placeholder, under the guest's name and UUID. Its kernel is now no file. `shared-tpm.sh unseen` shows this and the last.
+
+Only read: when a transient domain has arrived by the fallback, its own XML is defined and then undefined. An agent that dies between the two leaves it defined, with no autostart, and a define by hand in those few calls is undone.
 
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 

@@ -76,6 +76,7 @@ impl Agent {
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;
         let baseline = Baseline::take(&self.fresh_host());
+        survey.clear_up(|name| baseline.is_moving(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
         baseline.reconcile(&mut self.fresh_host(), &found)

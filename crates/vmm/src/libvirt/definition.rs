@@ -4,7 +4,7 @@
 //! the disk when it returns, and may be repeated.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -63,6 +63,34 @@ pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
 
 fn arrival_note(stamp: Stamp) -> Vec<u8> {
     serde_json::to_vec(&stamp).expect("it is only numbers")
+}
+
+/// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
+pub(super) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
+    let path = xml_file(DEFINITION_DIR, domain);
+    let draft = path.with_added_extension("decant");
+    fs::create_dir_all(DEFINITION_DIR)?;
+    // One that an agent left as it died may be linked already.
+    unless_missing(fs::remove_file(&draft))?;
+    let mut file = File::create_new(&draft)?;
+    file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
+    let linked = match fs::hard_link(&draft, path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        linked => linked,
+    };
+    fs::remove_file(draft).and(linked)
+}
+
+/// Undoes [`create_file`], if the file's text `is_it`.
+pub(super) fn remove_file_if(domain: &Domain, is_it: impl Fn(&str) -> bool) -> Result<(), Error> {
+    let path = xml_file(DEFINITION_DIR, domain);
+    let is_there = || fs::read_to_string(&path).is_ok_and(|it| is_it(&it));
+    if !is_there() {
+        return Ok(());
+    }
+    lock(domain)?;
+    let removed = if is_there() { fs::remove_file(&path) } else { Ok(()) };
+    unlock(domain).and(removed.map_err(|error| Error::failed("be undefined", error)))
 }
 
 /// Makes libvirt refuse to write the domain's definition, until [`unlock`].

@@ -1,8 +1,9 @@
 //! Protects what the guest shares with a copy that cannot be ended as a migration ends it.
 //!
 //! After a destroy or a kill, libvirt gives the disks to root, and deletes a transient domain's TPM
-//! state. It deletes that too when a restarted libvirtd ends an incoming migration. So such a domain first gets a definition with no devices, which has no state to delete
-//! when it goes. A file says what is left to do, in case the agent dies.
+//! state. It deletes that too when a restarted libvirtd ends an incoming migration. So such a domain
+//! first gets a definition with no devices, which has no state to delete when it goes. A file says
+//! what is left to do, in case the agent dies.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -12,7 +13,8 @@ use decant_libvirt::{Connection, Domain, State, XmlView};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{DiskOwner, definition};
+use super::DiskOwner;
+use super::definition::{self, Stamp};
 
 const DIRECTORY: &str = "/var/lib/libvirt/decant/ending";
 
@@ -47,6 +49,22 @@ pub fn expect_tpm(connection: &mut Connection, domain: &Domain) -> Result<(), Tr
     protect(connection, domain, true, Vec::new())
 }
 
+/// As [`prepare`], for a domain that awaits Finish.
+///
+/// Finish may define the domain at any moment, and a define would replace that. So this placeholder is
+/// only a file, which libvirtd reads if it restarts.
+pub fn protect_incoming(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
+    let _lock = LOCK.lock();
+    if Stamp::of(domain)? == Stamp::Absent
+        && has_tpm(connection, domain)?
+        && !connection.is_persistent(domain)?
+    {
+        record(domain, Vec::new());
+        definition::create_file(domain, &placeholder(domain))?;
+    }
+    Ok(())
+}
+
 fn protect(
     connection: &mut Connection,
     domain: &Domain,
@@ -55,20 +73,29 @@ fn protect(
 ) -> Result<(), Trouble> {
     let needs_placeholder = has_tpm && !connection.is_persistent(domain)?;
     if needs_placeholder || !disk_owners.is_empty() {
-        let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
-        // A full disk must not keep a stale copy alive.
-        if let Err(error) = save(&Ending { name, uuid, disk_owners }) {
-            tracing::warn!(vm = domain.name, %error, "cannot record that a copy is being ended");
-        }
+        record(domain, disk_owners);
     }
     if needs_placeholder {
-        let (name, uuid) = (domain.name.replace('&', "&amp;").replace('<', "&lt;"), domain.uuid);
-        connection.define(&format!(
-            "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>{PLACEHOLDER}\
-             <memory>1024</memory><os><type>hvm</type></os></domain>"
-        ))?;
+        connection.define(&placeholder(domain))?;
     }
     Ok(())
+}
+
+/// Its kernel is no file, so it cannot be started and pass for a copy of the guest.
+fn placeholder(Domain { name, uuid }: &Domain) -> String {
+    let name = name.replace('&', "&amp;").replace('<', "&lt;");
+    format!(
+        "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>{PLACEHOLDER}\
+         <memory>1024</memory><os><type>hvm</type><kernel>/dev/null/placeholder</kernel></os></domain>"
+    )
+}
+
+fn record(domain: &Domain, disk_owners: Vec<DiskOwner>) {
+    let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
+    // A full disk must not keep a stale copy alive.
+    if let Err(error) = save(&Ending { name, uuid, disk_owners }) {
+        tracing::warn!(vm = domain.name, %error, "cannot record that a copy is being ended");
+    }
 }
 
 /// Whether an active domain has a TPM.
@@ -121,6 +148,7 @@ fn finish_one(
         connection.undefine(&domain)?;
         definition::sync()?;
     }
+    definition::remove_file_if(&domain, is_placeholder)?;
     Ok(fs::remove_file(file)?)
 }
 

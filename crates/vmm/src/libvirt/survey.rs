@@ -126,9 +126,13 @@ impl Survey {
         Ok(())
     }
 
+    /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
+    pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
+        super::ending::finish_all(&mut self.connection, is_moving);
+    }
+
     /// Every domain that has a QEMU, but for those that are `skipped` by name.
     pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
-        super::ending::finish_all(&mut self.connection, &skipped);
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
         self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
@@ -164,7 +168,7 @@ impl Survey {
         };
         if self.libvirt.proxy_socket.is_some()
             && super::awaits_finish(domain)
-            && let Err(error) = super::ending::prepare(&mut self.connection, domain, Vec::new())
+            && let Err(error) = super::ending::protect_incoming(&mut self.connection, domain)
         {
             tracing::warn!(vm = domain.name, %error, "cannot protect its TPM's state");
         }

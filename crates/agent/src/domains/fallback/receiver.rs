@@ -179,7 +179,7 @@ impl Receiver {
             Action::Note => {
                 // A controller may have dropped the offer's word of a TPM.
                 if awaits_finish(domain) {
-                    ending::prepare(&mut local.connection, domain, Vec::new())?;
+                    ending::protect_incoming(&mut local.connection, domain)?;
                 }
                 let xml = local.connection.xml(domain, XmlView::Live)?;
                 // libvirt will say why a disk is missing.
