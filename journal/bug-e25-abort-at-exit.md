@@ -11,3 +11,6 @@ Building with `AWS_LC_SYS_NO_JITTER_ENTROPY` was tried first. It removes one abo
 **Cost.** AWS-LC no longer wipes its generators at exit. It never did when a daemon was killed.
 
 **Test.** `trust/tests/exit.rs` holds a process in its destructors for half a second, while new threads draw random numbers. It aborts without the fix.
+
+**Second reader.** The test fails without the fix. With an identity loaded, a failed test still exits with 101, and `decant` with its own code and its whole message.
+From reading: on Linux AWS-LC sets no exit handler that would run before ours, and no forked child calls `exit` with it. What is left in C's `stdout` is no longer flushed, but decant prints only through Rust's.

@@ -41,3 +41,16 @@ Smaller bounds were tried. With a half and a quarter, the writer was still kille
 
 **Still open.** The flusher does not slow the writer. So one that is never checked against a mount still fills its limit, if that mount's server hangs or is much slower than the others: `known_issue_h1_…`.
 Only `memory.high` would slow it, with the faults given above. A disk with `cache = "none"` has no dirty pages.
+
+**Second reader, of the timer.** Measured the margin with that test's writer and the agent's settings, in a nested machine that had priority on its cores. The writer took about 3 s for its 144 MiB, and the limit is 66 MiB.
+
+| flushers wake every | runs | peak of what cannot be reclaimed, MiB | killed |
+| --- | --- | --- | --- |
+| 0.1 s, as set | 9 | 14 to 19 | 0 |
+| 0.4 s | 6 | 18 to 29 | 0 |
+| 0.8 s | 6 | 33 to 47 | 0 |
+| 1.6 s | 6 | 44 to 66 | 0 |
+| never | 2 | 66 | 2 |
+
+So the test should bear a writer that is eight times as fast, or a timer that is as late. It passed 12 runs of 12, and `known_issue_h1_…` showed its bug in as many: half with priority, in under a minute each, and half at a load of about 100.
+That one counts pages, not time. No idle machine was to be had.

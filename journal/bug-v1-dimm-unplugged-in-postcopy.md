@@ -43,3 +43,5 @@ The set-up of `changed-in-postcopy.sh` could fail by chance: its precopy filled 
 With the mend it does not, and it still does outside postcopy. The two modes that show the gaps had been removed, and are back.
 `save`, `managedsave`, `dump`, an internal snapshot and libvirt's own migration onward were each run in the second gap: each ended once the agent was back, and no guest that was resumed from one found a wrong page.
 From reading: the refusal ends before the move does, and libvirt's own postcopy does not register for minor faults.
+
+**Second reader, of the vDPA mend.** Read it, and ran its test and the two modes; no VDUSE device was tried. Each mode showed its gap in 3 runs of 3. The refusal covers a device's reset as well as its start.

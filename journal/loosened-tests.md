@@ -23,3 +23,11 @@ We infer that each retry was blamed on the move before it. The lab now reads the
 The clock's conversion is right, but a time that fits both sides of a step is put on the later one.
 
 `neither_an_old_kernel_nor_the_last_second_makes_a_shorter_cut_an_excuse` was read against the test that it replaced. It keeps that one's three violations, makes its one excuse a violation, and excuses only a cut of the whole timeout. So it is stricter.
+
+## Three later replacements
+
+A second reader checked each.
+
+- The two tests of a revocation in precopy now fill the guest with noise, so that the move cannot end before the revocation. They assert what they did, and both fail if a revocation closes no connection.
+- `failed-flush.sh` is stricter: a move that fails for another reason than its flush no longer passes. It asks again only while the hosts are not ready for a move.
+- `known_issue_k41_ram_…` has the same sizes and the same bound, and stores the pages by the destination's own two calls. But it makes no move, so it would not notice a fix that lay in the agent or the engine. Such a fix must bring the move back.
