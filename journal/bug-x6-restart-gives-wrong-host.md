@@ -22,7 +22,7 @@ That costs a thread in each process for such a caller, and a write to memory for
 A lock on the notes lets only one of them serve, and an agent too old to take that lock is not given the socket (`child` shows the agent's turn). That costs a process for each caller that has migrated, and `KillMode=process` in the proxy's unit.
 
 **Still open.** If all three are down, the caller's connection ends (`dead-proxy.py all`). No fix can be complete: a connection lasts only while some process holds its other end, and libvirt's client fails every open call when it ends.
-Stock libvirtd loses its caller by one death. If the one that serves dies too, the other has notes that may be stale, and may repeat a reply, at which the caller hangs up.
+Stock libvirtd loses its caller by one death.
 A death in the microseconds in which a message is half read also shows.
 
 **Second reader, of the takeover.** Ran `dead-proxy.py`, `wrong-host.py`, the lab's tests and both soaks. Once it has Perform's reply, a caller that is not peer to peer does outlive the proxy: its Confirm fails, which libvirt only logs, and the escort ends the source's copy (`escorted.py direct`).
@@ -34,7 +34,7 @@ The agent now stands by for such a caller too. It aborts a precopy and says so (
 That cookie lacks the job's statistics and Open vSwitch's port data. An agent that was restarted during the move has none, so the destination then takes the running configuration for the definition.
 
 **libvirtd's death as its own postcopy begins** ended the guest in the same way (`escorted.py libvirtd`, which failed before): the proxy hung up on such a caller, as libvirtd itself would. It now has the agent answer that Perform too.
-That costs a wait, with no limit, until libvirtd is back, also for a move that turns out to have been in precopy (`libvirtd-early`).
+That costs a caller that allows postcopy a wait, with no limit, until libvirtd is back, also for a move that turns out to have been in precopy (`libvirtd-early`). The agent's log says why.
 
 **Second reader, of that cookie.** Finish needed more. Without `<nbd/>` the destination never stopped the server through which disks had been copied, so whoever reached its port could write to the running guest's disk
 (`proxy/left-behind.py copied`, which failed before). The cookie now always has it, also from a restarted agent; with no such server libvirt only logs a warning.
@@ -42,3 +42,9 @@ Stock libvirt 11.3 does not take `--xml` for the definition, and neither does th
 
 **Second reader, of the stand-by and of libvirtd's death.** `dead-proxy.py` failed once in 14 runs, where libvirtd dies in its own move. A poll that libvirtd had yet to answer then got an error, at which Nova records the source. With libvirtd frozen first, that happened at the first try.
 The job that the proxy adopts now answers that poll (`x6_a_poll_of_libvirts_own_move_…`). `both`, `child` and the two new cases of `escorted.py` passed every time.
+
+**Second reader, of the child and of that wait.** Three faults, each now with an `x6_` test that failed before.
+Whoever took the proxy's place did not keep up the notes. If it died too, the other repeated a reply, the caller hung up, and Nova recorded the source (`dead-proxy.py twice`).
+With the agent down, nobody heard the child's cancel, so a precopy that libvirt made went on, while its caller could neither abort it nor get an answer. The cancel now goes to each agent that is reached.
+And a caller that is not peer to peer waited for a dead libvirtd though it allowed no postcopy, so that nothing could have committed. It loses its connection again.
+Also run: the child holds no other socket, passes on no call, ends with its caller, and does not hinder a new proxy. Only read: the unit, an earlier agent, and a child that cannot start.

@@ -3,15 +3,17 @@
 
 First with a poll under way, and an agent that was restarted during the move. Then in a move that is left to libvirt.
 In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies.
-With `child`, the proxy's stand-by has died before it. With `all`, both hold."""
+With `child`, the proxy's stand-by has died before it. With `all`, both hold.
+With `twice`, whoever has taken the proxy's place answers the open poll, and then dies too."""
 from rig import *
 
 BOTH, CHILD = ({"all", it} & set(sys.argv) for it in ("both", "child"))
+TWICE = "twice" in sys.argv
 
 def test():
     a, b, wrong = Host("a", mbit=100), Host("b"), []
     for vm, disk_more in ("one", ""), ("two", "<shareable/>"), ("three", "<shareable/>"):
-        if vm != "one" and (BOTH or CHILD):
+        if vm != "one" and (BOTH or CHILD or TWICE):
             break
         a.boot_guest(vm, mib=64, disk_more=disk_more)
         nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"))
@@ -35,6 +37,13 @@ def test():
         assert nova.said != "success", "the move is over already"
         a.kill(part := "libvirtd" if vm == "three" else "proxy")
         part == "libvirtd" and a.start(part)
+        if TWICE:
+            stats = nova.stats
+            wait(lambda: nova.stats is not stats, 30, "the poll's answer")
+            server, = (it for it in a.processes() if sh(f"for n in $(find /proc/{it}/fd -lname '*decant-caller*' -printf '%f '); do grep FLOCK /proc/{it}/fdinfo/$n; done 2>&-", check=False).startswith("lock:"))
+            os.kill(server, signal.SIGKILL)
+            a.signal("libvirtd", signal.SIGCONT)
+            server == a.daemons["agent"].pid and (a.kill("agent"), a.start("agent"))
         [it.signal("libvirtd", signal.SIGCONT) for it in (a, b)]
         a.slow(100)
         wait(lambda: nova.said and nova.record and a.state(vm) == "undefined", 90)

@@ -88,6 +88,9 @@ pub struct Unserved {
     pub undefines_source: bool,
     /// Whether the caller wants the guest paused on the destination.
     pub stays_paused: bool,
+    /// Whether libvirt may switch to postcopy. Only the proxy needs to know.
+    #[serde(skip)]
+    pub allows_postcopy: bool,
 }
 
 /// The disks that libvirt copies, by their targets. An empty list stands for libvirt's choice.

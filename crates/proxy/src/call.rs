@@ -240,6 +240,7 @@ fn unserved(
         undefines_source: has(flags::UNDEFINE_SOURCE),
         persists: has(flags::PERSIST_DEST),
         stays_paused: has(flags::PAUSED),
+        allows_postcopy: has(flags::POSTCOPY),
     };
     (!has(flags::OFFLINE | flags::POSTCOPY_RESUME)).then(|| unserved.into())
 }

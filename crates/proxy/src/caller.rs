@@ -29,7 +29,7 @@ pub struct Caller {
 }
 
 /// An agent of a later release reads these, so they may only gain fields that have defaults.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Notes {
     /// The calls that have no reply yet, by serial: the program, the procedure, and a poll's body.
     calls: BTreeMap<u32, (u32, u32, Vec<u8>)>,
@@ -43,6 +43,11 @@ pub type OpenMove = (Uuid, MigrationId, Option<Message>);
 impl Caller {
     pub fn new(socket: UnixStream) -> Self {
         Self { channel: Channel::new(socket), notes: Mutex::default() }
+    }
+
+    /// Goes on with a dead proxy's notes, for whoever has to serve this caller next.
+    pub fn inherit(socket: UnixStream, notes: Notes, file: File) -> Self {
+        Self { channel: Channel::new(socket), notes: (notes, Some(file)).into() }
     }
 
     /// See [`Channel::receive_within`].

@@ -122,6 +122,11 @@ impl Job {
                 _ => {
                     std::thread::sleep(RECONNECT_INTERVAL);
                     answers = self.agent.ask(&Request::Follow(self.id)).ok();
+                    // No agent may have heard the cancel, and a move that libvirt makes goes on.
+                    let is_abandoned = self.state.lock().is_abandoned;
+                    if is_abandoned && answers.is_some() {
+                        _ = self.agent.steer(self.id, Steer::Cancel);
+                    }
                 }
             }
         }

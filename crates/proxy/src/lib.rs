@@ -37,7 +37,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use crate::agent::resolve;
 use crate::agent::{Agent, TAKES_TURNS};
-use crate::caller::Notes;
 use crate::channel::Channel;
 use crate::job::Jobs;
 use crate::limits::Callers;
@@ -109,9 +108,12 @@ pub fn stand_by(mut proxy: &UnixStream, agent: PathBuf) -> io::Result<()> {
     _ = proxy.read_to_end(&mut Vec::new());
     // Only one of those who stand by may serve. The other finds the socket shut down. A lock and
     // an offset belong to an open file, so each needs its own.
-    let notes = File::open(format!("/proc/self/fd/{}", notes.as_raw_fd()))?;
+    let path = format!("/proc/self/fd/{}", notes.as_raw_fd());
+    let notes = File::options().read(true).write(true).open(path)?;
     notes.lock()?;
-    Session::take_over(caller.into(), Notes::read(&notes)?, Jobs::new(Agent::new(agent)).into())
+    Session::take_over(caller.into(), notes.try_clone()?, Jobs::new(Agent::new(agent)).into())?;
+    // A thread that still follows a move keeps the file open.
+    notes.unlock()
 }
 
 /// Stands by in a process of its own, in case the agent is down when the proxy dies. Standard input

@@ -6,6 +6,7 @@
 //! own words.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -65,18 +66,20 @@ pub struct Session {
     /// `None` once the caller has gone.
     own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
     own_job_removed: Condvar,
-    /// The caller's moves that libvirtd has yet to answer.
+    /// The caller's moves that libvirtd has yet to answer, and can commit before it does.
     escorted: Mutex<BTreeMap<MigrationId, OpenMove>>,
 }
 
 impl Session {
     /// Returns when the caller's connection has ended.
     pub fn run(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>, admission: Admission) {
-        Self::new(caller, libvirtd, jobs).relay(&admission.large_messages)
+        Self::new(Caller::new(caller), libvirtd, jobs).relay(&admission.large_messages)
     }
 
     /// Serves a dead proxy's caller as if libvirtd had gone, until it has heard the end of its moves.
-    pub fn take_over(caller: UnixStream, notes: Notes, jobs: Arc<Jobs>) -> std::io::Result<()> {
+    pub fn take_over(caller: UnixStream, file: File, jobs: Arc<Jobs>) -> std::io::Result<()> {
+        let notes = Notes::read(&file)?;
+        let caller = Caller::inherit(caller, notes.clone(), file);
         let this = Self::new(caller, UnixStream::pair()?.0, jobs);
         this.awaited.lock().take();
         let (moves, calls) = notes.split();
@@ -100,9 +103,9 @@ impl Session {
         });
     }
 
-    fn new(caller: UnixStream, libvirtd: UnixStream, jobs: Arc<Jobs>) -> Arc<Self> {
+    fn new(caller: Caller, libvirtd: UnixStream, jobs: Arc<Jobs>) -> Arc<Self> {
         Arc::new(Self {
-            caller: Caller::new(caller),
+            caller,
             libvirtd: Channel::new(libvirtd),
             jobs,
             probes: Slots::new(MAX_PROBES),
@@ -392,6 +395,8 @@ impl Session {
     /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
     fn escort(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
         let id = MigrationId(rand::random());
+        // Any other move commits only in the caller's own Finish, so it may fail with libvirtd.
+        let is_followed = unserved.uri.is_some() || unserved.allows_postcopy;
         // Only a caller that is not peer to peer has a cookie from its destination.
         let has_begun = unserved.destination.is_some();
         let refuse = |call: Message, why: String| match has_begun {
@@ -414,10 +419,12 @@ impl Session {
         };
         let domain = handle.domain.uuid;
         self.insure(domain, id, &call);
-        let header = Message { body: Vec::new(), ..call };
-        self.escorted.lock().insert(id, (domain, id, Some(header)));
+        if is_followed {
+            let header = Message { body: Vec::new(), ..call };
+            self.escorted.lock().insert(id, (domain, id, Some(header)));
+        }
         self.ask(call, move |this, reply| {
-            if this.escorted.lock().remove(&id).is_none() {
+            if is_followed && this.escorted.lock().remove(&id).is_none() {
                 return;
             }
             this.run_on(thread, move |this| {

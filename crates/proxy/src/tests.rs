@@ -5,14 +5,17 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use decant_api::MigrationId;
 use decant_api::proxy::{Escorted, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, Uuid, flags};
 
 use crate::agent::Agent;
+use crate::caller::{Caller, Notes};
+use crate::channel::Channel;
 use crate::job::Jobs;
-use crate::limits::Callers;
+use crate::limits::{Callers, Slots};
 use crate::session::Session;
 
 #[path = "../../threads/tests/refusal/mod.rs"]
@@ -193,6 +196,58 @@ fn x6_a_call_that_libvirtd_left_unanswered_fails_at_once() {
     assert_eq!(rig.poll(1, None), Ok(2));
 }
 
+/// A move that libvirt makes outlives the agent, and its caller can no longer abort it.
+#[test]
+fn x6_a_cancel_that_no_agent_heard_is_sent_to_the_next() {
+    let rig = Rig::new();
+    let agent = rig.begin(1);
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    drop((rig.request(), agent));
+    let (request, _followed) = rig.request();
+    assert!(matches!(request, Request::Follow(_)), "{request:?}");
+    rig.expect_cancel(Ok(()));
+}
+
+#[test]
+fn x6_a_caller_that_calls_finish_waits_for_libvirtd_only_if_it_allows_postcopy() {
+    for postcopy in [0, flags::POSTCOPY] {
+        let rig = Rig::new();
+        let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | postcopy);
+        call(PERFORM, body).write(&rig.caller).unwrap();
+        rig.answer(PROBE, 0, Encoder::default().u64(0));
+        let (_, escort) = rig.request();
+        tell(&escort, &Ok::<_, ()>(Escorted { arrives_paused: false }));
+        Message::read(&rig.libvirtd).unwrap();
+        rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+        if postcopy == 0 {
+            let end = Message::read(&rig.caller).unwrap_err();
+            assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+        } else {
+            let (request, _) = rig.request();
+            assert!(matches!(request, Request::Follow(_) | Request::Steer(..)), "{request:?}");
+        }
+    }
+}
+
+/// Or the next to serve the caller would answer that call again, at which libvirt's client hangs up.
+#[test]
+fn x6_one_who_stands_by_notes_the_calls_that_it_has_answered() {
+    let [(client, near), (proxy, far)] = [(); 2].map(|()| UnixStream::pair().unwrap());
+    let (caller, id) = (Caller::new(near), MigrationId(1));
+    let descriptors = caller.on_move(Uuid([1; 16]), id, PERFORM).unwrap().unwrap();
+    caller.forget_move(id);
+    call(212, domain(1).u32(0)).write(&client).unwrap();
+    caller.receive(&Slots::new(1)).unwrap();
+    let proxy = Channel::new(proxy);
+    descriptors.iter().for_each(|it| proxy.send_descriptor(it).unwrap());
+    drop(proxy);
+
+    crate::stand_by(&far, "no agent".into()).unwrap();
+    assert_eq!(Message::read(&client).unwrap().serial, 212);
+    let [_, notes] = descriptors;
+    assert_eq!(Notes::read(&notes.into()).unwrap().split().1, []);
+}
+
 #[test]
 fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     let rig = Rig::new();
@@ -209,6 +264,9 @@ fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     let requests = [rig.request(), rig.request()];
     let cancel = requests.iter().find(|it| matches!(it.0, Request::Steer(_, Steer::Cancel)));
     tell(&cancel.unwrap().1, &Err::<(), _>("it has committed"));
+    // The cancel may come a second time, and must not be left waiting.
+    let agent = rig.agent.try_clone().unwrap();
+    std::thread::spawn(move || while agent.accept().is_ok() {});
     assert_eq!(rig.reply(JOB_STATS), Ok(2));
 }
 
