@@ -77,6 +77,16 @@ def held(is_power_cut):
     if is_power_cut: power_cuts.append((now(), to))
 
 
+def killed_after_power_cut(is_postcopy):
+    """In precopy the destination loses power, which excuses nothing. In postcopy the source does, which is an excuse."""
+    h, to = home(BARE), away(BARE)
+    shell(f"throttle {h} 5mbit"), order("vm", "migrate", BARE, "--to", to, "--postcopy", "force" if is_postcopy else "never", "--no-wait")
+    if is_postcopy: shell(f"to_there() {{ decant migration postcopy {BARE}; runs {to} {BARE}; }}; await 60 to_there")
+    else: shell(f"await 60 grep -q \"reason='migration'\" $W/{to}/run/libvirt/qemu/{BARE}.xml")
+    cut_power(h if is_postcopy else to), shell(f"throttle {h} 200mbit"), time.sleep(5)
+    virsh(to if is_postcopy else h, "destroy", BARE)
+
+
 def held_on_arrival(is_power_cut=True, said=None, is_killed=False):
     """With no bar, the source reboots after its QEMU has ended, before its agent can say so. `said` replaces `in-doubt`."""
     global ask, order
@@ -133,6 +143,8 @@ PLANTS = {
     "false-drained": false_drained,
     "no-rest (held)": lambda: held(False),
     "(held after a power cut)": lambda: held(True),
+    "lost-vm (it outlived its destination's power cut)": lambda: killed_after_power_cut(False),
+    "(lost with its source's power)": lambda: killed_after_power_cut(True),
 }
 if "QEMU9" in os.environ: PLANTS = {
     "(held on arrival after a power cut)": held_on_arrival,
@@ -143,6 +155,7 @@ if "QEMU9" in os.environ: PLANTS = {
 }
 silent = []
 for name, plant in PLANTS.items():
+    if os.environ["PLANT"] != "1" and os.environ["PLANT"] not in name: continue
     before, wanted = violations.copy(), name.split("(")[0].strip()
     plant(), judge_daemons(), judge()
     ask, order = honest_ask, honest_order
