@@ -48,3 +48,7 @@ Whoever took the proxy's place did not keep up the notes. If it died too, the ot
 With the agent down, nobody heard the child's cancel, so a precopy that libvirt made went on, while its caller could neither abort it nor get an answer. The cancel now goes to each agent that is reached.
 And a caller that is not peer to peer waited for a dead libvirtd though it allowed no postcopy, so that nothing could have committed. It loses its connection again.
 Also run: the child holds no other socket, passes on no call, ends with its caller, and does not hinder a new proxy. Only read: the unit, an earlier agent, and a child that cannot start.
+
+**Second reader, of that poll.** If libvirtd died after its reply, while the agent was still judging that, the proxy hung up, and the caller heard of a failure though the guest had moved. That was seen with the agent frozen.
+The move is now adopted until the agent has spoken (`x6_a_caller_hears_of_libvirts_own_move_…`).
+And whoever adopted a move was told of a failure if libvirt had replied with success and the escort could not finish within 40 s, as while libvirtd is down. That success now stands (`x6_libvirts_success_stands_…`).

@@ -66,7 +66,7 @@ pub struct Session {
     /// `None` once the caller has gone.
     own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
     own_job_removed: Condvar,
-    /// The caller's moves that libvirtd has yet to answer, and can commit before it does.
+    /// The caller's moves that libvirtd makes, and can commit, until the agent has judged its reply.
     escorted: Mutex<BTreeMap<MigrationId, OpenMove>>,
 }
 
@@ -424,12 +424,17 @@ impl Session {
             self.escorted.lock().insert(id, (domain, id, Some(header)));
         }
         self.ask(call, move |this, reply| {
-            if is_followed && this.escorted.lock().remove(&id).is_none() {
+            if is_followed && !this.escorted.lock().contains_key(&id) {
                 return;
             }
             this.run_on(thread, move |this| {
                 let has_succeeded = reply.status == 0;
-                match this.jobs.agent.conclude(id, has_succeeded, escorted) {
+                let ending = this.jobs.agent.conclude(id, has_succeeded, escorted);
+                // libvirtd has died meanwhile, so the adopted job answers.
+                if is_followed && this.escorted.lock().remove(&id).is_none() {
+                    return;
+                }
+                match ending {
                     Ending::Moved if !has_succeeded => {
                         this.reply(&reply, 0, Encoder::default().bytes([]))
                     }

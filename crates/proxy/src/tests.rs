@@ -2,11 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Escorted, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Ending, Escorted, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, Uuid, flags};
@@ -115,6 +115,25 @@ impl Rig {
         assert_eq!(reply.serial, number);
         let word = Decoder::new(&reply.body).u32().unwrap();
         if reply.status == 0 { Ok(word) } else { Err(word) }
+    }
+
+    /// Gives the agent's end of an adopted move. That is cancelled once or twice, before or after.
+    fn refuse_cancels(&self) -> UnixStream {
+        let (agent, (found, follow)) = (self.agent.try_clone().unwrap(), mpsc::channel());
+        std::thread::spawn(move || {
+            while let Ok((socket, _)) = agent.accept() {
+                let mut line = String::new();
+                _ = BufReader::new(&socket).read_line(&mut line);
+                match serde_json::from_str(&line) {
+                    Ok(Request::Follow(_)) => _ = found.send(socket),
+                    Ok(Request::Steer(_, Steer::Cancel)) => {
+                        tell(&socket, &Err::<(), _>("it has committed"))
+                    }
+                    _ => {}
+                }
+            }
+        });
+        follow.recv_timeout(PATIENCE).expect("the move is followed")
     }
 
     fn expect_cancel(&self, answer: Result<(), &str>) {
@@ -268,6 +287,24 @@ fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     let agent = rig.agent.try_clone().unwrap();
     std::thread::spawn(move || while agent.accept().is_ok() {});
     assert_eq!(rig.reply(JOB_STATS), Ok(2));
+}
+
+#[test]
+fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply() {
+    let rig = Rig::new();
+    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
+    let (_, escort) = rig.request();
+    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+    rig.answer(PERFORM, 0, Encoder::default().bytes([]));
+    let (request, conclusion) = rig.request();
+    assert!(matches!(request, Request::Conclude(_, true)), "{request:?}");
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    let follow = rig.refuse_cancels();
+    assert_eq!(rig.poll(1, None), Ok(2));
+    tell(&conclusion, &Ending::Moved);
+    tell(&follow, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
+    assert_eq!(rig.poll(1, None), Ok(3));
 }
 
 #[test]

@@ -170,6 +170,16 @@ fn next(here: Here, there: There, is_prompt: bool, order: Option<bool>) -> Actio
     }
 }
 
+/// What a caller that migrates peer to peer is told in place of libvirt's reply.
+fn outcome(ending: Ending, has_succeeded: Option<bool>) -> Outcome {
+    match ending {
+        Ending::Moved => Outcome::Completed,
+        Ending::Failed(why) => Outcome::Failed(why),
+        Ending::AsReplied if has_succeeded == Some(true) => Outcome::Completed,
+        Ending::AsReplied => Outcome::Failed(EXITED.into()),
+    }
+}
+
 /// Reads `virsh domstate --reason`.
 fn there(state: Option<&str>) -> There {
     match state {
@@ -654,11 +664,7 @@ impl Escort {
     fn await_outcome(&self) -> Outcome {
         let mut status = self.status.lock();
         self.changed.wait_while(&mut status, |it| it.ending.is_none());
-        match status.ending.clone().expect("it was awaited") {
-            Ending::Moved => Outcome::Completed,
-            Ending::Failed(why) => Outcome::Failed(why),
-            Ending::AsReplied => Outcome::Failed(EXITED.into()),
-        }
+        outcome(status.ending.clone().expect("it was awaited"), status.has_succeeded)
     }
 
     fn conclude(&self, has_succeeded: bool) -> Ending {
@@ -765,6 +771,14 @@ fn keep(local: &mut Local, record: &Record, here: Here) -> Result<(), Trouble> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn x6_libvirts_success_stands_though_the_proxy_dies_before_it_is_passed_on() {
+        assert_eq!(outcome(Ending::AsReplied, Some(true)), Outcome::Completed);
+        for reply in [Some(false), None] {
+            assert_eq!(outcome(Ending::AsReplied, reply), Outcome::Failed(EXITED.into()));
+        }
+    }
 
     #[test]
     fn l1_a_sent_guest_runs_here_again_only_if_it_cannot_have_run_there() {
