@@ -8,15 +8,19 @@
 #   proxy unseen both at once
 #   proxy late   no fault, but b's agent is slow, and Finish defines the domain first. That definition must stay
 #   no-fault     the domain must arrive as it was: transient, and with its own XML
+#   no-fault cut-short  the same, though b's agent dies as it removes the placeholder
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
 host a; TABLE=; [[ $1 = source || $1 = no-fault ]] || TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"
+[ "$2" != cut-short ] || TABLE="socket = '$W/slow.sock'"
 host b
 declare -A socket=([a]=$W/a/run/libvirt/libvirt-sock [b]=$W/b/run/libvirt/libvirt-sock)
 if [ "$2" = late ]; then # 151 asks whether a domain is persistent.
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" delay 151 "$W/asked" & socket[b]=$W/slow.sock
+elif [ "$2" = cut-short ]; then # 231 undefines.
+    python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" run 231 "$W/armed" "kill -9 \$(cat $W/agent); touch $W/struck; sleep 300" &
 fi
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "${socket[$h]}" append "<devices>$TPM</devices>" & done
 relay() {
@@ -31,7 +35,14 @@ if [ "$2" = killed ]; then
 fi
 FILL=100 boot a web "$disk" "<iothreads>1</iothreads>"; v a undefine web >/dev/null || fail undefine
 fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$1" = no-fault ]; then
+if [ "$2" = cut-short ]; then
+    echo "${AGENT[b]}" >"$W/agent"; touch "$W/armed"; relay pass
+    decant vm migrate web --to b --no-wait && await 120 test -e "$W/struck" && runs b web || fail "the agent is not struck"
+    end "${AGENT[b]}" 2>/dev/null; start_agent b
+    await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || fail "b never clears up"
+    [ ! -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "a transient domain has become persistent"
+    fine "it is still transient"
+elif [ "$1" = no-fault ]; then
     relay pass; migrate web b; await 60 listed web 'b .*running' || fail "it has not moved"
     [ -d "$W/b/var/lib/libvirt/decant/ending" ] || fail "b has expected no TPM"
     await 60 eval 'v b dominfo web | grep -q "Persistent: *no"' && v b dumpxml --inactive web | grep -q '<iothreads>' || bug "it has kept its placeholder"
