@@ -14,7 +14,9 @@ refuses() {
 }
 is_drained() { decant host list | grep -Eq '^a +drained +0'; }
 refuses
-v b migrate --live --p2p db qemu+tcp://a/system 2>&1 | tee "$W/said"
+# `drained` speaks of a alone: b's agent may have yet to end its job on db, and then b's libvirt does not ask a.
+is_asked() { v b migrate --live --p2p db qemu+tcp://a/system >"$W/said" 2>&1; ! grep -q 'another migration job' "$W/said"; }
+await 60 is_asked; cat "$W/said"
 grep -q 'decant has drained' "$W/said" && await 60 advances b db || bug "libvirt's own migration to it is not refused cleanly"
 end "${LIBVIRTD[a]}"; start_libvirtd a; refuses ", once libvirtd has restarted"
 end "${AGENT[a]}"; starts || bug "a dead agent keeps a domain from starting"
@@ -23,7 +25,8 @@ start_agent a; await 60 is_drained || fail "the host is not drained again"
 refuses ", once its agent has restarted"
 decant host uncordon a; starts || bug "a domain cannot start on an open host"
 migrate db a; runs a db || bug "a domain cannot come to an open host"
-await 60 listed db; timeout 60 decant host drain a || fail "the host is not drained a second time"
+await 60 listed db && await 60 decant vm migrate db --to b --dry-run || fail "b does not clear up after the move"
+timeout 60 decant host drain a || fail "the host is not drained a second time"
 refuses " a second time"
 await 60 decant host remove a || fail "host remove"; starts || bug "a domain cannot start on a host that was removed"
 add() { decant host add a "${ADDRESS[a]}:7401"; }
