@@ -163,7 +163,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
-- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.

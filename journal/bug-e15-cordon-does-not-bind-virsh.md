@@ -18,4 +18,10 @@ Nor is it without the hook, or before libvirtd has been reloaded. Such a start t
 
 **Second reader.** A restarted agent took its lock again by itself. So a host that had been removed while its agent was down refused every start once that was back, and could not be uncordoned. Only a controller now has it taken; the script ends with that case.
 Starts worked after an uncordon with the agent down, a lost store, a reboot with autostart, and the hook's removal with no reload. So did arrivals by both engines, with the operator's own hook and 200 kB of XML.
-After a rollback of the controller, a host that was drained before refuses starts until it is sent a domain, its agent restarts, or that file is removed.
+
+**Second reader, of that mend.** Found no fault in it. The file that a dead agent leaves has no lock, and so refuses nothing.
+But the script failed in 4 of 5 runs side by side, since it took its next step before the hosts had cleared up after a move. Three times `virsh migrate` met the destination's own job, and never reached the hook. Once the second drain
+was told that the old source still had a copy. It now waits for both, and asserts what it did: 12 runs of 12 passed, six at a time.
+
+**Still open.** After a rollback of the controller, a host that was drained before refuses starts until it is sent a domain, its agent restarts, or that file is removed (`drained-then-rolled-back.sh`).
+An earlier controller does not tell an agent of an uncordon. No fix was tried.

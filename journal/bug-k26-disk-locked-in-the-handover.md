@@ -23,6 +23,6 @@ A domain's second claim is for files only, and not for a block device.
 **Second reader.** Found, with a QEMU that was started as libvirt does, that a domain loses its claim. The adapted tests assert what they did before.
 
 **Second reader, of the second claim.** A dry run left such a process on each image of each domain that it asked about. It no longer does: `libvirt/claim-keepers.sh`, which also counts them through two cancelled moves and one that completes.
-From reading: after a failed move, an image that a snapshot makes a backing file stays claimed, so no agent boots a reader on it until that domain has moved or stopped.
+Still open, with no fix tried: after a failed move, an image that a snapshot makes a backing file stays claimed (`claim-keepers.sh snapshot`), so no agent boots a reader on it until that domain has moved or stopped.
 
 **Second reader, of the dry run.** Read it, and found nothing. `claim-keepers.sh` passed 3 runs of 3.

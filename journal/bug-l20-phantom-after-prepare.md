@@ -33,7 +33,9 @@ Debian's swtpm cannot share its state, so those scripts put the TPM into what li
 - `decant doctor` removed the placeholder of a domain that was about to come, so the state could still be lost. Only the agent clears up now.
 - `virsh start` could start a placeholder, under the guest's name and UUID. Its kernel is now no file. `shared-tpm.sh unseen` shows this and the last.
 
-Only read: when a transient domain has arrived by the fallback, its own XML is defined and then undefined. An agent that dies between the two leaves it defined, with no autostart, and a define by hand in those few calls is undone.
+Still open, with no fix tried: when a transient domain has arrived by the fallback, its own XML is defined and then undefined. An agent that dies between the two leaves it defined, with no autostart (`shared-tpm.sh no-fault cut-short`). From reading, a define by hand in those few calls is undone.
+
+**Second reader, of that file.** No fault found. By hand, under the proxy: a cancel, a power cut of the destination, a transient and a persistent arrival, and one with the agent down and libvirtd restarted after it. None left a placeholder or lost a definition.
 
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 
