@@ -20,6 +20,8 @@ use crate::workload::{Channel, Connection, Fault, Kind, Target, Trigger};
 
 /// How long the agents may take to report a migration that has already reached a guest's handover.
 const REPORT_DELAY: Seconds = 1.0;
+/// How long a migration that has begun to copy may take to report its first connections.
+const FIRST_DIALS: Seconds = 10.0;
 /// A connection stays on its detour this long after the flip, in case the packet is sent again.
 const RETRANSMISSION: Seconds = 0.3;
 
@@ -85,6 +87,9 @@ impl<'a> Runner<'a> {
         let migration = self.migration(raised);
         if !self.sleep_until(raised + self.fault.after_s) {
             return Ok(());
+        }
+        if self.fault.when == Trigger::Copy {
+            migration.iter().for_each(|migration| self.await_connections(migration.id));
         }
         let fired = clock::now();
         self.update(|state| state.fired = Some(fired));
@@ -161,18 +166,26 @@ impl<'a> Runner<'a> {
         latest(&self.testbed.log.read()).map(|attempt| attempt.view().clone())
     }
 
+    /// A source reports that it copies as soon as it has its turn, which may be before its dials have ended.
+    fn await_connections(&self, id: MigrationId) {
+        let named = match &self.fault.target {
+            Target::Connection(it) => std::slice::from_ref(it),
+            Target::AllBut(spared) => &spared[..],
+            _ => return,
+        };
+        self.testbed.log.wait_until(clock::now() + FIRST_DIALS, |history| {
+            let Some(attempt) = self.attempt(history, id) else { return true };
+            let is_too_late = attempt.at(Milestone::Paused).or(attempt.at(Milestone::Ended));
+            history.disarmed
+                || is_too_late.is_some()
+                || named.iter().all(|connection| port(attempt, connection).is_some())
+        });
+    }
+
     /// The host to act on and, unless the target is the whole host, which of its connections.
     fn target(&self, migration: Option<&Migration>) -> Option<(&'a Host, Option<Flows>)> {
         let port = |connection: &Connection| {
-            let (id, history) = (migration?.id, self.testbed.log.read());
-            let attempt = self.vm(&history)?.attempts.iter().find(|attempt| attempt.id() == id)?;
-            let Migration { stream_addresses: streams, channels, .. } = attempt.source.as_ref()?;
-            let address = match *connection {
-                Connection::Stream(index) => streams.get(index).copied(),
-                Connection::Channel(Channel::Urgent) => channels.urgent,
-                Connection::Channel(Channel::Control) => channels.control,
-            };
-            Some(address?.port())
+            port(self.attempt(&self.testbed.log.read(), migration?.id)?, connection)
         };
         let (host, flows) = match &self.fault.target {
             Target::Host(name) => (name, None),
@@ -309,6 +322,21 @@ impl<'a> Runner<'a> {
     fn vm<'h>(&self, history: &'h History) -> Option<&'h VmHistory> {
         history.vms.get(self.fault.vm.as_ref()?)
     }
+
+    fn attempt<'h>(&self, history: &'h History, id: MigrationId) -> Option<&'h Attempt> {
+        self.vm(history)?.attempts.iter().find(|attempt| attempt.id() == id)
+    }
+}
+
+/// The source's port of a connection, if it has reported one.
+fn port(attempt: &Attempt, connection: &Connection) -> Option<u16> {
+    let Migration { stream_addresses: streams, channels, .. } = attempt.source.as_ref()?;
+    let address = match *connection {
+        Connection::Stream(index) => streams.get(index).copied(),
+        Connection::Channel(Channel::Urgent) => channels.urgent,
+        Connection::Channel(Channel::Control) => channels.control,
+    };
+    Some(address?.port())
 }
 
 /// Repeats a drain after a cancel. A rollout has no such command, and retries by itself.
