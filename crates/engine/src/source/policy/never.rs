@@ -36,7 +36,7 @@ const LONG_ROUND_PAUSES: u32 = 4;
 /// round, neither the wait for them nor what the sockets still hold distorts its rates by much.
 const OUTLASTS_STRAGGLERS: Duration = Duration::from_secs(1);
 
-/// A round of fewer pages on the wire may pass in one burst of a shaper, however slow the link is.
+/// Rounds of fewer pages on the wire together may pass in one burst of a shaper, however slow the link is.
 const BURST_PAGES: f64 = 256.0;
 
 /// Throttling starts above this waste. Below it, a guest converges by itself.
@@ -64,6 +64,8 @@ pub struct Never {
     link_rate: f64,
     /// The most that it has been.
     peak_link_rate: f64,
+    /// Whole pages on the wire in the latest rounds in a row that were all quicker than that.
+    quick_pages: f64,
     /// The counters at the start of this round.
     base: PrecopyStats,
     rounds: u8,
@@ -113,6 +115,7 @@ impl Never {
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
             peak_link_rate: 0.0,
+            quick_pages: 0.0,
             base: PrecopyStats { missing, ..PrecopyStats::default() },
             rounds: 0,
             shortest: Duration::MAX,
@@ -143,10 +146,14 @@ impl Never {
             self.link_rate = round.wire;
             self.peak_link_rate = self.peak_link_rate.max(round.wire);
         }
+        let is_quick = round.wire > self.peak_link_rate;
+        self.quick_pages =
+            if is_quick { self.quick_pages + round.wire * round.time.as_secs_f64() } else { 0.0 };
+        let is_burst = is_quick && self.quick_pages < BURST_PAGES;
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + scans + now.rtt * 3 / 2;
-        let downtime = fixed + self.sending_time(&round, now);
+        let downtime = fixed + self.sending_time(&round, now, is_burst);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits =
@@ -164,7 +171,8 @@ impl Never {
         }
         let speed = self.speed;
         // A round that waited much for another move, or for a stalled stream, says little about the guest.
-        let is_fair = is_measured && 4 * round.held <= round.time;
+        // Nor does one whose rate may be a burst's.
+        let is_fair = is_measured && !is_burst && 4 * round.held <= round.time;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
@@ -188,10 +196,8 @@ impl Never {
     }
 
     /// How long the pages that are missing at the pause would take to send.
-    fn sending_time(&self, round: &RoundRates, now: &PrecopyStats) -> Duration {
+    fn sending_time(&self, round: &RoundRates, now: &PrecopyStats, is_burst: bool) -> Duration {
         let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
-        let is_burst =
-            round.wire > self.peak_link_rate && round.wire * round.time.as_secs_f64() < BURST_PAGES;
         let sent =
             if is_burst { round.sent * self.peak_link_rate / round.wire } else { round.sent };
         // A short round is mostly scans and round trips, so its rate is too low. The first round's
@@ -404,6 +410,16 @@ mod tests {
     fn c18_the_rate_of_a_shapers_burst_is_not_taken_for_the_links() {
         let decision = decide_after([(10_000, 6000, 60, false), (10, 60, 50, false)]);
         assert_eq!(decision, Decision::Continue, "50 pages take 83 ms");
+    }
+
+    /// A first round is slow if it was cut off, capped or held back, or if it sent mostly holes.
+    #[test]
+    fn c18_a_slow_first_round_does_not_make_a_fast_link_pass_for_a_burst_for_ever() {
+        for hot in [10, 100, 250] {
+            let first = [(10_000, 2000, hot, false)];
+            let decision = decide_after(first.into_iter().chain([(2, hot, hot, false); 50]));
+            assert!(matches!(decision, Decision::SwitchOver(_)), "{hot}: {decision:?}");
+        }
     }
 
     #[test]
