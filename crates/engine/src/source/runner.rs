@@ -22,7 +22,7 @@ use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::precopy;
 use super::precopy::Suspension;
-use super::session::Session;
+use super::session::{Job, Session};
 use super::stats::Publisher;
 use super::throttle::Throttle;
 use crate::guard::{Guard, HEARTBEAT_INTERVAL};
@@ -42,21 +42,24 @@ enum Event {
     Converged,
 }
 
-/// What a move must have before it begins. After its commit it can do without any other thread, so
-/// long as its session lasts.
+/// What a move must have before it begins. After its commit it can do without any other thread.
 pub struct Threads {
     runner: Reserved,
     queue: Queue,
+    workers: Queue,
 }
 
 impl Threads {
     pub fn reserve() -> Result<Self, NoThread> {
-        Ok(Self { runner: Reserved::new("source")?, queue: Queue::with_spare()? })
+        let runner = Reserved::new("source")?;
+        Ok(Self { runner, queue: Queue::with_spare()?, workers: Queue::with_spare()? })
     }
 }
 
 pub struct Runner {
     queue: Queue,
+    /// For each session's first worker, which would keep the other spare thread from its dials.
+    workers: Queue,
     machine: Arc<Machine>,
     dialer: Arc<Dialer>,
     guest: Option<Guest>,
@@ -68,8 +71,8 @@ pub struct Runner {
     throttle: Arc<Throttle>,
     publisher: Publisher,
     session: Option<Session>,
-    /// The threads of earlier sessions, which must stop before the next session's workers start.
-    stopping: Vec<JoinHandle<()>>,
+    /// The jobs of earlier sessions, which must end before the next session's workers start.
+    stopping: Vec<Job>,
     precopy: Option<JoinHandle<()>>,
     events: (Sender<Event>, Receiver<Event>),
 }
@@ -87,6 +90,7 @@ impl Runner {
         let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
         let runner = Self {
             queue: threads.queue,
+            workers: threads.workers,
             machine,
             throttle: Throttle::new(dialer.this.clone(), vmm).into(),
             publisher: Publisher::new(dialer.clone()),
@@ -115,7 +119,6 @@ impl Runner {
             if Instant::now() >= next_readings {
                 self.take_readings();
                 self.queue.retry();
-                self.session.iter_mut().for_each(Session::retry_workers);
                 next_readings = Instant::now() + TICK;
             }
             let ping_interval = self.dialer.flow.ping_interval();
@@ -228,7 +231,8 @@ impl Runner {
             Action::OpenSession => self.open_session(),
             Action::StartWorkers(finals) => {
                 let stopping = std::mem::take(&mut self.stopping);
-                self.session().start_workers(stopping, finals);
+                let session = self.session.as_mut().expect("the machine has a session");
+                session.start_workers(&self.workers, stopping, finals);
             }
             Action::CloseSession => self.close_session(),
             Action::Dial(id, lane) => {
@@ -317,7 +321,7 @@ impl Runner {
     }
 
     fn close_session(&mut self) {
-        self.stopping.retain(|thread| !thread.is_finished());
+        self.stopping.retain(|job| !job.is_finished());
         self.stopping.extend(self.session.take().into_iter().flat_map(Session::stop));
     }
 

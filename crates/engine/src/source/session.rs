@@ -4,14 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::{Receiver, TryRecvError};
 use decant_core::Cause;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{SHARING, ToDestination};
 use decant_protocol::{PageSet, StreamId};
-use decant_threads::{Reserved, spawn_scoped};
+use decant_threads::{Queue, Reserved, spawn_scoped};
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
@@ -28,13 +29,33 @@ const QUEUE_READINGS: Duration = Duration::from_millis(2);
 /// One connection's turn ends after this many messages, so that a flood stops no timer.
 const MESSAGES_PER_TURN: usize = 256;
 
+/// Work on a thread that may outlive it.
+pub struct Job(Receiver<()>);
+
+impl Job {
+    /// Gives the work too, for a thread to run.
+    fn new(work: impl FnOnce() + Send) -> (Self, impl FnOnce() + Send) {
+        let (running, job) = crossbeam_channel::bounded(0);
+        (Self(job), move || {
+            work();
+            drop(running);
+        })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.try_recv() == Err(TryRecvError::Disconnected)
+    }
+
+    fn wait(self) {
+        _ = self.0.recv();
+    }
+}
+
 pub struct Session {
     /// What its connections name in their `Hello`.
     pub number: u64,
     workers: Arc<Workers>,
-    threads: Vec<JoinHandle<()>>,
-    /// The arguments of [`Self::start_workers`], while it has found no thread.
-    unstarted: Option<(Vec<JoinHandle<()>>, Option<PageSet>)>,
+    jobs: Vec<Job>,
     /// Of every connection but the urgent one.
     replies: BTreeMap<StreamId, Replies>,
     /// The connections that may have messages.
@@ -55,8 +76,7 @@ impl Session {
         let mut this = Self {
             number: opening.session,
             workers: Workers::new(machine, dialer, outbox, opening.features).into(),
-            threads: Vec::new(),
-            unstarted: None,
+            jobs: Vec::new(),
             replies: BTreeMap::new(),
             unread: BTreeSet::new(),
             control,
@@ -89,7 +109,7 @@ impl Session {
         let mut replies = Replies::new(self.workers.clone(), id, lane, connection);
         if is_urgent {
             let machine = machine.clone();
-            self.threads.retain(|thread| !thread.is_finished());
+            self.jobs.retain(|job| !job.is_finished());
             // It inherits the runner's priority.
             let thread = match Reserved::new("urgent") {
                 Ok(thread) => thread,
@@ -99,10 +119,12 @@ impl Session {
                     return machine.on_broken(id, io::Error::from(error).into());
                 }
             };
-            self.threads.push(thread.run(move || {
+            let (job, work) = Job::new(move || {
                 let Err(error) = replies.receive_all();
                 machine.on_broken(id, error);
-            }));
+            });
+            self.jobs.push(job);
+            thread.run(work);
         } else {
             self.replies.insert(id, replies);
             // The handshake may have read ahead.
@@ -110,20 +132,13 @@ impl Session {
         }
     }
 
-    /// Starts the workers once the `earlier` sessions' threads have stopped, so that nothing those sent
+    /// Starts the workers once the `earlier` sessions' jobs have ended, so that nothing those sent
     /// or heard is taken for this session's. With `finals`, they owe every other page.
-    pub fn start_workers(&mut self, earlier: Vec<JoinHandle<()>>, finals: Option<PageSet>) {
+    pub fn start_workers(&mut self, queue: &Queue, earlier: Vec<Job>, finals: Option<PageSet>) {
         let workers = self.workers.clone();
-        let thread = match Reserved::new("worker") {
-            Ok(thread) => thread,
-            Err(error) => {
-                self.unstarted = Some((earlier, finals));
-                return workers.machine.abandon(Cause::Host(error.to_string()));
-            }
-        };
-        self.threads.push(thread.run(move || {
+        let (job, work) = Job::new(move || {
             priority::reset();
-            earlier.into_iter().for_each(|thread| thread.join().expect("a worker panicked"));
+            earlier.into_iter().for_each(Job::wait);
             workers.dialer.flow.on_session_opened();
             workers.outbox.retransmit(|_| true);
             // Finding the holes can take seconds, in which pings and fetches are already answered.
@@ -135,14 +150,9 @@ impl Session {
                 workers.set_count(1 + others.count());
                 workers.run();
             });
-        }));
-    }
-
-    /// Starts the workers, if they have been waiting for a thread.
-    pub fn retry_workers(&mut self) {
-        if let Some((earlier, finals)) = self.unstarted.take() {
-            self.start_workers(earlier, finals);
-        }
+        });
+        self.jobs.push(job);
+        queue.run("worker", work);
     }
 
     pub fn send(&mut self, id: StreamId, message: &ToDestination) {
@@ -170,13 +180,13 @@ impl Session {
         sender.inspect(|sender| sender.close());
     }
 
-    /// Closes every connection. Gives the threads, which end soon.
-    pub fn stop(self) -> Vec<JoinHandle<()>> {
+    /// Closes every connection. Gives the jobs, which end soon.
+    pub fn stop(self) -> Vec<Job> {
         self.workers.stop();
         let senders = self.workers.machine.lock().remove_all();
         senders.iter().for_each(|sender| sender.close());
         self.workers.dialer.flow.on_session_closed();
-        self.unstarted.into_iter().flat_map(|(earlier, _)| earlier).chain(self.threads).collect()
+        self.jobs
     }
 
     /// Waits up to `timeout` for the sockets, then writes and reads what can be.

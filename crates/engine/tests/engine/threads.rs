@@ -7,6 +7,7 @@ use decant_api::{Phase, Postcopy, VmOutcome};
 use decant_engine::LocalState;
 use decant_protocol::Round;
 use decant_protocol::frame::Kind;
+use decant_vmm::Vmm;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_thread_res_uid};
@@ -105,10 +106,10 @@ fn a_committed_move_completes_with_no_new_thread_on_either_host() {
     pair.assert_differs_in(&[]);
 }
 
-/// Its new session has no workers until there are threads again.
+/// Its guest asks for no page, so only a worker can end its postcopy.
 #[test]
-fn a_committed_move_that_loses_its_connections_waits_for_threads() {
-    let pair = pair();
+fn y5_a_committed_source_that_loses_its_connections_needs_no_new_thread() {
+    let pair = with_every_page_missing();
     let (cut, is_mended, greetings) = (Flag::default(), Flag::default(), Arc::new(Mutex::new(0)));
     let (mended, count) = (is_mended.clone(), greetings.clone());
     let address = pair.tapped(move |frame| {
@@ -125,9 +126,9 @@ fn a_committed_move_that_loses_its_connections_waits_for_threads() {
     until("it dials without threads", || *greetings.lock() > 5);
     until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
     is_mended.raise();
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    set_limit(None);
-    pair.moved(&moves);
+    until("the destination is done", || moves.into.migration().phase.is_over());
+    assert_eq!(moves.into.migration().failure, None);
+    until("the old copy is killed", || !pair.old.is_alive());
     pair.assert_differs_in(&[]);
 }
 
