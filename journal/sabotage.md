@@ -87,3 +87,13 @@ With the final check put off by 2 s, as a busy machine might, the test missed 2 
 No workload changed, and the final check of every run is stricter for it.
 
 The first four still depend on a guest's random writes meeting the bug, which happens tens of times in a run. They do not depend on winning one race.
+
+## Faults that found nothing to act on
+
+`a_delta_on_the_wrong_base…` and `slow_streams…` each failed once in this way at a load of 200. With six runs on three busy cores, so did 3 of 12 at `068580b`. There were two causes, both in the lab's aim.
+
+- A source reports `copying` when it has its turn, which can be before its streams are dialled. The lab found no such stream in that report, and gave up at once. Now it waits for the stream.
+- The lab asked whether a stream was open only after the other faults' tools had run, up to 4 s later. By then the source could have replaced it, for that very fault or for lack of CPU.
+  Now it asks at once, and if the stream has gone, a cut or limit that was due with the first page takes the newest free stream instead.
+
+A fault must still be in place on an open stream, and no workload changed. It must also still be in place before the move ends, which on those cores left over a second.

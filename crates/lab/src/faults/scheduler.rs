@@ -1,5 +1,7 @@
 //! Fires a fleet's list of faults. Each has a thread that waits for its event, injects it, and heals it.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -7,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use decant_api::{Migration, MigrationId, Milestone};
 use decant_memory::PAGE_BYTES;
+use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use super::inject::{Snapshot, inject, on_link};
@@ -42,11 +45,12 @@ impl Faults {
             history.holds =
                 holding.filter_map(|(index, fault)| Some((index, fault.step()?))).collect();
         });
+        let stand_ins = Arc::new(Mutex::default());
         let spawn = |index| {
-            let testbed = testbed.clone();
+            let (testbed, stand_ins) = (testbed.clone(), stand_ins.clone());
             thread::spawn(move || {
                 let fault = &testbed.fleet.faults[index];
-                let result = Runner { testbed: &testbed, fault, index }.act();
+                let result = Runner { testbed: &testbed, fault, index, stand_ins }.act();
                 testbed.log.write(|history| {
                     let state = &mut history.faults[index];
                     (state.pending, state.finished) = (false, Some(clock::now()));
@@ -74,6 +78,8 @@ struct Runner<'a> {
     testbed: &'a Testbed,
     fault: &'a Fault,
     index: usize,
+    /// The streams that any fault has taken in place of its own.
+    stand_ins: Arc<Mutex<BTreeSet<SocketAddr>>>,
 }
 
 impl<'a> Runner<'a> {
@@ -105,7 +111,7 @@ impl<'a> Runner<'a> {
                         self.withhold(host, self.testbed.host(&peer.destination), &flows)
                             .map(Injected::once)
                     }
-                    Some(flows) => self.inject_on_flows(host, &flows),
+                    Some(flows) => self.inject_on_live_flows(host, &flows, migration.as_ref()),
                     None => {
                         self.inject_on_host(host, migration.as_ref(), records.map(|(_, it)| it))
                     }
@@ -175,9 +181,8 @@ impl<'a> Runner<'a> {
         };
         self.testbed.log.wait_until(clock::now() + FIRST_DIALS, |history| {
             let Some(attempt) = self.attempt(history, id) else { return true };
-            let is_too_late = attempt.at(Milestone::Paused).or(attempt.at(Milestone::Ended));
             history.disarmed
-                || is_too_late.is_some()
+                || is_past_precopy(attempt)
                 || named.iter().all(|connection| port(attempt, connection).is_some())
         });
     }
@@ -201,27 +206,69 @@ impl<'a> Runner<'a> {
         Some((self.testbed.host(host), flows))
     }
 
+    /// On a busy machine a source can replace a stream before a fault that was due with its first page is in place.
+    fn inject_on_live_flows(
+        &self,
+        host: &'a Host,
+        flows: &Flows,
+        migration: Option<&Migration>,
+    ) -> Result<Injected<'a>> {
+        let Fault { kind, when, after_s, ref target, .. } = *self.fault;
+        let may_move = (when, after_s) == (Trigger::Copy, 0.0)
+            && matches!(kind, Kind::Cut | Kind::Slow(_))
+            && matches!(target, Target::Connection(Connection::Stream(_)));
+        let mut injected = self.inject_on_flows(host, flows)?;
+        while may_move
+            && !injected.acted
+            && let Some(port) = migration.and_then(|it| self.take_stand_in(it.id))
+        {
+            injected = self.inject_on_flows(host, &Flows::One(port))?;
+        }
+        Ok(injected)
+    }
+
+    /// The port of the newest stream that no fault names or has taken, so long as precopy lasts.
+    fn take_stand_in(&self, id: MigrationId) -> Option<u16> {
+        let history = self.testbed.log.read();
+        let attempt = self.attempt(&history, id).filter(|it| !is_past_precopy(it))?;
+        let is_named = |index| {
+            let mut targets = self.testbed.fleet.faults.iter().map(|it| &it.target);
+            targets.any(|it| *it == Target::Connection(Connection::Stream(index)))
+        };
+        let mut streams = attempt.source.as_ref()?.stream_addresses.iter().enumerate();
+        let free =
+            streams.rfind(|&(index, &it)| !is_named(index) && self.stand_ins.lock().insert(it));
+        free.map(|(_, address)| address.port())
+    }
+
     /// A fault on some connections is no outage of their host, and so excuses no lost VM.
     fn inject_on_flows(&self, host: &'a Host, flows: &Flows) -> Result<Injected<'a>> {
         let Fault { kind, direction, .. } = *self.fault;
-        let injected = match (kind, flows) {
-            (Kind::Cut, _) => on_link(host, |link| link.cut_flows(flows, direction)),
-            (Kind::DropLarge, _) => on_link(host, |link| link.drop_large_on(flows, direction)),
-            (Kind::Slow(gbit), &Flows::One(port)) => {
-                on_link(host, |link| link.slow(Some(port), gbit))
-            }
+        match (kind, flows) {
             (Kind::Reset, &Flows::One(port)) => {
                 return host.with_link(|link| link.reset(Some(port))).map(Injected::once);
             }
             (Kind::Corrupt, &Flows::One(port)) => {
                 return self.corrupt(host, Some(port)).map(Injected::once);
             }
-            _ => bail!("that kind cannot act on those connections"),
-        }?;
-        for &port in flows.ports() {
-            if host.with_link(|link| link.is_open(port))? {
-                return Ok(injected);
+            _ => {}
+        }
+        let mut is_open = false;
+        let injected = on_link(host, |link| {
+            let heal = match (kind, flows) {
+                (Kind::Cut, _) => link.cut_flows(flows, direction),
+                (Kind::DropLarge, _) => link.drop_large_on(flows, direction),
+                (Kind::Slow(gbit), &Flows::One(port)) => link.slow(Some(port), gbit),
+                _ => bail!("that kind cannot act on those connections"),
+            }?;
+            // Ahead of other faults' tools, or the source could have replaced a stream for this very fault.
+            for &port in flows.ports() {
+                is_open = is_open || link.is_open(port)?;
             }
+            Ok(heal)
+        })?;
+        if is_open {
+            return Ok(injected);
         }
         // With no connection left to spare, it would be a silence that the checker knows nothing of.
         (injected.heal)().map(|()| Injected::once(false))
@@ -326,6 +373,10 @@ impl<'a> Runner<'a> {
     fn attempt<'h>(&self, history: &'h History, id: MigrationId) -> Option<&'h Attempt> {
         self.vm(history)?.attempts.iter().find(|attempt| attempt.id() == id)
     }
+}
+
+fn is_past_precopy(attempt: &Attempt) -> bool {
+    attempt.at(Milestone::Paused).or(attempt.at(Milestone::Ended)).is_some()
 }
 
 /// The source's port of a connection, if it has reported one.
