@@ -7,14 +7,14 @@ use decant_api::{Phase, Postcopy, VmOutcome};
 use decant_engine::LocalState;
 use decant_protocol::Round;
 use decant_protocol::frame::Kind;
-use decant_vmm::Vmm;
+use decant_protocol::handshake::Lane;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_thread_res_uid};
 
 use crate::handover::is_commit;
 use crate::pair::{Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback, until};
-use crate::progress::with_every_page_missing;
+use crate::progress::{in_postcopy, with_every_page_missing};
 use crate::wiretap::Fate;
 
 const WHY: &str = "cannot start a thread";
@@ -106,10 +106,9 @@ fn a_committed_move_completes_with_no_new_thread_on_either_host() {
     pair.assert_differs_in(&[]);
 }
 
-/// Its guest asks for no page, so only a worker can end its postcopy.
 #[test]
-fn y5_a_committed_source_that_loses_its_connections_needs_no_new_thread() {
-    let pair = with_every_page_missing();
+fn a_committed_source_that_loses_its_connections_dials_with_no_new_thread() {
+    let pair = pair();
     let (cut, is_mended, greetings) = (Flag::default(), Flag::default(), Arc::new(Mutex::new(0)));
     let (mended, count) = (is_mended.clone(), greetings.clone());
     let address = pair.tapped(move |frame| {
@@ -126,9 +125,28 @@ fn y5_a_committed_source_that_loses_its_connections_needs_no_new_thread() {
     until("it dials without threads", || *greetings.lock() > 5);
     until("it is cut off", || moves.out.migration().phase == Phase::PostcopyPaused);
     is_mended.raise();
-    until("the destination is done", || moves.into.migration().phase.is_over());
-    assert_eq!(moves.into.migration().failure, None);
-    until("the old copy is killed", || !pair.old.is_alive());
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
+/// Its guest asks for no page, so only the new session's worker can end its postcopy.
+#[test]
+fn y5_a_committed_source_sends_pages_in_a_new_session_with_no_new_thread() {
+    let (pair, has_new_session) = (with_every_page_missing(), Flag::default());
+    let new = Mutex::new(Vec::new());
+    let address = pair.tapped(in_postcopy(&pair, move |frame| {
+        set_limit(Some(0));
+        if frame.is_greeting() && frame.lane == Lane::Control {
+            has_new_session.raise();
+        }
+        // The old session's workers are not to send anything more.
+        let is_new = frame.is_greeting() && has_new_session.is_raised();
+        let mut new = new.lock();
+        new.extend(is_new.then_some(frame.connection));
+        if new.contains(&frame.connection) { Fate::Pass } else { Fate::Reset }
+    }));
+    let moves = Moves { into: pair.receive(), out: limited(|| pair.send(address)) };
+    pair.moved(&moves);
     pair.assert_differs_in(&[]);
 }
 
