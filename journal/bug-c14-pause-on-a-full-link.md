@@ -21,4 +21,4 @@ The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a li
 `without_the_fence_a_stragglers_copy_wins` showed it, in 8 runs of 8. Sockets that were stuck in one round are no longer waited for in the next (`only_one_round_waits_for_sockets_that_are_stuck`).
 
 **Second reader, of that.** It kept only their number. So after one stall of 100 ms on every socket, later rounds of a move that forbids postcopy skipped the wait, though those sockets drained again.
-No handover was seen to time out. A socket now counts as stuck only until TCP delivers on it: `c14_sockets_that_were_stuck_once_are_waited_for_when_they_deliver_again`.
+No handover was seen to time out. A socket now counts as stuck only until TCP delivers on it: `c14_sockets_that_were_stuck_once_are_waited_for_when_they_deliver_again`, which another reader saw fail without the change.

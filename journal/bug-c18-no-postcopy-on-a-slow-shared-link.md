@@ -23,3 +23,7 @@ and most still missed their goal, so it is not in use.
 A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, up to 200. On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
 With `--sizes 8` every move ended and the fleet came to rest, which it did not before.
 It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent twice ([C1](bug-c1-slow-link-livelock.md)), and a move can fail because its dials or the controller's calls do not get through.
+
+**Second reader.** The rule for bursts failed moves on a fast link. After a slow first round (cut off, capped, or mostly holes), a guest with under 1 MiB of hot pages never had a round that could show the link's rate.
+So every forecast used the first round's, and it was throttled or given up. Now quick rounds in a row add up to that 1 MiB, and do not count against the guest until then: `c18_a_slow_first_round_…`.
+That was shown in the policy alone, and the slow link was not run again. The tests of the rounding and of the time held back were seen to fail without their fixes. With postcopy allowed none of this is reached.

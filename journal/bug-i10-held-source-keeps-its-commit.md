@@ -12,3 +12,6 @@ It does not repeat the commit, which could race with an operator who resumes the
 **Cost.** None. An earlier release ignores the message, and waits as before.
 
 **Test.** `i10_…` in `engine/tests/engine/held.rs`. The model check delivers the message in every order, and asserts that it changes nothing after the commit.
+
+**Second reader.** A destination of each of `c4d8218`, `1d217ea` and `068580b` was killed in postcopy until today's source was held. Each came back and completed the move with every page right.
+The rest was only read: the message takes the same recorded step as the timeout that it cuts short, so a late commit finds the copy renounced. It is ignored while a restarted agent asks its VMM, and no earlier source sends it.

@@ -26,3 +26,5 @@ and every replacement was closed in mid-frame. Now a replacement that times out 
 The next million runs showed one more (seed 1300343203). The urgent connection failed too, and ended each session before a replacement had been tried. Now a session that follows one whose last batches all timed out
 gives its first batch 3 s. Only that one, or sixteen dead streams would outlast the search; so it costs 2.7 s a session at most: `without_failover_a_session_that_follows_…`, and that seed.
 The simulator's old peer is today's code without failover; no old binary was run on such a link.
+
+A second reader saw `without_failover_a_session_that_follows_…` fail without that change.

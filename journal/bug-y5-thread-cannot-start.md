@@ -8,11 +8,11 @@ The controller aborted likewise at its next write to the store, and the proxy cu
 **Fix.** The crate `threads` starts them, and Clippy refuses those two calls in a daemon.
 
 - A move reserves its threads before it is recorded, and one spare. Before the commit, a thread that cannot start fails the move, with that cause.
-- Resuming, killing, and dialling after the commit fall back on the spare. A new session's workers wait for a thread, and one is enough.
+- Resuming, killing, and dialling after the commit fall back on the spare. A new session's first worker falls back on a second spare, and one is enough.
 - The agent's own clearing up is queued, and tried again every second. A command, a dry run or a call to the proxy is refused, with the cause.
 - The controller writes to its store on the thread that it has.
 
-**Cost.** One idle thread on each host for each move.
+**Cost.** For each move, one idle thread on its destination and two on its source.
 
 **Test.** `engine/tests/engine/threads.rs`, `life::an_agent_without_threads_…`, `a_controller_without_threads_…` in `fleet/tests/fake_agents.rs`, and `y5_…` in `proxy/src/tests.rs`.
 
@@ -21,8 +21,10 @@ Now each caller that is dropped for lack of a thread starts the timeout of every
 The two `y5_` tests in `core/src/destination/machine/tests.rs` and `engine/tests/engine/threads.rs` show it.
 
 **Still open.** That guest waits until there are threads, and its source's copy is `held` meanwhile: `known_issue_y5_…`. A fix needs standby threads that strangers cannot take, though a connection names its move only after its handshake.
-And a new session needs a thread on its source. Without one the source only answers fetches, so a guest that makes none is killed 20 s after its postcopy timeout. No fix was tried for that.
 The threads of the lost connections do end, which makes room unless another process takes it.
 
 **Second reader.** Read for work that waits behind a blocked call on the spare thread. A resume before the commit has nothing ahead of it. After the commit a resume can wait behind a dial, and a destination's kill behind a resume,
 each until that call's timeout or the next free thread. Neither lets a second copy run. Only the limit above was run.
+
+**Second reader, of the shortage in postcopy.** Both `y5_` tests failed without that fix. By the code, a stranger can hide a lost source only while the host can start no thread; the guest waits meanwhile, and no second copy runs.
+A source's new session needed a thread for its workers, so a guest that made no fetch was lost 20 s after its postcopy timeout. It now has a spare: `y5_a_committed_source_sends_pages_…` loses its guest without one.
