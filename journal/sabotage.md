@@ -90,10 +90,11 @@ The first four still depend on a guest's random writes meeting the bug, which ha
 
 ## Faults that found nothing to act on
 
-`a_delta_on_the_wrong_base…` and `slow_streams…` each failed once in this way at a load of 200. With six runs on three busy cores, so did 3 of 12 at `068580b`. There were two causes, both in the lab's aim.
+`a_delta_on_the_wrong_base…` and `slow_streams…` each failed once in this way at a load of 200. With six runs on three busy cores, so did 3 of 12 at `068580b`. There were three causes, all in the lab.
 
 - A source reports `copying` when it has its turn, which can be before its streams are dialled. The lab found no such stream in that report, and gave up at once. Now it waits for the stream.
 - The lab asked whether a stream was open only after the other faults' tools had run, up to 4 s later. By then the source could have replaced it, for that very fault or for lack of CPU.
   Now it asks at once, and if the stream has gone, a cut or limit that was due with the first page takes the newest free stream instead.
+- Each limit made its own network device when it fired, one after another. That took up to 9 s, and the move could end first. Now the devices are made before the drain.
 
-A fault must still be in place on an open stream, and no workload changed. It must also still be in place before the move ends, which on those cores left over a second.
+A fault must still be in place on an open stream, and no workload changed. It must also still be in place before the move ends, so a machine that holds up `tc` for several seconds can still fail it. On those cores 36 of 36 then passed.

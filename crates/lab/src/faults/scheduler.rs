@@ -38,6 +38,15 @@ impl Faults {
     /// From now on, each fault fires when its time comes.
     pub fn arm(testbed: &Arc<Testbed>) -> Self {
         let count = testbed.fleet.faults.len();
+        // A device can take seconds to make on a busy machine, in which a move could end.
+        for fault in &testbed.fleet.faults {
+            if let (Kind::Slow(gbit), Target::Connection(_)) = (fault.kind, &fault.target)
+                && let Some(vm) = fault.vm.as_ref().and_then(|vm| testbed.fleet.vm(vm))
+            {
+                // If this fails the fault tries again, and says why.
+                _ = testbed.host(&vm.host).with_link(|link| link.prepare_slow_stream(gbit));
+            }
+        }
         testbed.log.write(|history| {
             history.faults = vec![FaultState::default(); count];
             let holding = testbed.fleet.faults.iter().enumerate();

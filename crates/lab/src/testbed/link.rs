@@ -103,6 +103,8 @@ pub struct Link {
     port: String,
     /// Its own rate in Gbit/s, if it has one, and those of `slow` faults. The least counts.
     limits: Mutex<Vec<f64>>,
+    /// The rates and numbers of the devices that are ready to limit a connection.
+    slow_devices: Mutex<Vec<(f64, u32)>>,
     detour: Mutex<Option<Arc<Detour>>>,
 }
 
@@ -128,7 +130,14 @@ impl Link {
                  neighbour add {ROUTER} lladdr {ROUTER_MAC} dev eth0 nud permanent"
             ))
         })?;
-        let link = Self { netns, address, port, limits: Mutex::default(), detour: None.into() };
+        let link = Self {
+            netns,
+            address,
+            port,
+            limits: Mutex::default(),
+            slow_devices: Mutex::default(),
+            detour: None.into(),
+        };
         if let Some(gbit) = gbit {
             link.change_limits(|limits| limits.push(gbit))?;
         }
@@ -255,24 +264,32 @@ impl Link {
         ))
     }
 
-    /// The connection's packets queue on a device of their own, then rejoin the link's queue.
-    fn slow_stream(&self, stream: u16, gbit: f64) -> Result<Heal<'_>> {
+    /// Does the slow part of limiting a connection to that rate ahead of time. It limits nothing yet.
+    pub fn prepare_slow_stream(&self, gbit: f64) -> Result<()> {
+        self.slow_device(gbit).map(|number| self.slow_devices.lock().push((gbit, number)))
+    }
+
+    fn slow_device(&self, gbit: f64) -> Result<u32> {
         let number = serial();
-        let shape = move |gbit: f64| {
-            let (rate, burst) = (bits(gbit), (bits(gbit) / 8000).clamp(10_000, 1 << 20));
-            format!("qdisc replace dev slow{number} root tbf rate {rate} burst {burst} limit 64mb")
-        };
         self.netns.enter(|| {
             ip(&format!("link add slow{number} mtu 9000 up type ifb"))?;
+            tc(&format!("{}\nqdisc replace dev eth0 clsact", shape_slow_device(number, gbit)))
+        })?;
+        Ok(number)
+    }
+
+    /// The connection's packets queue on a device of their own, then rejoin the link's queue.
+    fn slow_stream(&self, stream: u16, gbit: f64) -> Result<Heal<'_>> {
+        let prepared = self.slow_devices.lock().extract_if(.., |it| it.0 == gbit).next();
+        let number = prepared.map_or_else(|| self.slow_device(gbit), |it| Ok(it.1))?;
+        self.netns.enter(|| {
             tc(&format!(
-                "{}
-                 qdisc replace dev eth0 clsact
-                 filter add dev eth0 egress prio {number} protocol ip u32 \
-                     match ip sport {stream} 0xffff action mirred egress redirect dev slow{number}",
-                shape(gbit)
+                "filter add dev eth0 egress prio {number} protocol ip u32 \
+                     match ip sport {stream} 0xffff action mirred egress redirect dev slow{number}"
             ))
         })?;
-        let heal = format!("{}\nfilter delete dev eth0 egress prio {number}", shape(1000.0));
+        let open = shape_slow_device(number, 1000.0);
+        let heal = format!("{open}\nfilter delete dev eth0 egress prio {number}");
         Ok(Box::new(move || self.netns.enter(|| tc(&heal))))
     }
 
@@ -334,6 +351,11 @@ pub(super) fn drop_packets(chains: &str) -> Result<Heal<'static>> {
     let table = format!("ip cut{}", serial());
     nft(&format!("table {table} {{\n{chains}\n}}\n"))?;
     Ok(Box::new(move || nft(&format!("delete table {table}\n"))))
+}
+
+fn shape_slow_device(number: u32, gbit: f64) -> String {
+    let (rate, burst) = (bits(gbit), (bits(gbit) / 8000).clamp(10_000, 1 << 20));
+    format!("qdisc replace dev slow{number} root tbf rate {rate} burst {burst} limit 64mb")
 }
 
 fn bits(gbit: f64) -> u64 {
