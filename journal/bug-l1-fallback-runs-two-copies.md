@@ -81,6 +81,10 @@ The made-up end had no test that fails without it, and now has `unannounced`. In
 
 The changes to `lost-finish.py` and to the `deleted` cases keep every assertion. The new cases of both readers each passed five times or more side by side, and so did, once, the lab's tests of the proxy and two short soaks.
 
+**Second reader, of those last mends.** A QEMU that has ended, and that libvirt still shows, now has a test (`fallback-faults.sh deleted-shown`). With that mend taken out, the stale source runs.
+An escort that had ended under a domain's earlier name hid the one with no answer yet, so the engine moved that domain (`queued-call.py renamed`). Only one that has not ended now counts.
+Only read: an escort that keeps failing, say to give autostart back, bars moves until its cause is mended, and the agent's log names that. The open case needs only one restart of libvirtd, since the events of a closed connection are dropped.
+
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.
 

@@ -2,7 +2,8 @@
 """queued-call.py CASE: a daemon dies before libvirt has begun a migration that the proxy has left to it.
 
 In `proxy` Perform waits behind a backup, and in `agent` it is held up on its way. The bar must stay.
-In `lost` it dies with the proxy, and the bar must go. Until then no other move may begin."""
+In `lost` it dies with the proxy, and the bar must go. Until then no other move may begin.
+Nor may one in `renamed`, where the domain has had an escort under another name."""
 from rig import *
 
 PERFORM = 305
@@ -29,7 +30,12 @@ def test():
     threading.Thread(target=relay, args=(*ends, calls.append), daemon=True).start()
     open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
     a.start("proxy")
-    a.boot_guest(mib=32)
+    a.boot_guest("old" if CASE == "renamed" else "web", mib=32)
+    if CASE == "renamed":
+        threading.Thread(target=lambda: wait(lambda: calls, 60, "Perform").pop()(), daemon=True).start()
+        assert "refused" in a.virsh("migrate --live --p2p --listen-address 127.0.0.1 old qemu+tcp://b/system", proxied=True, check=False)
+        a.virsh("'destroy old; domrename old web; start web'")
+        wait(lambda: any(it["spec"]["name"] == "web" and it["state"] == "running" for it in a.report()["vms"]), 60, "the agent to find web")
     a.virsh("autostart web")
     command = "migrate --live --p2p --listen-address 0.0.0.0 web qemu+tcp://b/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
@@ -37,11 +43,13 @@ def test():
     guards = lambda: ["decant-bar" in a.virsh("""qemu-monitor-command web query-blockstats '{"query-nodes":true}'"""),
                       not os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml")]
     assert all(guards())
-    if CASE == "lost":
+    if CASE in ("lost", "renamed"):
         a.kill("proxy")
         a.start("proxy")
         if not a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False):
             return ["the engine has moved a domain that is still escorted"]
+        if CASE == "renamed":
+            return []
         return [] if wait(lambda: said, 100) and said[0] and not any(guards()) else ["the domain is not back as it was"]
     if CASE == "proxy":
         open(f"{W}/shared/backup.xml", "w").write(f"<domainbackup mode='pull'><server transport='unix' socket='{W}/shared/nbd'/></domainbackup>")

@@ -352,7 +352,9 @@ impl Escorts {
 
     /// Whether the domain has a migration with no answer yet, whose escort would take another for its own.
     pub fn is_undecided(&self, uuid: &str) -> bool {
-        let escort = self.all.lock().values().find(|it| it.record.uuid == uuid).cloned();
+        // The domain may have had another under an earlier name.
+        let is_open = |it: &&Arc<Escort>| it.record.uuid == uuid && !it.status.lock().is_done;
+        let escort = self.all.lock().values().find(is_open).cloned();
         escort.is_some_and(|it| {
             let mut status = it.status.lock();
             it.changed.wait_while_for(&mut status, |it| it.ending.is_none(), 2 * QUEUED_CALL);
