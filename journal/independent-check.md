@@ -736,6 +736,7 @@ Not covered: KVM, attackers, etcd's disks under `disks`, and links as slow as C1
 - **The cut of one way was not as strict.** A connection counted as a move's own unless a controller had named it as another's. So with no controller, another move's bytes excused a kill that was 4 s late, which the old judge caught.
   Such a connection now counts only if no other move was under way between those hosts, and that case is the self-test's 47th. Besides it, the old judge failed only the case that the change was meant to allow.
   The rule for a kill that comes too soon is unchanged. The runs above were judged before this mend.
+  Another reader read that mend, and ran the self-test: 47 of 47. It only takes excuses away, unless one address and port is named for two moves within one cut: then the later naming counts.
 - **`host confirm` is stricter.** It matches every demand that the old rule did, and catches two cases that the old one missed.
 
 ## What is left
