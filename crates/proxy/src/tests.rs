@@ -307,6 +307,25 @@ fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply()
     assert_eq!(rig.poll(1, None), Ok(3));
 }
 
+/// Nova goes by its poll, and at an error it records the source.
+#[test]
+#[should_panic(expected = "the last poll has no answer")]
+fn known_issue_x6_libvirtd_dies_between_its_own_moves_success_and_the_last_poll() {
+    let rig = Rig::new();
+    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
+    let (_, escort) = rig.request();
+    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+    let perform = Message::read(&rig.libvirtd).unwrap();
+    assert_eq!(rig.poll(1, Some(0)), Ok(0));
+    Message { kind: Message::REPLY, ..perform }.write(&rig.libvirtd).unwrap();
+    tell(&rig.request().1, &Ending::Moved);
+    rig.reply(PERFORM).unwrap();
+    call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+    Message::read(&rig.libvirtd).unwrap();
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    Message::read(&rig.caller).expect("the last poll has no answer");
+}
+
 #[test]
 fn x6_a_new_proxy_refuses_to_abort_a_move_that_has_committed() {
     const ABORT: u32 = 164;
