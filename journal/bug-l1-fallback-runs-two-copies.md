@@ -85,6 +85,8 @@ The changes to `lost-finish.py` and to the `deleted` cases keep every assertion.
 An escort that had ended under a domain's earlier name hid the one with no answer yet, so the engine moved that domain (`queued-call.py renamed`). Only one that has not ended now counts.
 Only read: an escort that keeps failing, say to give autostart back, bars moves until its cause is mended, and the agent's log names that. The open case needs only one restart of libvirtd, since the events of a closed connection are dropped.
 
+**Second reader, of the renamed domain.** Found no fault. The search takes its two locks in the order that `begin` does, and an escort that has ended always has an answer, so no move is newly barred but the one meant. `queued-call.py renamed` and `deleted-shown` each passed once; neither was run without its mend again.
+
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
 The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.
 

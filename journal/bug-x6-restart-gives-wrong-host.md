@@ -52,3 +52,11 @@ Also run: the child holds no other socket, passes on no call, ends with its call
 **Second reader, of that poll.** If libvirtd died after its reply, while the agent was still judging that, the proxy hung up, and the caller heard of a failure though the guest had moved. That was seen with the agent frozen.
 The move is now adopted until the agent has spoken (`x6_a_caller_hears_of_libvirts_own_move_…`).
 And whoever adopted a move was told of a failure if libvirt had replied with success and the escort could not finish within 40 s, as while libvirtd is down. That success now stands (`x6_libvirts_success_stands_…`).
+
+**Second reader, of those two mends.** Found no fault in them. `x6_libvirts_success_stands_…` fails without its mend. The proxy's `x6_` tests passed 96 times, eight at a time on two cores, and `dead-proxy.py twice` once.
+A restarted agent still knows the engine's latest moves: with it and the proxy killed between Migrate's reply and the last poll, Nova records the destination (`last-poll.py engine agent proxy`).
+Only read: an escort's record goes when it ends. An agent that dies between that and its answer to whoever has adopted the move leaves the next one to say that the move failed. That needs the proxy's or libvirtd's death too, and has no test.
+
+**Still open, in libvirt's own move.** The proxy forgets such a move once it has passed on the reply, though Nova goes by its next poll. If the proxy or libvirtd dies before that, the connection ends, and Nova records the source
+(`last-poll.py libvirt proxy` and `libvirt libvirtd`; `known_issue_x6_…`). A caller of libvirtd's own socket has the same half second.
+No fix was tried. The proxy could keep an ended job until that poll, as it does for the engine's moves, if it noted which callers poll.
