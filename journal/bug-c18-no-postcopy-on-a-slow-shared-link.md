@@ -27,3 +27,7 @@ It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent tw
 **Second reader.** The rule for bursts failed moves on a fast link. After a slow first round (cut off, capped, or mostly holes), a guest with under 1 MiB of hot pages never had a round that could show the link's rate.
 So every forecast used the first round's, and it was throttled or given up. Now quick rounds in a row add up to that 1 MiB, and do not count against the guest until then: `c18_a_slow_first_round_…`.
 That was shown in the policy alone, and the slow link was not run again. The tests of the rounding and of the time held back were seen to fail without their fixes. With postcopy allowed none of this is reached.
+
+**Second reader, of the quick rounds.** Its test fails with the old rule. Made-up rounds, in the policy alone, showed two limits. Neither can harm a guest's memory, and no test keeps them.
+Rounds of one page on the wire never add up to 1 MiB, so after a first round of 20 pages a second such a move gives up in its last round, and the guest stays. With two pages a round, or a first round of 40 a second, it switched over.
+And a shaper whose burst is over 1 MiB is believed after five quick rounds of 60 pages, so that pause can miss its goal, like those above.

@@ -28,3 +28,7 @@ each until that call's timeout or the next free thread. Neither lets a second co
 
 **Second reader, of the shortage in postcopy.** Both `y5_` tests failed without that fix. By the code, a stranger can hide a lost source only while the host can start no thread; the guest waits meanwhile, and no second copy runs.
 A source's new session needed a thread for its workers, so a guest that made no fetch was lost 20 s after its postcopy timeout. It now has a spare: `y5_a_committed_source_sends_pages_…` loses its guest without one.
+
+**Second reader, of that spare.** No fault found. Its test fails without it, and the nine tests of `threads.rs` passed five times. The rest was only read.
+The spare takes jobs in order and each waits only for earlier ones, so they cannot deadlock. A job drops what it holds before it counts as ended, and the spare ends after its runner and its last job.
+A source that is recovered after a restart now needs three threads, where it needed two.

@@ -41,3 +41,12 @@ A second reader checked each.
 - `started-on-drained.sh` asserts all that it did about the hook. Its retry is for one error alone, the destination's job, which [is documented](../docs/libvirt.md) and ends by itself; after 60 s the script still fails.
   Its wait before the second drain did hide a fault, which is now [E26](bug-e26-drain-just-after-a-move.md), with a test of its own.
 - `x6_a_poll_of_libvirts_own_move_…` still needs a cancel, and the same answer to the poll. The second cancel that it drops is one that the proxy now sends on purpose, and `x6_a_cancel_that_no_agent_heard_…` covers that.
+
+## The lab's aim, and a test of Y5
+
+A second reader checked both.
+
+- [The lab's aim](sabotage.md#faults-that-found-nothing-to-act-on) asserts what it did. No workload, limit or test changed, and a fault that is not in place on an open stream still fails the run.
+  The lab now accepts two cases that it called misses: a stream that closes just after its fault is in place, and a fault on a stand-in. Each is a real fault on a live stream of the same move, and no two faults share a stream, so the move bears as many as before.
+  The wait for a stream ends at the pause, and a device that is made early limits nothing until its filter is added. `slow_streams_…` was run once; the stand-ins were only read.
+- `a_committed_move_that_loses_its_connections_waits_for_threads` is now `a_committed_source_that_loses_its_connections_dials_with_no_new_thread`, and is stricter. It has the same guest, cut and assertions, but never lifts the limit on threads.
