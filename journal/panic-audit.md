@@ -25,7 +25,7 @@ among an operator's requests and dry runs: 300 seeds in `make test`, and once 25
 
 One `expect` in `Agent::outgoing` became an error, though no way to it was found. None of this costs anything.
 
-Nothing was found by 25 minutes of all twelve fuzz targets, which shared eight busy cores; by 3,000 random requests to each API (`checks/findings/fleet/fuzz.sh`); or by
+Nothing was found by 25 minutes of all twelve fuzz targets, which shared eight busy cores, or by `make fuzz` on a busy machine at `9ec6cbe`; by 3,000 random requests to each API (`checks/findings/fleet/fuzz.sh`); or by
 `a_move_completes_with_its_parameters_at_their_extremes`.
 
 **Left as they are.** An agent that cannot overwrite the one byte of a handover's step aborts, since going on could run two copies. etcd is trusted to answer with keys of the range
