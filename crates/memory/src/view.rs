@@ -161,6 +161,7 @@ impl GuestView {
                     }
                     // Not registered any more: the guest sees everything.
                     Err(Errno::NOENT) => break,
+                    Err(Errno::SRCH) => return Err(Error::Exited),
                     Err(error) => return Err(Error::trying("publish pages")(error)),
                 };
             }
@@ -282,6 +283,14 @@ impl GuestView {
                 done => done,
             }
         });
+        // The kernel says this of a process that has exited, too.
+        let is_gone = || match procfs::maps(self.process.as_fd()) {
+            Ok(maps) => maps.is_empty(),
+            Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
+        };
+        if done == Err(Errno::NOMEM) && is_gone() {
+            return Err(Error::Exited);
+        }
         done.map_err(Error::trying("release the guest's memory"))
     }
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::fetches::Fetches;
 use super::latency::Waits;
+use super::load::Load;
 use super::machine::Machine;
 use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
@@ -68,6 +69,7 @@ pub struct Arrival {
     pub waits: Mutex<Waits>,
     /// Those that are idle. Streams share them, so that few are needed and those stay in cache.
     pub decompressors: Mutex<Vec<Decompressor>>,
+    pub load: Arc<Mutex<Load>>,
     fetches: Mutex<Fetches>,
     guest: Guest,
     /// Jobs for chunks that the guest is likely to touch soon. They run before those in `later`.
@@ -97,6 +99,7 @@ impl Arrival {
             machine,
             stage,
             waits: Waits::new().into(),
+            load: Arc::default(),
             fetches: Mutex::default(),
             guest,
             decompressors: Mutex::default(),
@@ -121,6 +124,9 @@ impl Arrival {
     }
 
     pub fn fail(&self, error: decant_memory::Error) {
+        if matches!(error, decant_memory::Error::Exited) && self.load.lock().takes_exit() {
+            return;
+        }
         self.machine.handle(Input::Failed(self.guest.cause_of(error.into())));
     }
 

@@ -13,6 +13,7 @@ mod connection;
 mod fetches;
 mod latency;
 mod listener;
+mod load;
 mod machine;
 mod memory;
 mod prealloc;

@@ -16,6 +16,7 @@ use decant_protocol::message::ToSource;
 use decant_threads::{NoThread, Queue, Reserved};
 
 use super::arrival::{self, Arrival, Arrivals};
+use super::load::Load;
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};
 use super::stage::Stage;
@@ -135,9 +136,12 @@ impl Runner {
             }),
             Action::LoadGuest(state) => {
                 self.arrival().on_paused();
+                let progress = self.arrival().load.clone();
+                *progress.lock() = Load::Pending;
                 let load = self.answering(move |guest| {
                     guest.vmm.load(&state)?;
-                    Ok(Input::Loaded)
+                    let stands = progress.lock().succeeds();
+                    Ok(if stands { Input::Loaded } else { Input::Failed(Cause::GuestExited) })
                 });
                 // Not on the spare thread, where it could hold up the kill. Nothing is committed yet.
                 if let Err(error) = decant_threads::spawn("load", load) {

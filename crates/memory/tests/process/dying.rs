@@ -2,6 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use decant_memory::{Error, GuestView, PAGE_BYTES, Ram, Region, Tracker, inject_userfaultfd};
 use decant_protocol::Span;
@@ -39,4 +40,27 @@ fn a_process_that_is_being_reaped_or_has_gone_has_no_holes_and_no_clean_pages() 
         assert!(matches!(ram.check(), Err(Error::Exited)), "{stage}");
     }
     assert!(open().is_err());
+}
+
+#[test]
+fn e27_showing_pages_to_a_process_that_has_gone_says_that_it_has_exited() {
+    let mut parent = Victim::build("reaped", include_str!("reaped.c"));
+    let line = parent.read_line();
+    let (pid, address) = line.split_once(' ').unwrap();
+    let (pid, address) = (pid.parse().unwrap(), address.parse().unwrap());
+    let process = pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
+    let regions = [Region { name: "pc.ram".into(), address, bytes: 8 << 20 }];
+    let ram = Ram::of_process(process.as_fd(), &regions).unwrap();
+    let userfaultfd = inject_userfaultfd(process.as_fd()).unwrap();
+    let view = GuestView::of_regions(process.as_fd(), userfaultfd.as_fd(), &regions, &ram).unwrap();
+
+    assert_eq!([parent.ask(""), parent.ask("")], ["reaped", "gone"]);
+    // Whoever reads its files in /proc keeps its memory for a moment longer.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while view.publish(Span::page(700)).is_ok() && Instant::now() < deadline {
+        std::thread::yield_now();
+    }
+    for shown in [view.publish(Span::page(700)), view.reveal_all()] {
+        assert!(matches!(shown, Err(Error::Exited)), "{shown:?}");
+    }
 }

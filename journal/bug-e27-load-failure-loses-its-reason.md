@@ -1,0 +1,14 @@
+# E27. A failed load could lose its reason
+
+**Showed.** `known_issue_e20_…` failed once in `make test`. The move had failed and the guest had stayed, as expected, but the reason was "could not publish pages: No such process", and not QEMU's word on which device it had refused.
+
+**Cause.** A QEMU that refuses its device state exits. It counts as alive until the load has asked libvirt why, but a thread that published a page meanwhile met its exit, and the first failure is the one reported.
+
+**Fix.** Publishing or revealing pages to a process that has gone now says that it has exited. During a load that is left to the load, which reports its own error, or the exit if it had succeeded.
+
+**Cost.** None.
+
+**Test.** `e27_…` in `memory/tests/process/dying.rs` and in `engine/src/destination/load.rs`. They show each half, and no test in `make test` forces the whole race.
+By hand, with a thread added that published a page every 20 ms and the load's answer held back for 0.7 s, E20's test failed 4 runs of 4 without the wait for the load, and none of 4 with it. That test is unchanged.
+
+**Second reader.** Only read. It found no wrong commit or page. Any failure to read the process's mappings was taken for its exit; now only their absence is.
