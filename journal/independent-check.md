@@ -739,6 +739,23 @@ Not covered: KVM, attackers, etcd's disks under `disks`, and links as slow as C1
   Another reader read that mend, and ran the self-test: 47 of 47. It only takes excuses away, unless one address and port is named for two moves within one cut: then the later naming counts.
 - **`host confirm` is stricter.** It matches every demand that the old rule did, and catches two cases that the old one missed.
 
+## After the fixes that followed 068580b
+
+At `9ec6cbe`, on fresh seeds, with 80 s of faults for each profile. Other tests and the fuzzers ran meanwhile, and the load was 160 to 360.
+
+| runs | result |
+| --- | --- |
+| The domains' soak, 1458427 and 7651984; the proxy's, 1480400; the pages', 8686655, with no regions | Held |
+| `drains` 8374833, `flows` 8388168, `hosts` 1737000, `narrow` 7189909, `never` 7757476, `races` 4067500, `races-faults` 1670774, `short` 1053781, `silences` 3886623, `storm` 3888020 | Held |
+| `all` 2327552, `calm` 3659161, `crawl` 9856669, `disks` 2186193, `mixed` 6940200, `rollouts` 5035653, `trickle` 6146824 | **Failed:** each for stalls. Three moves in `all` and `disks` also timed out and stayed, and three postcopies in `crawl` were too slow. |
+
+To tell starvation from a fault, those seven seeds were run once more, at `c540e54` and a load under 50. That does not undo their failure, and a seed does not fix the timing. None stalled. Five held, and two failed:
+
+- **`all`:** a host got VMs between its hook and its reboot. That is [M15](bug-m15-reboot-just-before-the-hook.md), which is open.
+- **`crawl`:** a postcopy took 9.9 s while all its streams, and new ones too, were slowed to 1 Mbit/s. It was not traced.
+
+E27's fix came after all these runs.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.

@@ -94,6 +94,22 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
     }
 }
 
+/// `b` has rebooted since its last report, and the call that waits for its next has yet to fail.
+#[test]
+#[should_panic(expected = "a reboot from before the hook was taken for the hook's")]
+fn known_issue_m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboot() {
+    let mut script = Script::new();
+    script.fleet.adopt_hooks();
+    start(&mut script, "b").unwrap();
+    let mut handed = handovers(&mut script);
+    script.reboots("b");
+    handed.extend(handovers(&mut script));
+    assert_eq!(handed, ["b"]);
+    hook_ends(&mut script, 0, HookEnd::Exited(0));
+    let why = "a reboot from before the hook was taken for the hook's";
+    assert_eq!(stage(&script), Stage::Returning, "{why}");
+}
+
 #[test]
 fn the_end_of_an_earlier_rollouts_hook_does_not_count() {
     let mut script = patching();
