@@ -23,3 +23,10 @@ These failed at a load of 130 or more, none with a wrong page. No limit was chan
 | The workload `fault-control-alone` | Once, the lab took 1.7 s to make eleven cuts that were due at one moment, and the last two found no stream. |
 
 The 186 scripts of `make test` passed three times of three at those loads.
+
+## Two failures at 46aa749
+
+- `unlike_domains_are_drained_and_their_hosts_patched`: in the rollout, a move of `uefi2` failed with "the guest's disk I/O did not finish in 10s". The guest stayed, and the rollout finished.
+  Whether the machine's disk stalled, or the check for hung requests is wrong, was not traced. The test is unchanged, and had passed in the two runs before.
+- `unprotected-in-postcopy.sh libvirtd`, which is expected to fail, showed its gap by its second check and not its first: a change got in. Presumably libvirtd was slow to say that the job had gone.
+  In that mode either check now gives the stated reason. The script asserts all that it did.

@@ -21,10 +21,12 @@ fi
 is_handed_over() { nsenter -t "${INIT[b]}" -n ss -xpH | awk '$5 ~ /^@decant-job/' | grep -q '"libvirtd"'; }
 await 30 is_handed_over; end "${AGENT[b]}"
 [ "$1" != libvirtd ] || { end "${LIBVIRTD[b]}"; start_libvirtd b; }
-! await 4 job_is None || bug "no job protects the domain while its agent is down"
+# A job that the restart has ended shows in either of the next two checks, as libvirtd is quick or slow to say so.
+[ "$1" != libvirtd ] && gap= || gap="unprotected after libvirtd's restart: "
+! await 4 job_is None || bug "${gap}no job protects the domain while its agent is down"
 v b desc web --live changed 2>/dev/null &
 start_agent b; await 60 eval 'decant vm list | grep -q "^web .* b .*postcopy"' || fail "the move does not go on"; sleep 2
-! v b desc web --live | grep -q changed || bug "a change got in as the agent came back"
+! v b desc web --live | grep -q changed || bug "${gap}a change got in as the agent came back"
 throttle a 10gbit; await 120 listed web 'b *running' || bug "the move does not end"
 job_is None && v b suspend web >/dev/null || bug "the job outlives the move"
 fine "the job outlives the agent"
