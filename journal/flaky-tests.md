@@ -30,3 +30,4 @@ The 186 scripts of `make test` passed three times of three at those loads.
   Whether the machine's disk stalled, or the check for hung requests is wrong, was not traced. The test is unchanged, and had passed in the two runs before.
 - `unprotected-in-postcopy.sh libvirtd`, which is expected to fail, showed its gap by its second check and not its first: a change got in. Presumably libvirtd was slow to say that the job had gone.
   In that mode either check now gives the stated reason. The script asserts all that it did.
+  Of 14 runs side by side, seven showed each. A second reader found the conditions unchanged, but noted that a fault in the agent's takeover would be masked in that mode; the mode with no restart still checks that.
