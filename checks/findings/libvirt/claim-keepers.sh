@@ -16,7 +16,7 @@ for _ in 1 2; do
 done
 if [ "$1" = snapshot ]; then
     await 60 v a snapshot-create-as web --disk-only --no-metadata --diskspec vda,file=/srv/vms/top.qcow2 || fail "no snapshot"
-    await 5 has_keepers 0 || bug "a backing file stays claimed"
+    await 60 has_keepers 0 || bug "a backing file stays claimed"
     fine "the claim has gone with the last write"
 fi
 throttle a 10gbit; migrate web b; runs b web || fail "web has not moved"

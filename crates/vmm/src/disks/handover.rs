@@ -136,14 +136,21 @@ mod tests {
     use super::*;
     use crate::Monitor;
 
-    /// Saves a QEMU that was started as libvirt does, and then gives it the commands `ending`.
-    fn assert_claim_lasts_until(ending: &[(&str, serde_json::Value)]) {
+    /// Saves a QEMU that was started as libvirt does, with an image of that `format`, and then gives
+    /// it the commands `ending`.
+    fn assert_claim_lasts_until(format: Option<&str>, ending: &[(&str, serde_json::Value)]) {
         let home = tempfile::tempdir().unwrap();
         let (image, socket) = (home.path().join("image"), home.path().join("qmp"));
-        fs::write(&image, [0; 512]).unwrap();
+        let mut create = Command::new("qemu-img");
+        create.args(["create", "-qf", format.unwrap_or("raw")]).arg(&image).arg("512");
+        assert!(create.status().unwrap().success());
+        let disk = match format {
+            Some(it) => format!("{it},file.driver=file,file.filename=image,file.auto-read-only=on"),
+            None => "file,filename=image,auto-read-only=on".into(),
+        };
         let mut qemu = Command::new("qemu-system-x86_64");
         qemu.args(["-nodefaults", "-display", "none", "-device", "virtio-scsi"]);
-        qemu.args(["-blockdev", "file,filename=image,node-name=disk,auto-read-only=on"]);
+        qemu.args(["-blockdev", &format!("{disk},node-name=disk")]);
         qemu.args(["-device", "scsi-hd,drive=disk,id=device"]);
         qemu.args(["-qmp", "unix:qmp,server=on,wait=off"]).current_dir(&home);
         let mut qemu = qemu.stdin(Stdio::null()).spawn().unwrap();
@@ -181,12 +188,22 @@ mod tests {
 
     #[test]
     fn k26_a_domain_keeps_its_claim_as_it_is_saved_and_until_it_exits() {
-        assert_claim_lasts_until(&[("quit", json!({}))]);
+        assert_claim_lasts_until(None, &[("quit", json!({}))]);
     }
 
     #[test]
     fn k26_a_domains_claim_goes_with_a_disk_that_is_detached() {
         let unplug = ("device_del", json!({ "id": "device" }));
-        assert_claim_lasts_until(&[unplug, ("blockdev-del", json!({ "node-name": "disk" }))]);
+        assert_claim_lasts_until(None, &[unplug, ("blockdev-del", json!({ "node-name": "disk" }))]);
+    }
+
+    #[test]
+    fn k26_after_a_failed_move_a_claim_goes_once_a_snapshot_makes_its_image_a_backing_file() {
+        let top =
+            json!({ "node-name": "disk", "snapshot-file": "top", "snapshot-node-name": "top" });
+        let ending = [("cont", json!({})), ("blockdev-snapshot-sync", top)];
+        for format in ["raw", "qcow2"] {
+            assert_claim_lasts_until(Some(format), &ending);
+        }
     }
 }

@@ -161,7 +161,29 @@ static long test_write_locks(int fd, int64_t first)
     return fcntl(fd, F_OFD_GETLK, &lock) < 0 ? -1 : lock.l_type != F_UNLCK;
 }
 
-static int has_open(pid_t pid, int fd)
+/* Whether QEMU's descriptor has a backing file's locks: it forbids writes, and makes none.
+ * A writer that is being handed over forbids nothing. */
+static int is_backing(pid_t pid, const char *fd)
+{
+    /* As in `disks/handover.rs`. */
+    enum { WRITES = 101, FORBIDS_WRITES = 201 };
+    char line[256];
+    snprintf(line, sizeof line, "/proc/%d/fdinfo/%.16s", pid, fd);
+    FILE *info = fopen(line, "r");
+    if (!info)
+        return 0;
+    int writes = 0, forbids = 0;
+    for (long first, last; fgets(line, sizeof line, info);)
+        if (sscanf(line, "lock: %*s %*s %*s %*s %*s %*s %ld %ld", &first, &last) == 2) {
+            writes |= first <= WRITES && WRITES <= last;
+            forbids |= first <= FORBIDS_WRITES && FORBIDS_WRITES <= last;
+        }
+    fclose(info);
+    return forbids && !writes;
+}
+
+/* Whether `pid` has the file of `fd` open, other than as a backing file. */
+static int may_write(pid_t pid, int fd)
 {
     char link[32], ours[4096], theirs[4096];
     sprintf(link, "/proc/self/fd/%d", fd);
@@ -172,7 +194,8 @@ static int has_open(pid_t pid, int fd)
         return 0;
     int is_found = 0;
     for (struct dirent *it; !is_found && (it = readdir(all));)
-        is_found = readlinkat(dirfd(all), it->d_name, theirs, sizeof theirs) == length && !memcmp(ours, theirs, length);
+        is_found = readlinkat(dirfd(all), it->d_name, theirs, sizeof theirs) == length && !memcmp(ours, theirs, length) &&
+                   !is_backing(pid, it->d_name);
     closedir(all);
     return is_found;
 }
@@ -186,7 +209,7 @@ static long keep(int fd, pid_t pid)
         return keeper;
     dup2(fd, 0), process.fd = dup2(process.fd, 1), close_range(2, ~0U, 0);
     for (int misses = 0; misses < 2 && poll(&process, 1, KEEP_INTERVAL_MS) <= 0;)
-        misses = has_open(pid, 0) ? 0 : misses + 1;
+        misses = may_write(pid, 0) ? 0 : misses + 1;
     _exit(0);
 }
 

@@ -212,7 +212,7 @@ impl Storage {
     }
 
     /// Leaves an open file, and so its locks, with a process of its own. That ends once the process
-    /// `pid` has exited, or has closed the file of that path.
+    /// `pid` has exited, has closed the file of that path, or has made it a backing file.
     pub fn keep(&self, file: Handle, pid: i32) -> io::Result<()> {
         self.on(Operation::Keep, file, pid.into()).map(drop)
     }
