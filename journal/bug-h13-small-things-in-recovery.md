@@ -13,6 +13,14 @@ A damaged record of libvirt's own migration is named, and ignored if that move h
 
 **Still open.** If a live VM's `entry` and its copy are both damaged, or the last agent was of a release that kept no copy, or `state_dir` is put back to before the VM came, the agent does not start. Nothing else has the VM's name and settings, so it cannot be listed, and a report without it would invite a second copy. One copy outranks availability. Two `known_issue_h13_…` show it.
 
+Nor does it start if the record of libvirt's own migration is damaged in mid-move, which a third shows. Records are replaced by `rename` and discarded at a reboot, so no crash damages one. Three ways round were weighed, and none was built:
+
+- Rebuild the record from libvirt. That shows a paused domain, both before and after this host has let the other resume. A wrong guess runs two copies, or ends the only one.
+- Keep a copy, as for `entry`. An earlier release would not update it, so after a rollback it could say that a source may resume when it no longer may.
+- Start, and list the domain as `held`. Resolving it needs the record too: which end this is, which QEMU is the move's, and which disks must not be closed. That is a new way through the handover, for a fault that takes an outside hand.
+
+The guests run on meanwhile, and the message says what to do.
+
 **Second reader.** A live VMM with a damaged `entry` and no RAM file was killed. The agent now refuses to start: `life::a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed`. `preinst` let [Linux 6.9](bug-k40-userfaultfd-can-block.md) pass, and no longer does; `make try-package` upgraded through it.
 
 A damaged record of libvirt's own migration was ignored in mid-move too. By the code, a leaving domain was then listed as running, and nobody lowered its bar or resumed an arriving one. The agent now names the file and does not start, as before:

@@ -136,30 +136,44 @@ async fn an_entry_that_is_damaged_or_lost_is_named_and_restored() {
     assert_eq!(b.restart().await.vms, arrived);
 }
 
+/// Enters a domain at `stage` of libvirt's own migration, whose record is damaged. Gives that move's ID.
+fn enter_with_a_damaged_move(host: &Host, stage: &serde_json::Value) -> decant_api::MigrationId {
+    let (home, id) = (host.path("state/vms/0123456789abcdef"), decant_api::MigrationId(7));
+    fs::create_dir_all(&home).unwrap();
+    fs::write(host.path("memory/0123456789abcdef.ram"), "").unwrap();
+    fs::write(host.path(&format!("state/fallback/{id}.json")), "{").unwrap();
+    let entry = json!({
+        "spec": { "name": "web", "memory_mib": 1, "vmm": "libvirt" },
+        "kind": "libvirt", "epoch": 1, "attempt": id, "stage": stage,
+    });
+    fs::write(home.join("entry"), entry.to_string()).unwrap();
+    id
+}
+
 /// Only the record says whether the domain is barred, or may already run on the other host.
 #[tokio::test]
 async fn a_damaged_record_of_libvirts_own_migration_is_ignored_only_once_that_has_ended() {
     let ([mut host], _certs) = hosts(["a"]).await;
     host.reconfigure("vmm.libvirt = { socket = '/nowhere' }").await;
     host.kill_agent();
-    let (home, id) = (host.path("state/vms/0123456789abcdef"), decant_api::MigrationId(7));
-    fs::create_dir(&home).unwrap();
-    fs::write(host.path("memory/0123456789abcdef.ram"), "").unwrap();
-    fs::write(host.path(&format!("state/fallback/{id}.json")), "{").unwrap();
-    let enter = |stage: &serde_json::Value| {
-        let entry = json!({
-            "spec": { "name": "web", "memory_mib": 1, "vmm": "libvirt" },
-            "kind": "libvirt", "epoch": 1, "attempt": id, "stage": stage,
-        });
-        fs::write(home.join("entry"), entry.to_string()).unwrap();
-    };
     for stage in [json!("leaving"), json!("incoming"), json!({ "held": "in doubt" })] {
-        enter(&stage);
+        let id = enter_with_a_damaged_move(&host, &stage);
         let said = refusal_to_start(&host);
         assert!(said.contains("DamagedMove") && said.contains(&id.to_string()), "{stage}: {said}");
     }
-    enter(&json!("running"));
+    enter_with_a_damaged_move(&host, &json!("running"));
     assert_eq!(states(&host.restart().await), [VmState::Running]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "one damaged move stops the whole agent")]
+async fn known_issue_h13_an_agent_starts_though_the_record_of_a_fallback_is_damaged_in_mid_move() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.reconfigure("vmm.libvirt = { socket = '/nowhere' }").await;
+    host.kill_agent();
+    enter_with_a_damaged_move(&host, &json!("leaving"));
+    let has_refused = refusal_to_start(&host).contains("DamagedMove");
+    assert!(!has_refused, "one damaged move stops the whole agent");
 }
 
 /// Its marker on the RAM file still says that the guest may run elsewhere.
