@@ -13,6 +13,7 @@ Closing it after the move was rejected. An escaped guest would `dup` it during a
 
 **Still open.** The kernel takes a filter only from a process with `no_new_privs`, which libvirt's sandbox sets. With `seccomp_sandbox = 0`, setting it would break QEMU's setuid helpers for good, so such a QEMU gets none: `known_issue_k37_…`.
 Nor does one that an earlier release injected. A QEMU that was taken over before the injection can tamper with the filter, since the call runs in its memory.
+Each has a `known_issue_k37_…` too. The first runs no old binary: it makes what that release left, a sandboxed process with a userfaultfd and no filter, and injects again. In the second, the process forbids itself `seccomp`.
 
 **Second reader.** No fault found. A sandboxed QEMU 10.0 with the filter was dumped, saved to a file, and moved by its own postcopy; the QEMU that arrived was injected and moved so again. That was over QMP, without libvirt.
 From reading: the filter would be fatal to a QEMU that is still receiving its own postcopy, but a source is injected only inside libvirt's migration job, which that postcopy excludes, and a destination is prepared without postcopy.

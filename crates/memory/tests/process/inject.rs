@@ -88,6 +88,30 @@ fn known_issue_k37_nor_can_one_that_has_no_sandbox() {
     assert_eq!(use_userfaultfd(false), "0", "the process can use its userfaultfd");
 }
 
+/// An earlier release left a sandboxed process with a userfaultfd and no filter against it. So does
+/// an injection that comes before the sandbox.
+#[test]
+#[should_panic(expected = "the process can use its userfaultfd")]
+fn known_issue_k37_nor_can_one_that_was_injected_without_a_filter() {
+    let mut victim = Victim::start();
+    victim.ask("uid 64055");
+    inject_userfaultfd(victim.pidfd()).unwrap();
+    victim.ask(&format!("filter {} 0", libc::SYS_reboot));
+    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
+    assert_eq!(victim.ask("register"), "0", "the process can use its userfaultfd");
+}
+
+/// A guest that has escaped can narrow its sandbox so that it takes no further filter.
+#[test]
+#[should_panic(expected = "the process can use its userfaultfd")]
+fn known_issue_k37_nor_can_one_that_was_taken_over_before_the_injection() {
+    let mut victim = Victim::start();
+    victim.ask("uid 64055");
+    victim.ask(&format!("filter {} {}", libc::SYS_seccomp, libc::SECCOMP_RET_ERRNO | 1));
+    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
+    assert_eq!(victim.ask("register"), "0", "the process can use its userfaultfd");
+}
+
 #[test]
 #[should_panic(expected = "a thread stays stopped")]
 fn known_issue_k27_an_agent_that_freezes_in_an_injection_keeps_no_thread_stopped() {
