@@ -21,6 +21,8 @@ Until then that mapping is `PROT_NONE`, which no release's agent accepts, so a Q
   The limit also binds the console and the log, whose offsets only grow: an honest QEMU whose console had reached it died of `SIGXFSZ`, and would otherwise go silent.
   And a qcow2 image's size would have to come from its header, which the guest can rewrite before a move. Give the storage quotas.
 
+A QEMU that an earlier release launched keeps that release's sandbox until it moves, since its user and namespaces are set at its launch. `checks/findings/host/k41-old-sandbox.sh` shows the first release's still running as root after an upgrade.
+
 A VMM of `kind = "process"` runs as root. That is no bug: it is the operator's own program.
 
 **Second reader.** The decoy was `/ram`, so no QEMU started on a host whose `memory_dir` is at or under `/ram`. It is now `/dev/decoy`: `the_tmpfs_may_be_mounted_at_slash_ram`.
