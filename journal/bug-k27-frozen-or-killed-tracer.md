@@ -13,9 +13,13 @@ If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a 
 
 **Still open.** The freeze in an injection, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows it.
 Only a tracer's death frees its thread, and `SIGKILL` takes the whole process. So an injection would need a process of its own with a watchdog, which on a stalled host fails moves that now succeed.
-The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits. An agent that may not move its tracer logs that.
+The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits.
+An agent that may not move its tracer logs that, and its guest can still be frozen with it. `known_issue_k27_…` in `vmm/tests/attach/throttle.rs` shows that, with the hierarchy mounted read-only.
 
 **Second reader.** No fault found. The tracer was killed at random 1,500 times under 44,000 signals, and none was lost; the old tracer lost none that way either, so only the test shows the bug.
 In 150 runs its process got `SIGKILL`, `SIGTERM` or `SIGSTOP` in mid-slice. The tracer never spun, and left no thread stopped.
 
 **Second reader, of the v1 freezer.** No fault found. Its test fails without the move, and passed 5 times side by side at a load of 200. The rest was only read.
+
+**Two tests that could fail by chance,** though neither was seen to. The freezer's gave a tracer 300 looks to end its slice, in an emulated machine that can stall for longer. It now fails when a vCPU stays stopped by a tracer that is in the frozen cgroup,
+or after 60 s. In the signal's test the watchdog could kill the tracer before the signal was sent, after a stall of 250 ms; it is no longer armed there. Each still fails without its fix.

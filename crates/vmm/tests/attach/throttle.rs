@@ -59,6 +59,11 @@ fn stopped_threads(vmm: &dyn Vmm) -> Vec<String> {
     statuses.filter(|it| it.contains("State:\tT") || it.contains("State:\tt")).collect()
 }
 
+fn tracer_of(status: String) -> Option<Pid> {
+    let pid = status.lines().find_map(|line| line.strip_prefix("TracerPid:\t"))?;
+    Pid::from_raw(pid.parse().ok()?)
+}
+
 fn is_stopped(vmm: &dyn Vmm) -> bool {
     !stopped_threads(vmm).is_empty()
 }
@@ -131,10 +136,6 @@ fn a_guest_runs_on_while_the_tracer_is_frozen_too_and_is_throttled_again_after_t
     let home = Home::new();
     let vmm = home.launch(false);
     let agent = Agent::start(&home);
-    let tracer_of = |status: String| {
-        let pid = status.lines().find_map(|line| line.strip_prefix("TracerPid:\t"))?;
-        Pid::from_raw(pid.parse().ok()?)
-    };
     for _ in 0..5 {
         let tracer = loop {
             await_slice(&*vmm);
@@ -152,27 +153,73 @@ fn a_guest_runs_on_while_the_tracer_is_frozen_too_and_is_throttled_again_after_t
     await_slice(&*vmm);
 }
 
+/// In a nested machine: freezes a throttling agent `rounds` times, and says whether its guest ran on
+/// each time. The agent finds the hierarchy mounted with `access`, which is `rw` or `ro`.
+fn runs_on_under_cgroup_v1s_freezer(access: &str, rounds: u32) -> bool {
+    assert!(decant_nested::is_inside());
+    let mount = format!(
+        "mkdir /run/first /run/freezer; mount -t cgroup -o freezer cgroup /run/first
+         mount --bind /run/first /run/freezer; mount -o remount,bind,{access} /run/first
+         mkdir /run/freezer/agent"
+    );
+    assert!(Command::new("sh").args(["-ec", &mount]).status().unwrap().success());
+    let write = |file, text| fs::write(format!("/run/freezer/{file}"), text).unwrap();
+    let read = |file| fs::read_to_string(format!("/run/freezer/agent/{file}")).unwrap();
+    let home = Home::new();
+    let vmm = home.launch(false);
+    write("agent/cgroup.procs", "0");
+    let _agent = Agent::start(&home);
+    write("cgroup.procs", "0");
+    let is_frozen = |tracer: Pid| read("cgroup.procs").lines().any(|it| it == tracer.to_string());
+    let has_frozen_tracer = || {
+        read("freezer.state") == "FROZEN\n"
+            && stopped_threads(&*vmm).into_iter().filter_map(tracer_of).any(is_frozen)
+    };
+    // A tracer that is not frozen may be slow to end its slice, since the machine is emulated.
+    // The deadline only turns a hang into a failure.
+    let runs_on = || {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while is_ever_stopped(&*vmm) {
+            if has_frozen_tracer() || Instant::now() > deadline {
+                // Longer than its watchdog takes.
+                thread::sleep(Duration::from_secs(1));
+                return !is_ever_stopped(&*vmm);
+            }
+        }
+        true
+    };
+    (0..rounds).all(|_| {
+        await_slice(&*vmm);
+        write("agent/freezer.state", "FROZEN");
+        let has_run_on = runs_on();
+        write("agent/freezer.state", "THAWED");
+        has_run_on
+    })
+}
+
 /// K27. That freezer holds back the `SIGKILL` of the tracer's watchdog.
 #[test]
 fn a_guest_runs_on_while_cgroup_v1_freezes_its_agent() {
     decant_nested::test("", || {
-        let mount = "mkdir /run/freezer; mount -t cgroup -o freezer cgroup /run/freezer
-                     mkdir /run/freezer/agent";
-        assert!(Command::new("sh").args(["-ec", mount]).status().unwrap().success());
-        let write = |file, text| fs::write(format!("/run/freezer/{file}"), text).unwrap();
-        let home = Home::new();
-        let vmm = home.launch(false);
-        write("agent/cgroup.procs", "0");
-        let _agent = Agent::start(&home);
-        write("cgroup.procs", "0");
-        for _ in 0..5 {
-            await_slice(&*vmm);
-            write("agent/freezer.state", "FROZEN");
-            let runs_on = (0..300).any(|_| !is_ever_stopped(&*vmm));
-            write("agent/freezer.state", "THAWED");
-            assert!(runs_on, "the guest is frozen with its agent");
-        }
+        assert!(runs_on_under_cgroup_v1s_freezer("rw", 5), "the guest is frozen with its agent");
     });
+}
+
+/// A freeze can fall between two slices, so it goes on until one falls within a slice.
+#[test]
+#[ignore = "the next test runs it in a nested machine"]
+fn freeze_an_agent_that_may_not_move_its_tracer() {
+    println!("\nruns on: {}", runs_on_under_cgroup_v1s_freezer("ro", 1000));
+}
+
+#[test]
+#[should_panic(expected = "the guest is frozen with its agent")]
+fn known_issue_k27_a_guest_runs_on_though_its_agent_may_not_move_its_tracer_out_of_the_freezer() {
+    let program = env::current_exe().unwrap();
+    let script = format!("{program:?} --ignored --nocapture throttle::freeze_an_agent_");
+    let output = decant_nested::run("", &script).unwrap();
+    let runs_on = output.lines().find_map(|line| line.strip_prefix("runs on: ")).expect(&output);
+    assert_eq!(runs_on, "true", "the guest is frozen with its agent");
 }
 
 /// A slice and the run after it take 20 ms, so the kills fall all over them.
@@ -231,14 +278,17 @@ fn a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal() {
             if (request == DETACH)
                 raise(SIGKILL);
             return request == INTERRUPT ? kill(thread, SIGTERM) : __real_ptrace(request, thread, address, data);
-        }";
+        }
+        /* On a busy machine its watchdog could kill it first, before any signal is sent. */
+        int __wrap_timer_settime(void) { return 0; }";
     let directory = tempfile::tempdir().unwrap();
     let path = |name| directory.path().join(name);
     fs::write(path("tracer.c"), include_str!("../../src/throttle/tracer.c")).unwrap();
     fs::write(path("mishaps.c"), MISHAPS).unwrap();
     fs::write(path("request"), 0_u32.to_ne_bytes()).unwrap();
     let mut cc = Command::new("cc");
-    cc.current_dir(&directory).args(["tracer.c", "mishaps.c", "-Wl,--wrap=ptrace", "-o", "tracer"]);
+    cc.current_dir(&directory).args(["tracer.c", "mishaps.c", "-o", "tracer"]);
+    cc.arg("-Wl,--wrap=ptrace,--wrap=timer_settime");
     assert!(cc.status().unwrap().success());
 
     let mut vcpu = Command::new("sleep").arg("30").spawn().unwrap();
