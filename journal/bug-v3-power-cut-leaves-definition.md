@@ -43,3 +43,6 @@ and leaves one that is newer than Finish. `libvirt/defined-on-destination.sh` fa
 
 **Still open.** The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure. A frozen agent lengthens that (`defined-on-destination.sh frozen`).
 Finish defines the domain before it waits for QEMU to load it, so libvirt's events and log are the same for a Finish that failed. Keeping every such definition would leave the move's in place of the host's own.
+
+**That script could fail by chance.** It stopped the agent, which leaves any definition alone if it wakes over 15 s after its last look, before the controller's cancel has come. With a delay of 16 s put in, the bug did not show.
+It now freezes the agent's way to libvirtd instead, until the agent has had the cancel, and asserts the same. The bug then showed with delays of 16 and 45 s too.

@@ -1,17 +1,19 @@
 #!/bin/bash
 # Someone defines the domain on b while libvirt's own migration is in precopy, and the move is then cancelled. That definition must stay.
-# With `frozen`, b's agent does not look from before the define until the move has failed.
+# With `frozen`, b's agent cannot look from before the define until the move has failed: its way to libvirtd is frozen.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
-touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
+touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" & RELAY=$!
 FILL=100 boot a web "" "<iothreads>1</iothreads>"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
 await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
-[ "$1" != frozen ] || { await 60 grep -qF "Destination(Receiving)" "$W/b-agent.log" && kill -STOP "${AGENT[b]}"; } || fail "b's agent has not seen it"
+[ "$1" != frozen ] || { await 60 grep -qF "Destination(Receiving)" "$W/b-agent.log" && kill -STOP $RELAY; } || fail "b's agent has not seen it"
 define b web "" "<description>by hand</description>"
 if [ "$1" = frozen ]; then
     v a domjobabort web && await 60 eval '[[ $(state b web) = "shut off"* ]]' || fail "the abort"
-    kill -CONT "${AGENT[b]}"
+    # Without the controller's cancel, an agent that has seen no QEMU for 15 s gives up, and leaves any definition alone.
+    await 120 grep -q 'audit: answered.*/cancel' "$W/b-agent.log" || fail "b hears of no cancel"
+    kill -CONT $RELAY
 else
     # b's agent has looked again once it has asked for the domain's state a few times more.
     printf '212: true\n%.0s' 1 2 3 4 5 6 >"$W/steps"; await 60 test ! -s "$W/steps" || fail "b's agent does not look"
