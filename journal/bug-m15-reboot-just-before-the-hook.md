@@ -5,8 +5,15 @@ A quarter of a second after the handover it was sent three VMs, and then the hoo
 
 **Cause.** The controller's call for that host's next report had not yet failed, so the handover rested on a report from before the first reboot, and recorded that boot id. The next report had another, which is all that the rollout waits for.
 
-**Fix.** None was tried. A handover should need a report that was asked for after the host was taken out. So, probably, should `drained`.
+**Fix.** A handover is recorded only on a report that was asked for once the host was found drained. When the store has it, the host is asked again, and only then is the hook started or `patching` shown.
+If the host has meanwhile rebooted, fallen silent or got a guest, or the rollout was paused, it goes back to `draining`.
+Asking had a fault of its own. It waited for a report with a later clock than the agent's answer, but a reboot sets that clock back, so the old report passed. A clock that has gone back now makes the host unreachable until it is heard afresh.
 
-**Test.** `known_issue_m15_…` in `fleet/src/state/rollout_tests.rs`.
+`drained` is unchanged. It records no boot, and a reboot brings back no VM of decant's. A domain that starts by itself is within [E15's limits](bug-e15-cordon-does-not-bind-virsh.md).
 
-**Still open.** All of it. After rebooting a host, wait a minute before starting a rollout.
+**Cost.** Two round trips to the agent for each handover. The store's records are the same.
+
+**Test.** `m15_…` in `fleet/src/state/rollout_tests.rs`, and in `fleet/tests/fake_agents.rs` for the clock.
+
+**Still open.** A reboot by something else, from that last report until the patch's own reboot, passes for the patch's (`known_issue_m15_…`). It does harm only if the hook still ends with 0, or its leader changes, or the operator says `done`, while the real reboot is yet to come.
+The controller sees just the same of a hook that reboots its host and waits for it. Demanding a reboot after the hook's end would fail every such hook, and any whose end is heard late. So that was not done.

@@ -40,6 +40,8 @@ struct Agent {
     /// While a test holds this, the agent is slow to accept an incoming VM.
     launching: tokio::sync::Mutex<()>,
     refusal: Mutex<Option<&'static str>>,
+    /// The boot ID in the last report that it has sent.
+    reported_boot: Mutex<Option<String>>,
 }
 
 impl Agent {
@@ -64,7 +66,12 @@ impl Agent {
         let deltas = async |State(agent): This| {
             lines(unfold((agent, Report::default()), async |(agent, last)| {
                 sleep(TICK).await;
+                // A stream falls silent at a reboot.
+                if !last.host.is_empty() && last.boot_id != agent.report.lock().boot_id {
+                    std::future::pending().await
+                }
                 let report = agent.report();
+                *agent.reported_boot.lock() = Some(report.boot_id.clone());
                 Some((Delta::between(&last, &report), (agent, report)))
             }))
         };
@@ -116,7 +123,8 @@ async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
 
     let agents = ["a", "b"].map(|host| {
         let vmms = vec!["vmm".into()];
-        let report = Report { host: host.into(), capacity_mib: 10, vmms, ..Report::default() };
+        let mut report = Report { host: host.into(), capacity_mib: 10, vmms, ..Report::default() };
+        report.watermark.clock_us = 1_000_000;
         Arc::new(Agent { report: report.into(), ..Agent::default() })
     });
     let (spec, state) = (VmSpec::new("vm", 1, "vmm"), VmState::Running);
@@ -352,4 +360,21 @@ async fn a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them() {
         refusal.to_string().contains("`b` has an earlier release").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn m15_a_host_whose_stream_fell_silent_at_a_reboot_is_heard_again_before_its_hook() {
+    let (api, [_, b], directory) = start().await;
+    {
+        let mut report = b.report.lock();
+        (report.boot_id, report.watermark.clock_us) = ("second".into(), 0);
+    }
+    let rollout = StartRollout { hosts: vec!["b".into()], policy: Policy::default() };
+    api.start_rollout(&rollout).await.unwrap();
+    eventually(async || directory.path().join("began").exists().then_some(())).await;
+    let reported_boot = b.reported_boot.lock().clone();
+    std::fs::write(directory.path().join("go"), "").unwrap();
+    let stage = async || api.rollout().await.unwrap().hosts.remove(0).stage;
+    let stage = eventually(async || Some(stage().await).filter(|it| *it != Stage::Patching)).await;
+    assert_eq!((reported_boot.as_deref(), stage), (Some("second"), Stage::Returning));
 }

@@ -46,6 +46,8 @@ enum Unreachable {
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
+    #[error("it has rebooted since its last report")]
+    Rebooted,
     #[error("it obeys a later controller")]
     StaleTerm,
     #[error("it claims term {0}, which no controller can have had; restart its agent")]
@@ -166,7 +168,12 @@ impl AgentConnection {
     pub async fn refresh(&self, term: &Term) {
         let contact = self.contact.lock().clone();
         let catching_up = async {
+            let earlier_us = *self.known_us.borrow();
             let now_us = timeout(REPORT_TIMEOUT, self.client.watermark()).await??.clock_us;
+            // A reboot sets the clock back, so the last boot's reports would pass for later ones.
+            if now_us < earlier_us {
+                return Err(Unreachable::Rebooted);
+            }
             let mut known_us = self.known_us.subscribe();
             let _ =
                 timeout(REPORT_TIMEOUT, known_us.wait_for(|&known_us| known_us >= now_us)).await?;

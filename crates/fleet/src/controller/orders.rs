@@ -28,6 +28,10 @@ impl Leader {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
             Order::Patch { host } => self.patch(host),
+            Order::Refresh { ref host, .. } => {
+                self.refresh(host).await;
+                self.update(|fleet| fleet.finished(&order, None));
+            }
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Tidy(id, tidy) => agent.tidy(*id, tidy).await,

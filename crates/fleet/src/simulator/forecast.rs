@@ -78,7 +78,7 @@ fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Fo
                     let back_ms = now_ms.saturating_add(patch_ms);
                     patching.push_back(PlannedPatch { host, drained_ms: now_ms, back_ms });
                 }
-                Order::Repair { .. } => {}
+                Order::Repair { .. } | Order::Refresh { .. } => {}
             }
         }
         let out = simulator.fleet.hosts_out();

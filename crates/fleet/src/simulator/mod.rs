@@ -79,6 +79,10 @@ impl<'a> FleetSimulator<'a> {
             let started = Instant::now();
             orders.extend(self.fleet.step(self.now_ms));
             self.slowest_step = self.slowest_step.max(started.elapsed());
+            // The modelled hosts' reports are never out of date.
+            for order in orders.extract_if(.., |it| matches!(it, Order::Refresh { .. })) {
+                self.fleet.finished(&order, None);
+            }
             let (_, count) = self.fleet.take_changes();
             self.fleet.handle_saved(count);
         }
@@ -90,7 +94,7 @@ impl<'a> FleetSimulator<'a> {
                     self.hosts.start(attempt, (self.work)(&attempt.vm, rate));
                 }
                 Order::Repair { repair: Repair::Cancel(id), .. } => self.hosts.cancel(*id),
-                Order::Repair { .. } | Order::Patch { .. } => {}
+                Order::Repair { .. } | Order::Refresh { .. } | Order::Patch { .. } => {}
             }
         }
         self.hosts.pass(ms);

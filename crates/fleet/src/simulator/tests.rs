@@ -146,6 +146,8 @@ fn a_host_is_handed_over_only_once_the_store_knows() {
     for expected in [Stage::Draining, Stage::Patching] {
         assert_eq!(fleet.step(0), []);
         fleet.handle_saved(fleet.changes_made());
+        let [refresh @ Order::Refresh { .. }] = &fleet.step(0)[..] else { panic!("no refresh") };
+        fleet.finished(refresh, None);
         assert_eq!(fleet.step(0).len(), usize::from(expected == Stage::Patching));
         assert_eq!(fleet.rollout().unwrap().hosts[0].stage, expected);
     }

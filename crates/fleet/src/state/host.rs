@@ -20,6 +20,13 @@ pub(super) struct HostRecord {
     pub last_change: u64,
     /// The host has reached `Patching`, but the patch is not ordered until the store has that.
     pub patch_order_pending: bool,
+    /// A run of the hook that was recorded and never ordered. The next handover takes it, so that
+    /// such records do not pile up.
+    pub unused_run: Option<u64>,
+    /// An [`Order::Refresh`](super::Order::Refresh) is under way.
+    pub is_refreshing: bool,
+    /// The `change` of the one that has just finished.
+    pub refreshed: Option<u64>,
     /// Since when the host's drain has been blocked.
     pub blocked_ms: Option<u64>,
     /// Since when this controller has waited for the patch. It is not stored, since the next leader
@@ -68,6 +75,9 @@ impl HostRecord {
             intent,
             last_change: 0,
             patch_order_pending: false,
+            unused_run: None,
+            is_refreshing: false,
+            refreshed: None,
             blocked_ms: None,
             patching_ms: None,
             reachable: false,
@@ -85,6 +95,12 @@ impl HostRecord {
             progress: None,
             setback: None,
         }
+    }
+
+    /// Whether a report has just come that was asked for after the last change to `intent`. It is
+    /// fresh for one step only.
+    pub fn take_refreshed(&mut self) -> bool {
+        self.refreshed.take() == Some(self.last_change)
     }
 
     /// Whether a VM is booting, arriving or leaving.

@@ -271,13 +271,14 @@ impl Fleet {
         self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
-        self.advance_rollout(now_ms);
+        let handovers = self.advance_rollout(now_ms);
         // The plan below covers every change so far. Changes that the plan itself makes set the
         // flag again.
         self.needs_step = false;
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.reservations);
-        orders.extend(self.follow_plan(now_ms));
+        self.follow_plan(now_ms);
+        orders.extend(handovers);
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
             if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {

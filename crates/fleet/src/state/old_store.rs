@@ -34,6 +34,7 @@ impl Fleet {
                 // A run that was withdrawn may have been replaced since.
                 it.hook_run = None;
             });
+            self.host_mut(&name).patch_order_pending = false;
             self.close_if_it_may_reboot(&name);
         }
     }

@@ -27,6 +27,13 @@ pub enum Order {
         /// The command.
         repair: Repair,
     },
+    /// Get a report that is later than this order, and do nothing else.
+    Refresh {
+        /// The host to ask.
+        host: String,
+        /// The number of the last change to that host's record.
+        change: u64,
+    },
     /// Run the operator's hook, if there is one, and tell [`Fleet::handle_hook_end`].
     Patch {
         /// The host to patch.
@@ -72,6 +79,11 @@ impl Fleet {
                     self.moves.tidied(*id);
                 }
                 self.repairing.retain(|other| other != order)
+            }
+            Order::Refresh { host, change } => {
+                if let Some(host) = self.hosts.get_mut(host) {
+                    (host.is_refreshing, host.refreshed) = (false, Some(*change));
+                }
             }
             Order::Patch { .. } => {}
         }

@@ -118,6 +118,7 @@ impl Fleet {
         }
         // The operator may have run the hook by hand, so it must not be ordered again.
         self.amend(name, |intent| (intent.unfinished_hook, intent.hook_run) = (None, None));
+        self.host_mut(name).patch_order_pending = false;
         self.await_return(name);
         Ok(())
     }
@@ -253,35 +254,37 @@ impl Fleet {
     }
 
     /// Moves each host that is out to its next stage, if it has got there.
-    pub(super) fn advance_rollout(&mut self, now_ms: u64) {
-        let Some(state) = self.rollout_state().cloned() else { return };
+    ///
+    /// A host's last report may be from before a reboot, which would then pass for the patch's. So a
+    /// handover is recorded on a fresh report, and ordered on another once the store has it.
+    pub(super) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
+        let mut orders = Vec::new();
+        let Some(state) = self.rollout_state().cloned() else { return orders };
         let policy = self.policy();
         for name in self.hosts_where(HostRecord::is_out) {
+            let is_fresh = self.host_mut(&name).take_refreshed();
             let host = &self.hosts[&name];
-            let boot_now = host.report.as_ref().map_or("", |report| &report.boot_id);
+            let boot_now = host.boot_id().unwrap_or_default();
+            let is_ready = || state == State::Running && self.is_drained(&name, host);
             match host.intent.rollout_step.as_ref().expect("it is out") {
                 RolloutStep::Draining if state == State::Aborted => {
                     self.set_rollout_step(&name, None)
                 }
-                RolloutStep::Draining
-                    if state == State::Running && self.is_drained(&name, host) =>
+                RolloutStep::Draining if is_ready() => match is_fresh {
+                    true => self.record_handover(&name, now_ms),
+                    false => orders.extend(self.order_refresh(name)),
+                },
+                RolloutStep::Patching { boot, .. }
+                    if host.patch_order_pending && host.last_change <= self.changes.saved =>
                 {
-                    let rollout_step = RolloutStep::Patching { boot: boot_now.into(), done: false };
-                    let hook = self.has_hook.then(|| boot_now.to_owned());
-                    // Below 2^52, so that any reader of JSON keeps it exact.
-                    let run = self.has_hook.then(|| self.random.random::<u64>() >> 12);
-                    self.amend(&name, |it| {
-                        (it.rollout_step, it.unfinished_hook) = (Some(rollout_step), hook);
-                        it.hook_run = run;
-                    });
-                    let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
-                    self.due_hooks.extend(run.map(|id| HookRun {
-                        id,
-                        host: name.clone(),
-                        rollout_ms,
-                    }));
-                    let host = self.host_mut(&name);
-                    (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
+                    if !is_ready() || boot != boot_now {
+                        self.undo_handover(&name);
+                    } else if is_fresh {
+                        self.host_mut(&name).patch_order_pending = false;
+                        orders.push(Order::Patch { host: name });
+                    } else {
+                        orders.extend(self.order_refresh(name));
+                    }
                 }
                 RolloutStep::Patching { boot, done: true, .. }
                     if host.is_empty() && (boot != boot_now || !policy.reboot) =>
@@ -308,11 +311,45 @@ impl Fleet {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
         }
+        orders
     }
 
-    /// Takes out the hosts that the plan chose, puts back those that it cannot empty, and hands
-    /// over what is ready.
-    pub(super) fn follow_plan(&mut self, now_ms: u64) -> Vec<Order> {
+    fn order_refresh(&mut self, name: String) -> Option<Order> {
+        let host = self.host_mut(&name);
+        let order = Order::Refresh { host: name, change: host.last_change };
+        (!std::mem::replace(&mut host.is_refreshing, true)).then_some(order)
+    }
+
+    fn record_handover(&mut self, name: &str, now_ms: u64) {
+        let host = self.host_mut(name);
+        (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
+        let (boot, unused_run) =
+            (host.boot_id().unwrap_or_default().to_owned(), host.unused_run.take());
+        // Below 2^52, so that any reader of JSON keeps it exact.
+        let new_run = || self.random.random::<u64>() >> 12;
+        let run = self.has_hook.then(|| unused_run.unwrap_or_else(new_run));
+        self.amend(name, |it| {
+            (it.unfinished_hook, it.hook_run) = (run.map(|_| boot.clone()), run);
+            it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
+        });
+        let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
+        self.due_hooks.extend(run.map(|id| HookRun { id, host: name.into(), rollout_ms }));
+    }
+
+    /// For a handover that nobody has been told of.
+    fn undo_handover(&mut self, name: &str) {
+        let host = self.host_mut(name);
+        (host.patch_order_pending, host.unused_run) = (false, host.intent.hook_run);
+        self.amend(name, |it| {
+            (it.unfinished_hook, it.hook_run) = (None, None);
+            it.rollout_step = Some(RolloutStep::Draining);
+        });
+        // A host can bring this about again and again.
+        self.charge(name, 2, &[name]);
+    }
+
+    /// Takes out the hosts that the plan chose, and puts back those that it cannot empty.
+    pub(super) fn follow_plan(&mut self, now_ms: u64) {
         for name in std::mem::take(&mut self.plan.admitted) {
             self.set_rollout_step(&name, Some(RolloutStep::Draining));
             let host = self.host_mut(&name);
@@ -328,15 +365,6 @@ impl Fleet {
                 self.set_rollout_step(&name, None);
             }
         }
-        let mut orders = Vec::new();
-        for name in
-            self.hosts_where(|it| it.patch_order_pending && it.last_change <= self.changes.saved)
-        {
-            let host = self.host_mut(&name);
-            host.patch_order_pending = false;
-            orders.extend(host.is_patching().then_some(Order::Patch { host: name }));
-        }
-        orders
     }
 
     /// Puts a draining host back once its moves have only failed for too long. Each retry looks like

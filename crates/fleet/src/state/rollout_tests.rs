@@ -94,20 +94,84 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
     }
 }
 
-/// `b` has rebooted since its last report, and the call that waits for its next has yet to fail.
+/// Steps until the store has caught up, and gives the orders, of which none is answered.
+fn unanswered(script: &mut Script) -> Vec<Order> {
+    let step = |_| {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        script.fleet.step(script.now_ms)
+    };
+    (0..3).flat_map(step).collect()
+}
+
+/// `b` reboots before the handover is recorded, or while that is saved. Its last report is still
+/// believed, until it is asked for another.
 #[test]
-#[should_panic(expected = "a reboot from before the hook was taken for the hook's")]
-fn known_issue_m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboot() {
-    let mut script = Script::new();
-    script.fleet.adopt_hooks();
-    start(&mut script, "b").unwrap();
-    let mut handed = handovers(&mut script);
+fn m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboot() {
+    for (answers, is_back) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut script = Script::new();
+        script.fleet.adopt_hooks();
+        start(&mut script, "b").unwrap();
+        let mut orders = unanswered(&mut script);
+        for _ in 0..answers {
+            script.fleet.finished(&orders[0], None);
+            orders = unanswered(&mut script);
+        }
+        assert!(matches!(orders[..], [Order::Refresh { .. }]), "{orders:?}");
+        assert_eq!(stage(&script), Stage::Draining);
+        script.fleet.handle_unreachable("b", "it has rebooted");
+        if is_back {
+            script.reboots("b");
+        }
+        script.fleet.finished(&orders[0], None);
+        if !is_back {
+            assert_eq!(handovers(&mut script), [""; 0]);
+            script.reboots("b");
+        }
+        assert_eq!([handovers(&mut script), handovers(&mut script)].concat(), ["b"]);
+        let run = script.fleet.hook_run("b");
+        assert!(script.fleet.take_due_hooks().iter().all(|it| Some(it.id) == run));
+
+        hook_ends(&mut script, 0, HookEnd::Exited(0));
+        let why = "a reboot from before the hook was taken for the hook's";
+        assert_eq!(stage(&script), Stage::Returning, "{why}");
+        script.fleet.handle_report(script.report("b", None, None));
+        script.step();
+        assert_eq!(stage(&script), Stage::Patched);
+    }
+}
+
+#[test]
+fn m15_a_handover_that_is_only_recorded_yields_to_a_guest_a_pause_and_the_operators_word() {
+    type Event = fn(&mut Script);
+    let meanwhile: [(Event, Stage); 4] = [
+        (|it| it.says("b", Some((Held, 1)), None), Stage::Draining),
+        (|it| it.fleet.pause_rollout("why not").unwrap(), Stage::Draining),
+        (|it| it.fleet.patch_done("b").unwrap(), Stage::Returning),
+        // Its hook may have been run since, so it must not be handed over afresh.
+        (|it| it.fleet.handle_old_store("a", 5), Stage::Patching),
+    ];
+    for (happens, expected) in meanwhile {
+        let mut script = Script::new();
+        script.fleet.adopt_hooks();
+        start(&mut script, "b").unwrap();
+        while script.fleet.hook_run("b").is_none() {
+            script.fleet.handle_saved(script.fleet.changes_made());
+            script.step();
+        }
+        happens(&mut script);
+        assert_eq!((handovers(&mut script).len(), stage(&script)), (0, expected));
+    }
+}
+
+/// The controller sees the same as of a hook that reboots its host and waits for it.
+#[test]
+#[should_panic(expected = "another reboot was taken for the hook's")]
+fn known_issue_m15_a_host_that_something_else_reboots_during_its_hook_stays_closed() {
+    let mut script = patching();
     script.reboots("b");
-    handed.extend(handovers(&mut script));
-    assert_eq!(handed, ["b"]);
+    script.step();
     hook_ends(&mut script, 0, HookEnd::Exited(0));
-    let why = "a reboot from before the hook was taken for the hook's";
-    assert_eq!(stage(&script), Stage::Returning, "{why}");
+    assert_eq!(stage(&script), Stage::Returning, "another reboot was taken for the hook's");
 }
 
 #[test]

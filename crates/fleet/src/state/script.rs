@@ -124,8 +124,16 @@ impl Script {
         self.fleet.handle_report(report);
     }
 
+    /// A host that is asked for a fresh report says what it last said.
     pub fn step(&mut self) -> Vec<Order> {
-        self.fleet.step(self.now_ms)
+        let mut orders = self.fleet.step(self.now_ms);
+        let refreshes: Vec<_> =
+            orders.extract_if(.., |it| matches!(it, Order::Refresh { .. })).collect();
+        refreshes.iter().for_each(|it| self.fleet.finished(it, None));
+        if !refreshes.is_empty() {
+            orders.extend(self.fleet.step(self.now_ms));
+        }
+        orders
     }
 
     pub fn expect_move(&mut self) -> Attempt {

@@ -131,7 +131,7 @@ impl Night {
             match order {
                 Order::Move(_) => self.moves += 1,
                 Order::Patch { host } => self.patch(host),
-                Order::Repair { .. } => {}
+                Order::Repair { .. } | Order::Refresh { .. } => {}
             }
         }
         self.report.most_out = self.report.most_out.max(self.simulator.fleet.hosts_out());
