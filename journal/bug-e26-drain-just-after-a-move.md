@@ -5,8 +5,10 @@ exited with 3 in 12 tries of 12: "host `b` has a copy of it already. Mend that, 
 
 **Cause.** A move is `completed` before its source has ended its copy. The planner waits for a failed move's copy to go (`is_being_cleared`), but not for this one.
 
-**Fix.** None was tried. A source whose libvirtd is down keeps that copy for long, and the drain must then still be called blocked.
+**Fix.** For 10 s after a move from a host has completed, a copy that is leaving that host counts as being cleared too.
 
-**Test.** `known_issue_e26_a_drain_waits_for_the_last_source_to_end_its_copy`.
+**Cost.** A source whose libvirtd is down keeps that copy for long. The drain is then called blocked up to 10 s later than before.
 
-**Still open.** All of it. `--wait-blocked` waits it out, and a rollout bears a blocked host for 30 s. No host is falsely called drained.
+**Test.** `e26_a_drain_waits_for_the_last_source_to_end_its_copy`.
+
+**Limits.** A dry run, or `vm migrate` to that source, still says that it has a copy, which is true. So does a drain under a leader that took over after the move had ended.

@@ -288,11 +288,15 @@ impl<'a> CapacityTable<'a> {
         let soon =
             |failed: &FailedMoves| failed.is_transient && failed.until_ms > self.snapshot.now_ms;
         // A failed move leaves a copy on its destination for a moment, which hides the true
-        // blocker.
+        // blocker. So does a completed move, on its source.
         let is_being_cleared = |vm: &Vm| {
-            let answering = self.snapshot.hosts.iter().filter(|host| host.reachable);
-            let mut copies = answering.flat_map(|host| &host.vms);
-            copies.any(|copy| copy.mobility == Mobility::Arriving && copy.spec.name == vm.spec.name)
+            self.snapshot.hosts.iter().filter(|host| host.reachable).any(|host| {
+                let mut copies = host.vms.iter().filter(|copy| copy.spec.name == vm.spec.name);
+                copies.any(|copy| match copy.mobility {
+                    Mobility::Leaving => host.is_clearing,
+                    mobility => mobility == Mobility::Arriving,
+                })
+            })
         };
         let may_progress = |vm: &Vm| match vm.mobility {
             Mobility::Leaving | Mobility::Arriving => true,

@@ -50,6 +50,7 @@ impl HostCapacity {
     fn plan(&self, earlier: &[Reservation]) -> Plan {
         let hosts = self.machines.iter().map(|machine| Host {
             hindrance: None,
+            is_clearing: false,
             name: &machine.name,
             reachable: true,
             service: machine.service,

@@ -12,6 +12,8 @@ use crate::planner::{self, Mobility, Patch, Service};
 
 /// An agent that is busy for longer than this blocks its host's drain.
 const BUSY_TIMEOUT_MS: u64 = 10_000;
+/// How long a source may take to end its copy after a move, before that copy blocks a drain.
+const CLEAR_TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Debug)]
 pub(super) struct HostRecord {
@@ -52,6 +54,8 @@ pub(super) struct HostRecord {
     pub silent_ms: Option<u64>,
     /// Since when the agent has been busy without a break.
     pub busy_ms: Option<u64>,
+    /// When a move from this host last completed.
+    pub completed_ms: Option<u64>,
     /// Since when every move of the host's drain has failed.
     pub failing_ms: Option<u64>,
     /// What the host's moves had sent when that last changed, and when that was.
@@ -91,6 +95,7 @@ impl HostRecord {
             refusal_quota: WriteQuota::default(),
             silent_ms: None,
             busy_ms: None,
+            completed_ms: None,
             failing_ms: None,
             progress: None,
             setback: None,
@@ -292,6 +297,7 @@ impl HostRecord {
             service: self.service(),
             patch,
             hindrance: self.hindrance(backoff, now_ms),
+            is_clearing: self.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             rack: self.intent.rack.as_deref(),
             capacity_mib: self.capacity_mib(),
             features: self.features(),

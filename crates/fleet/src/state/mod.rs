@@ -356,6 +356,11 @@ impl Fleet {
         for migration in ended {
             let record = self.moves.get_mut(migration.id).expect("it is open");
             record.outcome_pending = false;
+            if migration.phase == Phase::Completed
+                && let Some(source) = self.hosts.get_mut(&migration.source)
+            {
+                source.completed_ms = Some(now_ms);
+            }
             // Ignore a move that rests on one host's word: that host could invent failures, to keep
             // a VM from moving or to pause a rollout. Ignore redirects too, and overruled cancels.
             let is_to_go_again =

@@ -444,8 +444,7 @@ fn known_issue_e10_an_end_gives_an_event_though_its_leader_dies_just_after_stori
 }
 
 #[test]
-#[should_panic(expected = "has a copy of it already")]
-fn known_issue_e26_a_drain_waits_for_the_last_source_to_end_its_copy() {
+fn e26_a_drain_waits_for_the_last_source_to_end_its_copy() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
     script.says("a", Some((VmState::Leaving, 2)), Some(going(&attempt, Phase::Completed)));
@@ -453,4 +452,9 @@ fn known_issue_e26_a_drain_waits_for_the_last_source_to_end_its_copy() {
     script.drain("b");
     let progress = script.progress("b");
     assert!(!matches!(progress, Drain::Blocked { .. }), "{progress:?}");
+
+    // As when its libvirtd is down.
+    script.now_ms += 10_000;
+    let Drain::Blocked { blockers } = script.progress("b") else { panic!("it waits for ever") };
+    assert!(blockers[0].reason.contains("has a copy of it already"), "{blockers:?}");
 }
