@@ -163,7 +163,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
-- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
 - [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move is called blocked for a moment.
 - [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.

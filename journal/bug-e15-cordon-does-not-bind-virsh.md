@@ -23,5 +23,6 @@ Starts worked after an uncordon with the agent down, a lost store, a reboot with
 But the script failed in 4 of 5 runs side by side, since it took its next step before the hosts had cleared up after a move. Three times `virsh migrate` met the destination's own job, and never reached the hook. Once the second drain
 was told that the old source still had a copy. It now waits for both, and asserts what it did: 12 runs of 12 passed, six at a time.
 
-**Still open.** After a rollback of the controller, a host that was drained before refuses starts until it is sent a domain, its agent restarts, or that file is removed (`drained-then-rolled-back.sh`).
-An earlier controller does not tell an agent of an uncordon. No fix was tried.
+**After a rollback** of the controller, a drained host refused starts even once it was uncordoned, since an earlier controller does not tell an agent of that. A controller now lists `start-lock` in `decant-features`.
+An agent drops its lock when a controller of the latest term, which lacks that, begins to follow it. So under an earlier controller nothing is refused, as in that release; a later one has the lock taken again.
+`drained-then-rolled-back.sh` shows it, and `e15_…` in `http/tests/fencing.rs` that a deposed controller does not count.

@@ -8,6 +8,6 @@ timeout 60 decant host drain a || fail "the host is not drained"
 end $CONTROLLER; "$1" controller --config "$W/controller.toml" >>"$W/controller.log" 2>&1 & disown
 await 60 "$1" host uncordon a || fail "the old controller does not uncordon"
 starts() { v a start web >"$W/said" 2>&1; }
-await 5 starts && fine "it starts domains again"
+await 60 starts && fine "it starts domains again"
 grep -q 'decant has drained' "$W/said" || fail "it did not start for another reason: $(cat "$W/said")"
 bug "an open host refuses starts"

@@ -11,8 +11,8 @@ use axum::response::Response;
 use decant_api::agent::{
     Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Consent, Delta, DomainState, FEATURES_HEADER,
     FallbackOffer, FallbackOrder, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain,
-    Needs, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Rehearsal, Report, Resolve, Tidy,
-    Watermark,
+    Needs, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Rehearsal, Report, Resolve,
+    START_LOCK_FEATURE, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -156,6 +156,9 @@ fn knows(headers: &HeaderMap, feature: &str) -> bool {
 }
 
 async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
+    if agent.gate.is_from_latest_term(&headers) && !knows(&headers, START_LOCK_FEATURE) {
+        agent.start_lock.release();
+    }
     let [knows_paused, knows_queued] =
         [PAUSED_FEATURE, QUEUED_FEATURE].map(|it| knows(&headers, it));
     let mut last = Report::default();

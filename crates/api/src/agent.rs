@@ -39,6 +39,10 @@ pub const QUEUED_FEATURE: &str = "queued";
 /// that has any.
 pub const CHECKPOINTS_FEATURE: &str = "checkpoints";
 
+/// The feature of heeding [`Report::refuses_starts`]. A controller that lacks it would never allow
+/// starts again, so an agent allows them once such a controller leads.
+pub const START_LOCK_FEATURE: &str = "start-lock";
+
 /// An agent's full report of its host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{
     CHECKPOINTS_FEATURE, FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE,
+    START_LOCK_FEATURE,
 };
 use decant_api::{Problem, ProblemKind, v1};
 use decant_trust::{Identity, Principal};
@@ -112,7 +113,8 @@ impl Client {
         if body == "null" {
             body.clear();
         }
-        let features = [PAUSED_FEATURE, QUEUED_FEATURE, CHECKPOINTS_FEATURE].join(",");
+        let features =
+            [PAUSED_FEATURE, QUEUED_FEATURE, CHECKPOINTS_FEATURE, START_LOCK_FEATURE].join(",");
         let mut request = Request::builder().header(FEATURES_HEADER, features);
         if let Some(token) = &self.token {
             request = request.header(TOKEN_HEADER, token);

@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::ProblemKind;
@@ -87,6 +88,11 @@ impl FenceGate {
         Watermark { clock_us, term, store_revision, busy: self.busy.load(SeqCst) }
     }
 
+    /// Whether a request that has passed the guard is from a controller of the latest term seen.
+    pub fn is_from_latest_term(&self, headers: &HeaderMap) -> bool {
+        matches!(token_of(headers), Ok(Some(token)) if token.term >= self.latest.lock().0)
+    }
+
     fn check(&self, token: &FencingToken) -> Result<(), ErrorResponse> {
         let (latest, _) = *self.latest.lock();
         let cause = if token.term < latest {
@@ -141,7 +147,7 @@ async fn admit(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
-    let token = token_of(&request)?;
+    let token = token_of(request.headers())?;
     if let Some(token) = &token {
         caller.require(|principal| matches!(principal, Principal::Controller(_)))?;
         gate.note(token);
@@ -161,8 +167,8 @@ async fn admit(
     response
 }
 
-fn token_of(request: &Request) -> Result<Option<FencingToken>, ErrorResponse> {
-    let header = request.headers().get(TOKEN_HEADER);
+fn token_of(headers: &HeaderMap) -> Result<Option<FencingToken>, ErrorResponse> {
+    let header = headers.get(TOKEN_HEADER);
     header.map(|value| serde_json::from_slice(value.as_bytes())).transpose().map_err(|error| {
         ErrorResponse::new(ProblemKind::Invalid, format!("bad `{TOKEN_HEADER}` header: {error}"))
     })
