@@ -153,9 +153,15 @@ impl Cloud {
 
     /// Deletes every server, and any copy that Nova has lost track of.
     pub(super) fn delete_servers(&self) -> Result<()> {
-        let answer = self.nova("servers")?;
-        side_by_side(answer["servers"].as_array().into_iter().flatten(), |server| {
-            self.openstack(&format!("server delete --wait {}", server["id"]))
+        let list = || -> Result<Vec<Value>> {
+            let answer = self.nova("servers")?;
+            let servers = answer["servers"].as_array().context("Nova gave no list of servers")?;
+            Ok(servers.iter().map(|it| it["id"].clone()).collect())
+        };
+        side_by_side(&list()?, |id| match self.openstack(&format!("server delete --wait {id}")) {
+            // `--wait` returns at the status DELETED, with which Nova lists a server a little longer.
+            Err(_) if !list()?.contains(id) => Ok(()),
+            outcome => outcome.map(drop),
         })?;
         let destroy = "for name in $(virsh list --name); do virsh destroy $name; done";
         COMPUTES.into_iter().try_for_each(|host| self.node(host).sh(destroy).map(drop))
