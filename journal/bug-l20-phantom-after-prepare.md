@@ -33,9 +33,14 @@ Debian's swtpm cannot share its state, so those scripts put the TPM into what li
 - `decant doctor` removed the placeholder of a domain that was about to come, so the state could still be lost. Only the agent clears up now.
 - `virsh start` could start a placeholder, under the guest's name and UUID. Its kernel is now no file. `shared-tpm.sh unseen` shows this and the last.
 
-Still open, with no fix tried: when a transient domain has arrived by the fallback, its own XML is defined and then undefined. An agent that dies between the two leaves it defined, with no autostart (`shared-tpm.sh no-fault cut-short`). From reading, a define by hand in those few calls is undone.
-
 **Second reader, of that file.** No fault found. By hand, under the proxy: a cancel, a power cut of the destination, a transient and a persistent arrival, and one with the agent down and libvirtd restarted after it. None left a placeholder or lost a definition.
+
+**An agent that died as it removed the placeholder** left a transient domain defined, since the next agent took the domain's own XML for an operator's (`shared-tpm.sh no-fault cut-short`, which failed before).
+A note made after the define would only have moved that gap, and the XML alone proves nothing, since an operator may define the same. So the XML gets a mark in its metadata, which names the QEMU, and the agent makes libvirt's draft of the file beforehand and keeps a link to it.
+A definition is removed only if it has that mark and that inode, has no autostart, and has started no other QEMU. It is locked for the last look, and the undefine keeps the TPM's state.
+`cut-short early` fails without the mark's check, and `cut-short defined` without the inode's.
+That costs five more `fsync`s once the guest runs, and an optional field in the record. The mark stays in the definition that libvirt remembers, and so goes along with `virsh migrate --persistent`.
+From reading, a define by hand between the agent's look at the placeholder and its own define is still overwritten.
 
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 

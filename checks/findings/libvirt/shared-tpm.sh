@@ -9,6 +9,8 @@
 #   proxy late   no fault, but b's agent is slow, and Finish defines the domain first. That definition must stay
 #   no-fault     the domain must arrive as it was: transient, and with its own XML
 #   no-fault cut-short  the same, though b's agent dies as it removes the placeholder
+#   no-fault cut-short defined  it dies just after defining the domain's own XML, and an operator defines that again, which must stay
+#   no-fault cut-short early    the same, where the agent has died just before its own define
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
@@ -19,6 +21,11 @@ host b
 declare -A socket=([a]=$W/a/run/libvirt/libvirt-sock [b]=$W/b/run/libvirt/libvirt-sock)
 if [ "$2" = late ]; then # 151 asks whether a domain is persistent.
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" delay 151 "$W/asked" & socket[b]=$W/slow.sock
+elif [ -n "$3" ]; then # 11 defines: first the placeholder, and then the domain's own XML.
+    [ "$3" = early ] && steps=("11: true" 11) || steps=("11: true" "11: true" 151)
+    printf '%s\n' "${steps[@]}: kill -9 \$(cat $W/agent); touch $W/struck; sleep 300" >"$W/steps"
+    python3 "$LIB/relay.py" "$W/struck.sock" "${socket[b]}" steps "$W/steps" &
+    ln -s struck.sock "$W/slow.sock"
 elif [ "$2" = cut-short ]; then # 231 undefines.
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" run 231 "$W/armed" "kill -9 \$(cat $W/agent); touch $W/struck; sleep 300" &
 fi
@@ -38,8 +45,20 @@ fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$2" = cut-short ]; then
     echo "${AGENT[b]}" >"$W/agent"; touch "$W/armed"; relay pass
     decant vm migrate web --to b --no-wait && await 120 test -e "$W/struck" && runs b web || fail "the agent is not struck"
-    end "${AGENT[b]}" 2>/dev/null; start_agent b
+    end "${AGENT[b]}" 2>/dev/null
+    if [ -n "$3" ]; then
+        ln -sf "${socket[b]}" "$W/slow.sock"
+        [ "$3" = early ] || await 60 grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || fail "the agent's define"
+        [ "$3" = early ] && view=--migratable || view=--inactive
+        v b dumpxml $view web >"$W/web.xml" && v b define "$W/web.xml" >/dev/null || fail "the operator's define"
+    fi
+    start_agent b
     await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || fail "b never clears up"
+    ! ls "$W"/b/etc/libvirt/qemu/web.xml.* 2>/dev/null || bug "b has left a file beside the definition"
+    if [ -n "$3" ]; then
+        grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || bug "b has removed a definition that the operator wrote"
+        fine "the operator's definition has stayed"
+    fi
     [ ! -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "a transient domain has become persistent"
     fine "it is still transient"
 elif [ "$1" = no-fault ]; then

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain};
@@ -68,7 +68,7 @@ fn arrival_note(stamp: Stamp) -> Vec<u8> {
 /// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
 pub(super) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
     let path = xml_file(DEFINITION_DIR, domain);
-    let draft = path.with_added_extension("decant");
+    let draft = own_file(domain);
     fs::create_dir_all(DEFINITION_DIR)?;
     // One that an agent left as it died may be linked already.
     unless_missing(fs::remove_file(&draft))?;
@@ -91,6 +91,40 @@ pub(super) fn remove_file_if(domain: &Domain, is_it: impl Fn(&str) -> bool) -> R
     lock(domain)?;
     let removed = if is_there() { fs::remove_file(&path) } else { Ok(()) };
     unlock(domain).and(removed.map_err(|error| Error::failed("be undefined", error)))
+}
+
+/// Lets [`is_pinned`] tell libvirt's next writing of the definition from any later one, until [`unpin`].
+///
+/// libvirt writes into a draft that is there already. A second link keeps its inode from being reused.
+pub(super) fn pin_next(domain: &Domain) -> io::Result<()> {
+    let (pin, draft) = (own_file(domain), draft_of(domain));
+    unpin(domain).and_then(|()| unless_missing(fs::remove_file(&draft)))?;
+    // A definition may hold passwords.
+    File::options().write(true).create_new(true).mode(0o600).open(&pin)?;
+    fs::hard_link(pin, draft).and_then(|()| sync_directory(DEFINITION_DIR))
+}
+
+/// Whether the definition has been written exactly once since [`pin_next`].
+pub(super) fn is_pinned(domain: &Domain) -> bool {
+    is_pin(domain, &xml_file(DEFINITION_DIR, domain))
+}
+
+/// Undoes [`pin_next`].
+pub(super) fn unpin(domain: &Domain) -> io::Result<()> {
+    if is_pin(domain, &draft_of(domain)) {
+        unless_missing(fs::remove_file(draft_of(domain)))?;
+    }
+    unless_missing(fs::remove_file(own_file(domain)))
+}
+
+fn is_pin(domain: &Domain, path: &Path) -> bool {
+    let inode = |path: &Path| path.metadata().ok().map(|it| it.ino());
+    inode(path).is_some_and(|it| Some(it) == inode(&own_file(domain)))
+}
+
+/// It is beside the definition, and libvirt ignores it.
+fn own_file(domain: &Domain) -> PathBuf {
+    xml_file(DEFINITION_DIR, domain).with_added_extension("decant")
 }
 
 /// Makes libvirt refuse to write the domain's definition, until [`unlock`].

@@ -13,8 +13,8 @@ use decant_libvirt::{Connection, Domain, State, XmlView};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::DiskOwner;
 use super::definition::{self, Stamp};
+use super::{DiskOwner, DomainQemu};
 
 const DIRECTORY: &str = "/var/lib/libvirt/decant/ending";
 
@@ -30,6 +30,9 @@ struct Ending {
     name: String,
     uuid: String,
     disk_owners: Vec<DiskOwner>,
+    /// The QEMU whose own XML may have [replaced](replace_placeholder) the placeholder.
+    #[serde(default)]
+    replaced_by: Option<String>,
 }
 
 /// Call it while a paused copy may be ended in that way, and [`finish`] after.
@@ -93,7 +96,7 @@ fn placeholder(Domain { name, uuid }: &Domain) -> String {
 fn record(domain: &Domain, disk_owners: Vec<DiskOwner>) {
     let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
     // A full disk must not keep a stale copy alive.
-    if let Err(error) = save(&Ending { name, uuid, disk_owners }) {
+    if let Err(error) = save(&Ending { name, uuid, disk_owners, replaced_by: None }) {
         tracing::warn!(vm = domain.name, %error, "cannot record that a copy is being ended");
     }
 }
@@ -130,26 +133,83 @@ fn finish_one(
     file: &Path,
     skipped: impl Fn(&str) -> bool,
 ) -> Result<(), Trouble> {
-    let Ending { name, uuid, disk_owners } = serde_json::from_slice(&fs::read(file)?)?;
-    let domain = Domain { name, uuid: uuid.parse()? };
+    let mut ending: Ending = serde_json::from_slice(&fs::read(file)?)?;
+    let domain = Domain { name: ending.name.clone(), uuid: ending.uuid.parse()? };
     let is_active = connection.active_domains()?.contains(&domain);
     if skipped(&domain.name) || is_active && connection.state(&domain)? != State::Running {
         return Ok(());
     }
-    DiskOwner::restore_all(&disk_owners);
-    if connection.definition(&domain)?.is_some_and(|it| is_placeholder(&it)) {
-        if is_active {
-            // libvirt remembers a running domain's last definition, and `virsh migrate --persistent` sends it.
-            let xml = connection.xml(&domain, XmlView::Live)?;
-            if let Err(error) = connection.define(&xml) {
-                tracing::warn!(vm = domain.name, %error, "libvirt will remember its placeholder");
+    DiskOwner::restore_all(&ending.disk_owners);
+    if is_active
+        && connection.definition(&domain)?.is_some_and(|it| is_placeholder(&it))
+        && let Err(error) = replace_placeholder(connection, &domain, &mut ending)
+    {
+        tracing::warn!(vm = domain.name, %error, "libvirt will remember its placeholder");
+    }
+    if is_own_definition(connection, &domain, &ending)? {
+        definition::lock(&domain)?;
+        let mut undefine = || {
+            if is_own_definition(connection, &domain, &ending)? {
+                connection.undefine(&domain)?;
             }
-        }
-        connection.undefine(&domain)?;
+            Ok::<_, Trouble>(())
+        };
+        let undefined = undefine();
+        definition::unlock(&domain)?;
+        undefined?;
         definition::sync()?;
     }
     definition::remove_file_if(&domain, is_placeholder)?;
+    definition::unpin(&domain)?;
     Ok(fs::remove_file(file)?)
+}
+
+/// Defines a running domain's own XML, since libvirt remembers its last definition after an undefine,
+/// and `virsh migrate --persistent` sends that.
+///
+/// If the agent dies, the next must tell that definition from an operator's, which may be of the same
+/// XML. The mark shows that this define was made, and the pin that none has followed it.
+fn replace_placeholder(
+    connection: &mut Connection,
+    domain: &Domain,
+    ending: &mut Ending,
+) -> Result<(), Trouble> {
+    let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?.identity;
+    let xml = marked(&connection.xml(domain, XmlView::Live)?, &qemu);
+    ending.replaced_by = Some(qemu);
+    save(ending)?;
+    definition::pin_next(domain)?;
+    // Those syncs left time for an operator's define.
+    if connection.definition(domain)?.is_some_and(|it| is_placeholder(&it)) {
+        connection.define(&xml)?;
+    }
+    Ok(())
+}
+
+/// The mark goes first, since libvirt keeps only the first element of each namespace.
+fn marked(xml: &str, qemu: &str) -> String {
+    let mark = format!("<decant:arrived xmlns:decant='urn:decant:arrived'>{qemu}</decant:arrived>");
+    match xml.contains("\n  <metadata>") {
+        true => xml.replacen("\n  <metadata>", &format!("\n  <metadata>{mark}"), 1),
+        false => xml.replacen("</uuid>", &format!("</uuid><metadata>{mark}</metadata>"), 1),
+    }
+}
+
+/// Whether the domain's definition is a placeholder, or one's replacement that nobody has made use of.
+fn is_own_definition(
+    connection: &mut Connection,
+    domain: &Domain,
+    ending: &Ending,
+) -> Result<bool, Trouble> {
+    let Some(xml) = connection.definition(domain)? else { return Ok(false) };
+    if is_placeholder(&xml) {
+        return Ok(true);
+    }
+    let Some(qemu) = &ending.replaced_by else { return Ok(false) };
+    Ok(xml.contains(qemu)
+        && definition::is_pinned(domain)
+        && !connection.autostart(domain)?
+        && DomainQemu::find(domain)?.is_none_or(|it| it.identity == *qemu))
 }
 
 fn save(ending: &Ending) -> io::Result<()> {
