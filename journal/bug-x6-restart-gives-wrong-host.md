@@ -55,8 +55,13 @@ And whoever adopted a move was told of a failure if libvirt had replied with suc
 
 **Second reader, of those two mends.** Found no fault in them. `x6_libvirts_success_stands_…` fails without its mend. The proxy's `x6_` tests passed 96 times, eight at a time on two cores, and `dead-proxy.py twice` once.
 A restarted agent still knows the engine's latest moves: with it and the proxy killed between Migrate's reply and the last poll, Nova records the destination (`last-poll.py engine agent proxy`).
-Only read: an escort's record goes when it ends. An agent that dies between that and its answer to whoever has adopted the move leaves the next one to say that the move failed. That needs the proxy's or libvirtd's death too, and has no test.
 
-**Still open, in libvirt's own move.** The proxy forgets such a move once it has passed on the reply, though Nova goes by its next poll. If the proxy or libvirtd dies before that, the connection ends, and Nova records the source
-(`last-poll.py libvirt proxy` and `libvirt libvirtd`; `known_issue_x6_…`). A caller of libvirtd's own socket has the same half second.
-No fix was tried. The proxy could keep an ended job until that poll, as it does for the engine's moves, if it noted which callers poll.
+**Between a success and the last poll.** The proxy forgot libvirt's own move once it had passed on the reply, though Nova goes by its next poll. If the proxy or libvirtd died before that, Nova recorded the source.
+The same held for an engine's move that fitted between two polls. The proxy now knows which domains a caller is polling, and keeps such a move as a *spare* job, which is in the notes too.
+While libvirtd lives, its answer is passed on and the spare is dropped, so the spare cannot be taken for a later move.
+That costs a caller that polled, and then stopped, up to 30 s of failed calls at libvirtd's next restart. The notes gain the optional field `completed`.
+`last-poll.py libvirt proxy` and `libvirt libvirtd` failed before, as did the two `x6_libvirtd_dies_` tests. A caller that has never polled the domain is not kept.
+
+**A success that nobody had heard of.** An escort's record went before its answer did, so after the agent's death the next one said that the move had failed. The agent now first notes the move in `state_dir/escorted`, which has the last 1,024.
+And with libvirt's reply lost, the agent reported a failure if the destination's libvirtd did not answer, or no longer had the guest. It now goes by libvirt's log of the domain, if that says that this migration ended the source's copy.
+`unheard-success.py forgotten` and `unreachable` failed before.

@@ -43,7 +43,7 @@ const FREEING_TIMEOUT: Duration = Duration::from_secs(10);
 const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Agent {
-    config: Config,
+    pub config: Config,
     host: Mutex<HostState>,
     engine: Arc<Engine>,
     fallbacks: Option<Fallbacks>,

@@ -1,7 +1,7 @@
 //! The agent's files. They are on tmpfs: they outlive the agent but not the VMs, and need no fsync.
 //!
 //! ```text
-//! state_dir/   boot, epochs, term, engine/, fallback/, proxy.sock
+//! state_dir/   boot, epochs, escorted, term, engine/, fallback/, proxy.sock
 //!              vms/ID/   entry, and the VMM's identity, sockets, log and list of cgroups
 //! memory_dir/  ID.ram (empty for a domain, whose RAM is libvirt's), ID.ram.final, ID.ram.domain
 //! ```
@@ -275,7 +275,7 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 }
 
 /// For a file that the agent can do without.
-fn read_unless_damaged<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+pub fn read_unless_damaged<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match read(path) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::error!(%error, "starting without a record");

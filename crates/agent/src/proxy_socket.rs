@@ -39,7 +39,8 @@ pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
 /// Serves each connection on a thread of its own, for as long as the agent exists.
 pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
     let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
-    let (agent, escorts) = (Arc::downgrade(agent), Escorts::recover(libvirt, peers.clone()));
+    let escorts = Escorts::recover(libvirt, peers.clone(), &agent.config.state_dir);
+    let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
     BACKGROUND.run("proxy", move || {
@@ -107,6 +108,9 @@ fn answer(
         Request::StandBy => {
             let own = socket.local_addr()?.as_pathname().ok_or(io::ErrorKind::NotFound)?.into();
             return decant_proxy::stand_by(socket, own);
+        }
+        Request::Follow(id) if escorts.has_completed(id) => {
+            return send(socket, &Update::Ended(Outcome::Completed));
         }
         Request::Follow(id) if let Some(escort) = escorts.find(id) => {
             return send(socket, &Update::Ended(escorts.await_outcome(&escort)));

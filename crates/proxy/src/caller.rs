@@ -35,6 +35,9 @@ pub struct Notes {
     calls: BTreeMap<u32, (u32, u32, Vec<u8>)>,
     /// The moves whose end the caller has yet to hear, each with its call's serial, by the domain's UUID.
     moves: BTreeMap<String, (MigrationId, u32)>,
+    /// Those of the moves that are known to have completed, by the domain's UUID.
+    #[serde(default)]
+    completed: BTreeMap<String, MigrationId>,
 }
 
 /// A domain, its move, and the move's call unless that has had its reply.
@@ -94,8 +97,19 @@ impl Caller {
         Ok(shared)
     }
 
+    pub fn on_completed(&self, domain: Uuid, id: MigrationId) {
+        self.note(|notes| _ = notes.completed.insert(domain.to_string(), id));
+    }
+
+    pub fn has_completed(&self, id: MigrationId) -> bool {
+        self.notes.lock().0.completed.values().any(|it| *it == id)
+    }
+
     pub fn forget_move(&self, id: MigrationId) {
-        self.note(|notes| notes.moves.retain(|_, it| it.0 != id));
+        self.note(|notes| {
+            notes.moves.retain(|_, it| it.0 != id);
+            notes.completed.retain(|_, it| *it != id);
+        });
     }
 
     fn note(&self, change: impl FnOnce(&mut Notes)) {

@@ -39,6 +39,8 @@ struct State {
     is_polled: bool,
     /// Whether that caller has been sent the answer to its Perform call.
     is_answered: bool,
+    /// See [`Jobs::spare`].
+    is_spare: bool,
 }
 
 /// A job at one moment.
@@ -69,6 +71,20 @@ impl Jobs {
         self.add(domain, id, false, state)
     }
 
+    /// A completed move, which answers its caller's last poll only if libvirtd cannot. No other session sees it.
+    pub fn spare(&self, id: MigrationId) -> Arc<Job> {
+        let (progress, outcome) = (Some(Progress::default()), Some(Outcome::Completed));
+        let state =
+            State { progress, outcome, is_polled: true, is_spare: true, ..State::default() };
+        self.job(id, false, state)
+    }
+
+    fn job(&self, id: MigrationId, allows_postcopy: bool, state: State) -> Arc<Job> {
+        let (agent, started) = (self.agent.clone(), Instant::now());
+        let (state, changed) = (state.into(), Condvar::new());
+        Arc::new(Job { id, allows_postcopy, agent, started, state, changed })
+    }
+
     fn add(
         &self,
         domain: Uuid,
@@ -76,9 +92,7 @@ impl Jobs {
         allows_postcopy: bool,
         state: State,
     ) -> Option<Arc<Job>> {
-        let (agent, started) = (self.agent.clone(), Instant::now());
-        let (state, changed) = (state.into(), Condvar::new());
-        let job = Arc::new(Job { id, allows_postcopy, agent, started, state, changed });
+        let job = self.job(id, allows_postcopy, state);
         let mut open = self.open.lock();
         (!open.contains_key(&domain)).then(|| open.entry(domain).or_insert(job).clone())
     }
@@ -170,6 +184,10 @@ impl Job {
 
     pub fn is_polled(&self) -> bool {
         self.state.lock().is_polled
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.state.lock().is_spare
     }
 
     /// Notes that the Perform call has been answered.

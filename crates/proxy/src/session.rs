@@ -5,7 +5,7 @@
 //! and changes nothing. If the probe is refused, libvirtd gets the call too, and refuses that in its
 //! own words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -68,6 +68,8 @@ pub struct Session {
     own_job_removed: Condvar,
     /// The caller's moves that libvirtd makes, and can commit, until the agent has judged its reply.
     escorted: Mutex<BTreeMap<MigrationId, OpenMove>>,
+    /// The domains that the caller has polled, and heard no end of. Nova then polls again.
+    polled: Mutex<BTreeSet<Uuid>>,
 }
 
 impl Session {
@@ -91,6 +93,11 @@ impl Session {
 
     /// Has the agent say how a move ends, since whoever was to answer its call has died.
     fn adopt(self: &Arc<Self>, (domain, id, call): OpenMove) {
+        if self.caller.has_completed(id) {
+            let spare = self.keep_spare(domain, id);
+            call.iter().for_each(|call| self.answer(&Outcome::Completed, call));
+            return spare.on_answered();
+        }
         let Ok(thread) = Reserved::new("adopted") else { return self.caller.close() };
         let Some(job) = self.jobs.reopen(domain, id) else { return self.caller.close() };
         self.own_jobs.lock().iter_mut().for_each(|own| _ = own.insert(domain, job.clone()));
@@ -115,6 +122,7 @@ impl Session {
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
             escorted: Mutex::default(),
+            polled: Mutex::default(),
         })
     }
 
@@ -240,7 +248,7 @@ impl Session {
     fn on_call(self: &Arc<Self>, call: Call, message: Message, slot: Option<Slot>) {
         let job = match &call {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
-                self.own_job(*uuid).or(self.jobs.find(*uuid))
+                self.own_job(*uuid).filter(|it| !it.is_spare()).or(self.jobs.find(*uuid))
             }
             Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
@@ -338,7 +346,14 @@ impl Session {
         let mut told = Progress::default();
         let outcome = job.run(order, |progress| self.announce(handle, &mut told, progress));
         self.jobs.close(uuid);
-        if job.status().is_none() || outcome == Outcome::Completed && !job.is_polled() {
+        let mut spare = None;
+        if outcome == Outcome::Completed && !job.is_polled() {
+            // It may have fitted between two polls.
+            spare = self.await_last_poll(uuid, job.id);
+            if spare.is_none() {
+                self.forget(uuid, &job);
+            }
+        } else if job.status().is_none() {
             self.forget(uuid, &job);
         }
         match &outcome {
@@ -348,7 +363,21 @@ impl Session {
                 tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
             }
         }
-        job.on_answered();
+        spare.iter().chain([&job]).for_each(|it| it.on_answered());
+    }
+
+    /// Keeps a completed move for a caller that will poll it once more, and go by that poll alone.
+    fn await_last_poll(&self, domain: Uuid, id: MigrationId) -> Option<Arc<Job>> {
+        // Held, so that an answer to a poll either comes first, or finds the spare.
+        let mut polled = self.polled.lock();
+        polled.remove(&domain).then(|| self.keep_spare(domain, id))
+    }
+
+    fn keep_spare(&self, domain: Uuid, id: MigrationId) -> Arc<Job> {
+        let spare = self.jobs.spare(id);
+        self.caller.on_completed(domain, id);
+        self.own_jobs.lock().iter_mut().for_each(|own| _ = own.insert(domain, spare.clone()));
+        spare
     }
 
     fn answer(&self, outcome: &Outcome, call: &Message) {
@@ -396,7 +425,8 @@ impl Session {
     fn escort(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
         let id = MigrationId(rand::random());
         // Any other move commits only in the caller's own Finish, so it may fail with libvirtd.
-        let is_followed = unserved.uri.is_some() || unserved.allows_postcopy;
+        let is_peer_to_peer = unserved.uri.is_some();
+        let is_followed = is_peer_to_peer || unserved.allows_postcopy;
         // Only a caller that is not peer to peer has a cookie from its destination.
         let has_begun = unserved.destination.is_some();
         let refuse = |call: Message, why: String| match has_begun {
@@ -430,10 +460,19 @@ impl Session {
             this.run_on(thread, move |this| {
                 let has_succeeded = reply.status == 0;
                 let ending = this.jobs.agent.conclude(id, has_succeeded, escorted);
+                let mut open = this.escorted.lock();
                 // libvirtd has died meanwhile, so the adopted job answers.
-                if is_followed && this.escorted.lock().remove(&id).is_none() {
+                if is_followed && open.remove(&id).is_none() {
                     return;
                 }
+                let has_moved =
+                    ending == Ending::Moved || ending == Ending::AsReplied && has_succeeded;
+                let spare = if has_moved && is_peer_to_peer {
+                    this.await_last_poll(domain, id)
+                } else {
+                    None
+                };
+                drop(open);
                 match ending {
                     Ending::Moved if !has_succeeded => {
                         this.reply(&reply, 0, Encoder::default().bytes([]))
@@ -441,7 +480,10 @@ impl Session {
                     Ending::Moved | Ending::AsReplied => this.caller.send(&reply, &[]),
                     Ending::Failed(why) => this.refuse(&reply, Refusal::Failed, &why),
                 }
-                this.caller.forget_move(id);
+                match spare {
+                    Some(spare) => spare.on_answered(),
+                    None => this.caller.forget_move(id),
+                }
                 drop(connection);
             })
         });
@@ -478,12 +520,14 @@ impl Session {
         let is_own = self.own_job(domain).is_some_and(|it| it.id == job.id);
         if is_own {
             job.on_polled();
+            self.polled.lock().insert(domain);
         }
         self.ask(call, move |this, reply| {
             let Some(status) = job.status().filter(|_| reply.status == 0 || is_own) else {
                 return this.caller.send(&reply, &[]);
             };
             if status.outcome.is_some() {
+                this.polled.lock().remove(&domain);
                 this.forget(domain, &job);
             }
             this.reply(&reply, 0, encode(&status));
@@ -493,11 +537,21 @@ impl Session {
     /// Passes on a poll of libvirt's own move. If libvirtd dies first, the adopted job answers it, since
     /// at an error Nova would record the source.
     fn poll(self: &Arc<Self>, domain: Uuid, call: Message, encode: fn(&Status) -> Encoder) {
+        let was_over = self.own_job(domain).is_some_and(|it| it.is_spare());
         self.ask(call, move |this, reply| {
             let has_died = this.awaited.lock().is_none();
-            match this.own_job(domain).filter(|_| has_died) {
-                Some(job) => this.report(domain, job, reply, encode),
-                None => this.caller.send(&reply, &[]),
+            if let Some(job) = this.own_job(domain).filter(|_| has_died) {
+                return this.report(domain, job, reply, encode);
+            }
+            // Once the guest has left, libvirtd answers with an error.
+            let is_last = was_over || reply.status != 0;
+            match is_last {
+                true => this.polled.lock().remove(&domain),
+                false => this.polled.lock().insert(domain),
+            };
+            this.caller.send(&reply, &[]);
+            if let Some(spare) = this.own_job(domain).filter(|it| is_last && it.is_spare()) {
+                this.forget(domain, &spare);
             }
         });
     }

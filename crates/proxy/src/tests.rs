@@ -136,6 +136,25 @@ impl Rig {
         follow.recv_timeout(PATIENCE).expect("the move is followed")
     }
 
+    /// Has libvirt complete a move, during which it answers polls with each of `statuses`.
+    fn leave_to_libvirt(&self, statuses: &[u32]) {
+        tell(&self.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
+        let (_, escort) = self.request();
+        tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+        let perform = Message::read(&self.libvirtd).unwrap();
+        for status in statuses {
+            assert_eq!(self.poll(1, Some(*status)).is_ok(), *status == 0);
+        }
+        Message { kind: Message::REPLY, ..perform }.write(&self.libvirtd).unwrap();
+        tell(&self.request().1, &Ending::Moved);
+        self.reply(PERFORM).unwrap();
+    }
+
+    fn expect_hang_up(&self) {
+        let end = Message::read(&self.caller).unwrap_err();
+        assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+    }
+
     fn expect_cancel(&self, answer: Result<(), &str>) {
         let (request, socket) = self.request();
         assert!(matches!(request, Request::Steer(_, Steer::Cancel)), "{request:?}");
@@ -309,21 +328,42 @@ fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply()
 
 /// Nova goes by its poll, and at an error it records the source.
 #[test]
-#[should_panic(expected = "the last poll has no answer")]
-fn known_issue_x6_libvirtd_dies_between_its_own_moves_success_and_the_last_poll() {
+fn x6_libvirtd_dies_between_its_own_moves_success_and_the_last_poll() {
     let rig = Rig::new();
-    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-    let (_, escort) = rig.request();
-    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
-    let perform = Message::read(&rig.libvirtd).unwrap();
-    assert_eq!(rig.poll(1, Some(0)), Ok(0));
-    Message { kind: Message::REPLY, ..perform }.write(&rig.libvirtd).unwrap();
-    tell(&rig.request().1, &Ending::Moved);
-    rig.reply(PERFORM).unwrap();
+    rig.leave_to_libvirt(&[0]);
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
     Message::read(&rig.libvirtd).unwrap();
     rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
-    Message::read(&rig.caller).expect("the last poll has no answer");
+    assert_eq!(rig.reply(JOB_STATS), Ok(3));
+    rig.expect_hang_up();
+}
+
+#[test]
+fn x6_libvirtd_dies_after_an_engines_move_that_fitted_between_two_polls() {
+    let rig = Rig::new();
+    assert_eq!(rig.poll(1, Some(0)), Ok(0));
+    let agent = rig.order(1);
+    tell(&agent, &Update::Progress(Progress::default()));
+    tell(&agent, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    assert_eq!(rig.poll(1, None), Ok(3));
+}
+
+/// A later poll may be of the domain's next move, and a caller that is kept cannot connect again.
+#[test]
+fn x6_libvirts_own_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
+    for (polls, last_poll) in [(&[][..], None), (&[0, 1], None), (&[0], Some(1)), (&[0], Some(0))] {
+        let rig = Rig::new();
+        rig.leave_to_libvirt(polls);
+        if let Some(status) = last_poll {
+            assert_eq!(rig.poll(1, last_poll), if status == 0 { Ok(0) } else { Err(0) });
+        }
+        call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+        Message::read(&rig.libvirtd).unwrap();
+        rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+        rig.expect_hang_up();
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! the source raises the [bar] first. If the guest was sent whole and the migration failed, the
 //! destination's libvirtd is asked whether it has the guest, and [`next`] says what follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -27,11 +27,14 @@ use serde_json::json;
 use super::domain_log;
 use super::watcher::{Local, Trouble};
 use crate::domains::leftover;
-use crate::grant;
 use crate::peers::Peers;
+use crate::{files, grant};
 
 /// Has a record for each domain. They outlive a reboot, as the definitions do.
 const DIRECTORY: &str = "/var/lib/libvirt/decant-escorted";
+
+/// How many completed migrations are remembered, for callers that have yet to hear of them.
+const HISTORY: usize = 1024;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while a copy is held, or its destination is away.
@@ -60,6 +63,10 @@ pub struct Escorts {
     libvirt: Libvirt,
     peers: Peers,
     all: Mutex<BTreeMap<String, Arc<Escort>>>,
+    /// The latest that were peer to peer and moved their guest. A record goes before the caller is answered.
+    completed: Mutex<VecDeque<MigrationId>>,
+    /// It needs no sync, since no caller outlives a reboot.
+    completed_file: PathBuf,
 }
 
 pub struct Escort {
@@ -170,6 +177,18 @@ fn next(here: Here, there: There, is_prompt: bool, order: Option<bool>) -> Actio
     }
 }
 
+/// A destination that cannot be asked, or that no longer has the guest, does not undo a success. If
+/// libvirt's reply is lost, the way in which this copy ended shows one, unless an operator ended it.
+fn has_moved(
+    record: &Record,
+    status: &Status,
+    seen: &Seen,
+    (here, action): (Here, Action),
+) -> bool {
+    let has_left = here == Here::Ended && seen.has_left && status.order.is_none();
+    action == Action::HandOver || record.uri.is_some() && status.has_succeeded.unwrap_or(has_left)
+}
+
 /// What a caller that migrates peer to peer is told in place of libvirt's reply.
 fn outcome(ending: Ending, has_succeeded: Option<bool>) -> Outcome {
     match ending {
@@ -193,8 +212,11 @@ fn there(state: Option<&str>) -> There {
 
 impl Escorts {
     /// Goes on with what an earlier agent recorded.
-    pub fn recover(libvirt: Libvirt, peers: Peers) -> Arc<Self> {
-        let this = Arc::new(Self { libvirt, peers, all: Mutex::default() });
+    pub fn recover(libvirt: Libvirt, peers: Peers, state_dir: &Path) -> Arc<Self> {
+        let completed_file = state_dir.join("escorted");
+        let completed = files::read_unless_damaged(&completed_file).ok().flatten();
+        let (all, completed) = (Mutex::default(), Mutex::new(completed.unwrap_or_default()));
+        let this = Arc::new(Self { libvirt, peers, all, completed, completed_file });
         let files = fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path());
         for path in files.filter(|it| it.extension().is_some_and(|it| it == "json")) {
             match fs::read(&path).and_then(|it| Ok(serde_json::from_slice(&it)?)) {
@@ -343,7 +365,24 @@ impl Escorts {
 
     /// Takes libvirt's reply, and waits until it is clear what the caller is to be told.
     pub fn conclude(&self, id: MigrationId, has_succeeded: bool) -> Ending {
+        if self.has_completed(id) {
+            return Ending::Moved;
+        }
         self.find(id).map_or(Ending::AsReplied, |it| it.conclude(has_succeeded))
+    }
+
+    /// Whether this agent or an earlier one has seen the migration through, and the guest has moved.
+    pub fn has_completed(&self, id: MigrationId) -> bool {
+        self.completed.lock().contains(&id)
+    }
+
+    fn note_completed(&self, record: &Record) {
+        let mut completed = self.completed.lock();
+        completed.push_front(record.id);
+        completed.truncate(HISTORY);
+        if let Err(error) = files::write(&self.completed_file, &*completed) {
+            tracing::warn!(vm = record.name, %error, "cannot note that a migration has completed");
+        }
     }
 
     pub fn find(&self, id: MigrationId) -> Option<Arc<Escort>> {
@@ -470,12 +509,11 @@ impl Escorts {
                     }
                     (status.is_held, status.ending) = (true, Some(Ending::Failed(HELD.into())));
                 }
-                Ok((_, Action::Wait)) if !seen.is_prompt => status.ending = Some(Ending::AsReplied),
-                Ok((_, Action::Wait)) => {}
-                Ok((_, action)) => {
-                    let has_moved = *action == Action::HandOver;
+                Ok((_, Action::Wait)) if seen.is_prompt => {}
+                &Ok((here, action)) => {
+                    let has_moved = has_moved(&escort.record, &status, &seen, (here, action));
                     status.ending = Some(if has_moved { Ending::Moved } else { Ending::AsReplied });
-                    status.is_done = true;
+                    status.is_done = action != Action::Wait;
                 }
                 Err(trouble) => {
                     if logged.replace(trouble.to_string()) != logged {
@@ -621,8 +659,12 @@ impl Escorts {
                 }
             }
         }
+        let is_over = !matches!(action, Action::Wait | Action::End);
+        if is_over && record.uri.is_some() && has_moved(record, &status, seen, (here, action)) {
+            self.note_completed(record);
+        }
         let all = self.all.lock();
-        if !matches!(action, Action::Wait | Action::End) && is_latest(&all) {
+        if is_over && is_latest(&all) {
             _ = fs::remove_file(record.path());
         }
         Ok((here, action))
