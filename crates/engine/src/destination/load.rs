@@ -30,7 +30,69 @@ impl Load {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::{Duration, Instant};
+
+    use decant_api::agent::Attempt;
+    use decant_api::{Failure, FailureKind, MigrationId, Parameters, VmSpec};
+    use decant_core::destination::Input;
+
     use super::*;
+    use crate::puppet::Puppet;
+    use crate::{Engine, Settings, ZeroPages};
+
+    /// How a move ends if a thread meets its VMM's exit in the load, which then gives `answer`.
+    fn failure_of_a_load(answer: fn() -> Result<(), decant_vmm::Error>) -> Failure {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let puppet = Puppet::new(&home.path().join("ram"));
+        let settings = Settings {
+            listen: ([127, 0, 0, 1], 0).into(),
+            identity: None,
+            bandwidth: None,
+            zero_pages: ZeroPages::Markers,
+            compression: true,
+            cpus: Vec::new(),
+            records: home.path().join("records"),
+            on_change: Arc::new(|| {}),
+        };
+        let attempt = Attempt {
+            id: MigrationId(1),
+            ticket: "0123456789abcdef0123456789abcdef".into(),
+            vm: VmSpec::new("vm", 17, "puppet"),
+            epoch: 7,
+            source: "a".into(),
+            destination: "b".into(),
+            parameters: Parameters::default(),
+        };
+        // It is never opened, so no timeout runs.
+        let engine = Engine::start(settings).unwrap();
+        let this = engine.receive(attempt, puppet.guest()).unwrap();
+        let arrival = engine.arrivals.lock()[&this.id()].clone();
+        let publisher = Arc::downgrade(&arrival);
+        *puppet.on_load.lock() = Some(Box::new(move |_| {
+            publisher.upgrade().unwrap().fail(decant_memory::Error::Exited);
+            answer()
+        }));
+        arrival.machine.handle(Input::State(b"registers".to_vec()));
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !this.is_finished() {
+            assert!(Instant::now() < deadline, "the exit has ended nothing");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        this.migration().failure.unwrap()
+    }
+
+    #[test]
+    fn e27_a_load_that_fails_gives_its_reason_though_the_exit_was_seen_first() {
+        let refusal = || Err(decant_vmm::Error::Failed { action: "load", reason: "no vga".into() });
+        let failure = failure_of_a_load(refusal);
+        assert!(failure.message.contains("no vga"), "{failure:?}");
+    }
+
+    #[test]
+    fn e27_a_load_that_succeeds_does_not_hide_the_exit() {
+        assert_eq!(failure_of_a_load(|| Ok(())).kind, FailureKind::GuestExited);
+    }
 
     #[test]
     fn e27_an_exit_during_the_load_is_left_to_the_load_and_spoils_its_success() {

@@ -93,6 +93,15 @@ fn a_peer_that_reads_nothing_may_have_a_large_message_wait_but_not_small_ones_wi
 }
 
 #[test]
+fn y4_a_frame_that_is_too_long_to_send_fails_only_its_connection() {
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let socket = Socket::connect(listener.local_addr().unwrap(), Duration::from_secs(60)).unwrap();
+    let sender = Connection::new(socket, None, LABEL, Wait::Never).unwrap().sender;
+    let sent = sender.send(Kind::Handshake, body(Kind::Handshake.max_bytes() + 1));
+    assert!(matches!(sent, Err(Error::TooLong(..))) && sender.is_closed());
+}
+
+#[test]
 fn a_message_may_have_1_mib_and_where_more_is_allowed_256() {
     let is_taken = |allowed, bytes| {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();

@@ -8,14 +8,10 @@ use crossbeam_channel::unbounded;
 use decant_protocol::handshake::ZeroPages;
 use decant_protocol::{CHUNK_PAGES, Round, Span, StreamId};
 
-use self::guest::Puppet;
 use super::outbox::Task;
 use super::rounds::Planned;
 use super::{DirtyLog, DiskBarrier, Outbox, Reader};
-
-#[path = "../../tests/engine/guest.rs"]
-#[allow(dead_code, reason = "the tests of whole moves use the rest")]
-mod guest;
+use crate::puppet::{Backing, Puppet};
 
 const CHUNKS: u32 = 64;
 const BATCH_PAGES: u32 = 128;
@@ -142,7 +138,7 @@ fn w2_a_guest_that_is_emptied_while_its_state_is_saved_is_not_handed_over() {
 #[test]
 fn w7_the_search_for_a_balloons_holes_ends_at_its_deadline() {
     let home = tempfile::tempdir_in("/dev/shm").unwrap();
-    let layout = [("pc.ram", guest::Backing::Memfd, 1025 * CHUNK_PAGES)];
+    let layout = [("pc.ram", Backing::Memfd, 1025 * CHUNK_PAGES)];
     let puppet = Puppet::with_regions(&home.path().join("ram"), &layout);
     [7, chunk(1024).start].into_iter().for_each(|page| puppet.write(page, 1));
     let reader = Reader::new(&puppet.guest(), ZeroPages::Markers).unwrap();

@@ -9,7 +9,7 @@ use decant_api::Postcopy;
 use decant_api::agent::Outgoing;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination;
-use decant_protocol::handshake::{Format, Lane, Reply, ZeroPages};
+use decant_protocol::handshake::{Format, Lane, RegionSize, Reply, ZeroPages};
 use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::{Round, StreamId};
 
@@ -17,6 +17,7 @@ use crate::guest::{Backing, PAGES};
 use crate::nonsense::{false_destination, join};
 use crate::pair::{Pair, loopback, until};
 use crate::peer::{Peer, label};
+use crate::wiretap::Fate;
 
 const MIB: usize = 1 << 20;
 
@@ -139,6 +140,24 @@ fn a_guest_with_many_regions_does_not_abort_the_source() {
     }
 }
 
+/// Y4. The rest of a greeting must fit beside the longest list that is let through.
+#[test]
+fn a_guest_moves_with_as_many_regions_as_are_allowed_and_is_refused_with_more() {
+    let region = |it| RegionSize { name: format!("{it:0>255}"), bytes: 2 << 20 };
+    let regions = Vec::from_iter((0..64).map(region));
+    let most = (1..64).rfind(|&count| RegionSize::fit_a_greeting(&regions[..count])).unwrap();
+    let layout = Vec::from_iter(regions.iter().map(|it| (&it.name[..], Backing::Memfd, 512)));
+
+    let pair = Pair::with_regions(Postcopy::Auto, &layout[..=most], &layout[..=most]);
+    let outgoing =
+        Outgoing { attempt: pair.attempt.clone(), address: loopback(pair.destination.port()) };
+    let refusal = pair.source.send(outgoing, pair.old.guest()).err().expect("it was let through");
+    assert_eq!(refusal.to_string(), decant_memory::Error::TooManyRegions.to_string());
+
+    let pair = Pair::with_regions(Postcopy::Auto, &layout[..most], &layout[..most]);
+    pair.moved(&pair.start(|_| Fate::Pass));
+}
+
 /// Y3. Each connection takes over as the control connection, and stops one byte short of its message.
 #[test]
 fn a_source_cannot_fill_memory_with_messages_that_it_never_finishes() {
@@ -177,4 +196,27 @@ fn a_bitmap_that_is_too_long_for_the_guest_is_not_read() {
     control.hear_out();
     let growth = mib("VmHWM:").saturating_sub(before);
     assert!(growth < 200, "one message for a guest of 17 MiB took {growth} MiB");
+}
+
+/// Y3. Each is held twice for a moment, as its frame and decoded.
+#[test]
+fn a_destination_frees_each_device_state_that_it_has_no_use_for() {
+    const STATE_MIB: u64 = 64;
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let state = message::encode(&ToDestination::State(vec![1; STATE_MIB as usize * MIB]));
+    let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
+    let header = header.seal(&state);
+    fs::write("/proc/self/clear_refs", "5").unwrap();
+    let (before, peak_before) = (mib("RssAnon:"), mib("VmHWM:"));
+    let _into = pair.receive();
+    let mut control = join(&pair, Lane::Control);
+    control.tell(&ToDestination::State(b"registers".to_vec()));
+    for _ in 0..4 {
+        control.write(&header);
+        control.write(&state);
+    }
+    assert!(await_pong(&mut control));
+    let (held, peak) = (mib("RssAnon:").saturating_sub(before), mib("VmHWM:") - peak_before);
+    println!("PEAK {held} {peak}");
+    assert!(held < STATE_MIB / 2 && peak < 3 * STATE_MIB, "{held} MiB held, {peak} at most");
 }
