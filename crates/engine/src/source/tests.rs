@@ -1,16 +1,23 @@
 //! The order of protecting, waiting and reading, with each test in the place of the workers. The
 //! tests of whole moves reach these orders only by chance.
 
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::unbounded;
-use decant_protocol::handshake::ZeroPages;
+use decant_protocol::frame::{Header, Kind};
+use decant_protocol::handshake::{Reply, ZeroPages};
+use decant_protocol::message::{ToDestination, ToSource};
 use decant_protocol::{CHUNK_PAGES, Round, Span, StreamId};
 
 use super::outbox::Task;
 use super::rounds::Planned;
-use super::{DirtyLog, DiskBarrier, Outbox, Reader};
+use super::{Dialer, DirtyLog, DiskBarrier, Host, Marker, Move, Outbox, Peer, Reader};
+use super::{Record, Step, marker, recovery};
+use crate::net::Connection;
 use crate::puppet::{Backing, Puppet};
 
 const CHUNKS: u32 = 64;
@@ -147,22 +154,15 @@ fn w7_the_search_for_a_balloons_holes_ends_at_its_deadline() {
     assert!(holes_after(Duration::ZERO).is_empty());
 }
 
-/// The runner has the guest for as long as it tries to open a session, which it never can.
-#[test]
-fn k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
-    use super::{Host, Marker, Move, Record, Step, marker, recovery};
-
-    let home = tempfile::tempdir_in("/dev/shm").unwrap();
-    let puppet = Puppet::with_pages(&home.path().join("ram"), CHUNK_PAGES);
-    let address = ([127, 0, 0, 1], 0).into();
+fn held_move(home: &Path, destination: SocketAddr) -> (Arc<Host>, Move) {
     let settings = crate::Settings {
-        listen: address,
+        listen: ([127, 0, 0, 1], 0).into(),
         identity: None,
         bandwidth: None,
         zero_pages: ZeroPages::Markers,
         compression: true,
         cpus: Vec::new(),
-        records: home.path().into(),
+        records: home.into(),
         on_change: Arc::new(|| {}),
     };
     let host = Arc::new(Host::new(settings).unwrap());
@@ -177,10 +177,19 @@ fn k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
         parameters: decant_api::Parameters::default(),
     };
     let step = recovery::Step::Source(Step::InDoubt);
-    marker::write(&puppet.path, Marker { epoch: attempt.epoch, step });
-    let record = Record::new(attempt, Some(address), chunk(0).bytes().len() as u64);
-    let files = crate::record::create(home.path(), &record, step).unwrap();
-    let this = Move::new(record, step, files, Arc::new(|| {}));
+    let record = Record::new(attempt, Some(destination), chunk(0).bytes().len() as u64);
+    let files = crate::record::create(home, &record, step).unwrap();
+    (host, Move::new(record, step, files, Arc::new(|| {})))
+}
+
+/// The runner has the guest for as long as it tries to open a session, which it never can.
+#[test]
+fn k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
+    let home = tempfile::tempdir_in("/dev/shm").unwrap();
+    let puppet = Puppet::with_pages(&home.path().join("ram"), CHUNK_PAGES);
+    let (host, this) = held_move(home.path(), ([127, 0, 0, 1], 0).into());
+    let step = recovery::Step::Source(Step::InDoubt);
+    marker::write(&puppet.path, Marker { epoch: this.attempt().epoch, step });
     std::fs::File::options().write(true).open(&puppet.path).unwrap().set_len(1).unwrap();
     assert!(puppet.guest().open_ram().is_err());
 
@@ -193,4 +202,38 @@ fn k28_a_held_copy_whose_ram_cannot_be_opened_gives_up() {
     this.release();
     assert!(has_given_up, "it still tries to serve pages that it cannot read");
     assert_eq!(this.local_state(), crate::LocalState::Held);
+}
+
+/// Tells an outcome to a destination that says `first` whole, and then a byte at a time for ever.
+fn tell_a_destination_that_trickles(first: Option<ToSource>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let home = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (host, this) = held_move(home.path(), listener.local_addr().unwrap());
+    let format = host.format.clone();
+    std::thread::spawn(move || {
+        let mut socket = listener.accept().unwrap().0;
+        let (connection, _) = Connection::answer(socket.try_clone().ok()?, None, || false).ok()?;
+        connection.sender.greet(&Reply::Ok(format)).ok()?;
+        first.iter().for_each(|message| connection.sender.tell(message));
+        let header = Header::plain(Kind::Message, connection.sender.label());
+        socket.write_all(&header.seal(&[0; 100_000])).ok()?;
+        while socket.write_all(&[0]).is_ok() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Some(())
+    });
+    let (done, is_done) = unbounded();
+    let outcome = ToDestination::Step(Step::Lost, None);
+    std::thread::spawn(move || done.send(Dialer::new(host, this).send_outcome(&outcome).is_ok()));
+    is_done.recv_timeout(Duration::from_secs(60)).expect("the destination holds that thread");
+}
+
+#[test]
+fn y3_a_first_step_that_trickles_holds_no_thread() {
+    tell_a_destination_that_trickles(None);
+}
+
+#[test]
+fn y3_an_answer_to_an_outcome_that_trickles_holds_no_thread() {
+    tell_a_destination_that_trickles(Some(ToSource::Step(Peer::Receiving, None)));
 }

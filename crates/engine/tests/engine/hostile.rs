@@ -198,25 +198,18 @@ fn a_bitmap_that_is_too_long_for_the_guest_is_not_read() {
     assert!(growth < 200, "one message for a guest of 17 MiB took {growth} MiB");
 }
 
-/// Y3. Each is held twice for a moment, as its frame and decoded.
+/// Y3. Decoded, an extent of two bytes would take eight.
 #[test]
-fn a_destination_frees_each_device_state_that_it_has_no_use_for() {
-    const STATE_MIB: u64 = 64;
+fn a_large_message_that_is_no_device_state_is_not_decoded() {
     let pair = Pair::with_pages(Postcopy::Auto, PAGES);
-    let state = message::encode(&ToDestination::State(vec![1; STATE_MIB as usize * MIB]));
+    let body = list_of_zeros(message::encode(&ToDestination::Allocate(Vec::new())), 32 * MIB, 2);
     let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
-    let header = header.seal(&state);
-    fs::write("/proc/self/clear_refs", "5").unwrap();
-    let (before, peak_before) = (mib("RssAnon:"), mib("VmHWM:"));
+    let (header, before) = (header.seal(&body), mib("VmHWM:"));
     let _into = pair.receive();
     let mut control = join(&pair, Lane::Control);
-    control.tell(&ToDestination::State(b"registers".to_vec()));
-    for _ in 0..4 {
-        control.write(&header);
-        control.write(&state);
-    }
-    assert!(await_pong(&mut control));
-    let (held, peak) = (mib("RssAnon:").saturating_sub(before), mib("VmHWM:") - peak_before);
-    println!("PEAK {held} {peak}");
-    assert!(held < STATE_MIB / 2 && peak < 3 * STATE_MIB, "{held} MiB held, {peak} at most");
+    control.write(&header);
+    control.write(&body);
+    await_pong(&mut control);
+    let growth = mib("VmHWM:") - before;
+    assert!(growth < 200, "a message of 64 MiB took {growth} MiB");
 }

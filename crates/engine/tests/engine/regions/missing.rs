@@ -418,6 +418,10 @@ fn w3_a_poisoned_page_of_a_ram_file_does_not_end_the_agent_on_debians_kernel() {
     decant_nested::test("", || {
         let pair = Pair::new(Postcopy::Never);
         poison_a_page(&pair.old);
+        // As a worker reads. The move finds this page sooner, by `pread`, which raises no signal.
+        let ram = decant_memory::Ram::open(&pair.old.path).unwrap();
+        ram.read(Span::page(SECOND.start), &mut [0; PAGE_BYTES]).unwrap();
+        assert!(matches!(ram.check(), Err(decant_memory::Error::Damaged)));
         pair.stayed(&pair.start(|_| Fate::Pass));
     });
 }
