@@ -210,6 +210,26 @@ fn a_large_message_that_is_no_device_state_is_not_decoded() {
     control.write(&header);
     control.write(&body);
     await_pong(&mut control);
-    let growth = mib("VmHWM:") - before;
+    let growth = mib("VmHWM:").saturating_sub(before);
     assert!(growth < 200, "a message of 64 MiB took {growth} MiB");
+}
+
+/// Y3. Each is held twice for a moment: as its frame, and decoded.
+#[test]
+fn device_states_take_twice_the_size_of_one() {
+    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+    let body = message::encode(&ToDestination::State(vec![1; 64 * MIB]));
+    let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
+    // This resets the peak.
+    fs::write("/proc/self/clear_refs", "5").unwrap();
+    let (header, before) = (header.seal(&body), mib("VmHWM:"));
+    let _into = pair.receive();
+    let mut control = join(&pair, Lane::Control);
+    control.tell(&ToDestination::State(b"registers".to_vec()));
+    for _ in 0..4 {
+        control.write(&header);
+        control.write(&body);
+    }
+    let growth = mib("VmHWM:").saturating_sub(before);
+    assert!(growth < 180, "states of 64 MiB took {growth} MiB");
 }
