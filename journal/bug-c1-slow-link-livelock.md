@@ -15,3 +15,4 @@ counts the bytes of a frame that is only partly there ([C2](bug-c2-timeout-charg
 **Test.** `protocol/src/backlog.rs`: `a_late_acknowledgement_settles_a_batch_once_unless_it_refuses_pages`. The simulator now slows paths to as much as 4 s a page.
 
 **Second reader.** Read for a stale page, and found none: both copies of a batch have one round, the pause forgets every earlier id, another session's ids do not count, and a delta on the wrong copy is refused.
+Its test fails if a batch forgets its earlier ids.

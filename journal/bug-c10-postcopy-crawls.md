@@ -12,3 +12,4 @@ so on a path that is slow as a whole it seldom carries any. The urgent connectio
 **Test.** `core/src/source/pool/tests.rs`: `after_the_pause_the_control_connection_helps_streams_that_crawl_while_it_is_much_quicker`.
 
 **Second reader.** Read the fix, and ran 20,000 seeds of the simulator. Nothing found.
+With the fix taken out, its test fails.

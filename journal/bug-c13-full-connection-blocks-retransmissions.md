@@ -11,3 +11,4 @@
 **Test.** `core/src/source/pool/tests.rs`: `a_former_urgent_connection_that_has_gone_silent_is_not_waited_for_by_retransmissions`.
 
 **Second reader.** Read the fix, and ran 20,000 seeds of the simulator. Nothing found.
+With the fix taken out, its test fails.

@@ -16,6 +16,7 @@ On one loaded machine that set-up stayed in 11 of 141 moves before, and in none 
 The scripts of [V1](bug-v1-dimm-unplugged-in-postcopy.md) hand over on such a link again.
 
 **Second reader.** Only read it. The wait is bounded, ends when the session closes, and comes before the pause. The new test asserts more than the one that it replaces.
+It fails if a state that TCP is delivering does not count as progress.
 
 **A fault of the fix.** With postcopy forbidden and two or more stuck streams, every round waited 100 ms for their sockets. So the rounds could not get shorter, and a guest that needed that stayed, as not converging.
 `without_the_fence_a_stragglers_copy_wins` showed it, in 8 runs of 8. Sockets that were stuck in one round are no longer waited for in the next (`only_one_round_waits_for_sockets_that_are_stuck`).

@@ -10,4 +10,4 @@
 
 **Test.** `c6_a_path_may_be_tried_any_number_of_times` in `engine/src/link/tests/limits.rs`.
 
-**Second reader.** Read, and found nothing.
+**Second reader.** Without the limit its test overflows. 20,000 seeds of extreme advice and timings (`extremes.rs`) made nothing panic.

@@ -10,4 +10,4 @@
 
 **Test.** `c7_no_round_follows_the_last` in `engine/src/source/tests.rs`.
 
-**Second reader.** Read, and found nothing.
+**Second reader.** Without the fix its test meets the assertion. The one place that begins a round needs a plan, so there is no other way there.

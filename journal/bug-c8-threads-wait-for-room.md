@@ -12,3 +12,4 @@ The source still dials replacements meanwhile, so the threads can reach the limi
 **Test.** `c8_a_destination_that_waits_for_room_…` in `engine/tests/engine/regions/postcopy.rs`, and `checks/findings/core/full-tmpfs.sh`.
 
 **Second reader.** Read it. A frame that is given up is not acknowledged, and raises no version of the run that failed, so it comes again.
+The test fails without either half of the fix. By hand, 600 streams each sent a batch to a full tmpfs and stayed open. The threads peaked at 133 and settled at 130, ended with their connections, and every page then arrived right.

@@ -8,7 +8,10 @@
 
 **Cost.** None.
 
-**Test.** `e27_…` in `memory/tests/process/dying.rs` and in `engine/src/destination/load.rs`. They show each half, and no test in `make test` forces the whole race.
+**Test.** `e27_…` in `memory/tests/process/dying.rs` and in `engine/src/destination/load.rs`. Two of them force the race in an engine, with a load that fails and with one that succeeds.
 By hand, with a thread added that published a page every 20 ms and the load's answer held back for 0.7 s, E20's test failed 4 runs of 4 without the wait for the load, and none of 4 with it. That test is unchanged.
 
 **Second reader.** Only read. It found no wrong commit or page. Any failure to read the process's mappings was taken for its exit; now only their absence is.
+
+**Second reader, running it.** No test failed if the engine did not consult the load, so those two were added. Each of the fix's four parts now has a test that fails without it. The test in `dying.rs` passed 60 times, four at once.
+No test shows that another failure to read the mappings is not taken for an exit.

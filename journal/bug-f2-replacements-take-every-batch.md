@@ -9,3 +9,5 @@
 **Cost.** Where only some new connections work, the streams come back more slowly.
 
 **Test.** `core/src/source/pool/tests.rs`: `while_replacements_fail_and_a_stream_delivers_they_are_tried_one_at_a_time`, `sixty_four_dead_streams_are_tried_as_quickly_as_sixteen`.
+
+**Second reader.** With the fix taken out, both tests fail. No new attack was run.

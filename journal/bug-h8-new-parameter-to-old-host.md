@@ -11,3 +11,4 @@
 **Test.** `agent/src/inventory/tests.rs`: `a_vm_leaves_by_an_attempt_that_lacks_the_parameters_…`.
 
 **Second reader.** Read the fix, and found nothing.
+With the fix taken out, its test fails.

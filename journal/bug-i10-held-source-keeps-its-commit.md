@@ -15,3 +15,4 @@ It does not repeat the commit, which could race with an operator who resumes the
 
 **Second reader.** A destination of each of `c4d8218`, `1d217ea` and `068580b` was killed in postcopy until today's source was held. Each came back and completed the move with every page right.
 The rest was only read: the message takes the same recorded step as the timeout that it cuts short, so a late commit finds the copy renounced. It is ignored while a restarted agent asks its VMM, and no earlier source sends it.
+With the fix taken out, its test fails.

@@ -12,3 +12,4 @@ A read between the two gave the page an entry again, so neither found it. Linux 
 **Test.** `k13_a_read_during_a_scan_…` in `memory/tests/traps/regions.rs` shows the gap. `k13_whole_chunks_of_anonymous_memory_…` discards whole page tables on the host's kernel, and passed on 7.3 before the fix too.
 
 **Second reader.** Read both orders of the scans. In `take_dirty` a read between them leaves the page unprotected, so the next scan finds it.
+With the fix taken out, its test fails.

@@ -11,3 +11,4 @@
 **Test.** `k14_a_thread_that_two_listings_in_a_row_miss_is_found` in `vmm/src/threads.rs`.
 
 **Second reader.** Read, and found nothing.
+With the fix taken out, its test fails.

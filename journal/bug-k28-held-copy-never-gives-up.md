@@ -11,4 +11,4 @@ A held copy that can serve keeps its flow on the link and its hashes, to serve w
 
 **Test.** `k28_…` in `engine/src/source/tests.rs`.
 
-**Second reader.** Read, and its test rerun. Giving up ends a guest that still waits for pages, as its timeout would. A shortage of memory or descriptors does not count as RAM that cannot be opened.
+**Second reader.** Read, and its test rerun. Giving up ends a guest that still waits for pages, as its timeout would. A shortage of memory or descriptors does not count as RAM that cannot be opened. Without the fix its test fails.

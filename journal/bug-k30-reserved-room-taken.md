@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/rollout_tests.rs`: `an_operator_cannot_take_the_room_that_a_rollout_has_reserved`.
 
 **Second reader.** Read the fix, and found nothing.
+With the fix taken out, its test fails.

@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_is_unknown_once_its_host_has_long_been_silent`.
 
 **Second reader.** Read the fix, and found nothing.
+With the fix taken out, its test fails.

@@ -11,3 +11,4 @@
 **Test.** `fleet/tests/etcd.rs`: `a_follower_fetches_the_revocation_list_that_it_missed`.
 
 **Second reader.** Read the fix, and found nothing.
+With the fix taken out, its test fails.

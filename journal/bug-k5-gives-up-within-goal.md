@@ -12,3 +12,4 @@
 
 **Second reader.** Read the fix, and found no way to a wrong page or an endless wait: the pause still waits for every acknowledgement, and a cancel ends the longer wait at once. A request for postcopy is noticed only after it.
 An acknowledgement may take 0.2 s more than the goal and not count as late, as before the fix, so the pause can miss the goal by that much.
+With the fix taken out, its test fails.

@@ -93,7 +93,7 @@ The proxy could only refuse all such callers, or move them to `--p2p` against th
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).
 A source that has such bitmaps is now killed, as in the fallback and at the same cost. Each move of a domain with a qcow2 disk asks QEMU once more, after the pause. Ending that copy by hand, with `virsh destroy`, would still store them.
 
-**Second reader, of that kill.** Only read. It comes only where Confirm was about to end the same copy, and the definition is removed afterwards under the same stamp. Nothing was found.
+**Second reader, of that kill.** Without it, `barred-copy-stores-bitmaps.sh` shows the write. The rest was only read. It comes only where Confirm was about to end the same copy, and the definition is removed afterwards under the same stamp. Nothing was found.
 
 **A TPM's state.** Where libvirt refuses Begin, `end_copy` destroys the old copy, which deleted a transient domain's TPM state on shared storage. [L20](bug-l20-phantom-after-prepare.md) has the fix and the test.
 

@@ -9,3 +9,5 @@
 **Cost.** One more connection to libvirtd, and one call a second.
 
 **Test.** `strangers::tests::a_host_is_in_doubt_while_a_domain_is_unlisted_or_libvirtd_is_silent`. `checks/findings/libvirt/frozen-libvirtd-drained.sh` first showed it.
+
+**Second reader.** Its test fails if neither an unlisted domain nor libvirtd's silence raises a doubt. No new attack was run.

@@ -12,3 +12,4 @@ and `in-doubt` while the guest has left its source and the destination is silent
 **Test.** `libvirts_migration_has_completed_only_if_both_hosts_bear_that_out`, and `checks/findings/libvirt/fallback-false-completed.sh`.
 
 **Second reader.** Read the merging of the two hosts' outcomes, reran the script, and found nothing.
+Without the controller's half of the fix, its unit test fails.

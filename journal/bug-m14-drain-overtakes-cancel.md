@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/tests.rs`: `a_drain_that_is_repeated_after_a_cancel_does_not_wait_though_the_move_had_yet_to_end` and `a_cancel_backs_off_though_an_earlier_one_was_overruled_…`.
 
 **Second reader.** Read it. A cancel that is refused is now noted too, which matters only if the move then ends as `cancelled`.
+With the fix taken out, its test fails.

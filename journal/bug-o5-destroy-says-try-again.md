@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/status_tests.rs`: `a_vm_neither_moves_nor_boots_while_it_is_being_destroyed`.
 
 **Second reader.** Read the fix, and found nothing. A client that hangs up cannot leave the mark behind, since its request runs to its end.
+With the fix taken out, its test fails.

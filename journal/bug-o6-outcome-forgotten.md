@@ -11,3 +11,4 @@
 **Test.** `fleet/src/state/status_tests.rs`: `an_outcome_is_still_told_once_its_hosts_have_rebooted_…`.
 
 **Second reader.** Read the fix, and found nothing.
+Its test fails if a move is not shown from the store.

@@ -13,3 +13,4 @@
 **Autostart** that was set in the same window was lost, and its link stayed on the source. The source now compares autostart and checkpoints too once its job is open, and a difference fails the move. `domains/autostart-in-setup.sh` shows it.
 
 **Second reader.** The resize was read, not attacked. A source agent that restarts between the proof and its offer forgets the sizes, and so would miss a resize in that same set-up; a restart before the proof fails the move, since the marks go. Both now fail it.
+Without the comparison, `resized-while-preparing.sh` moves the guest to a QEMU with the old size.

@@ -14,3 +14,4 @@ Postcopy would meet a poisoned page only after the commit. So a host whose `Hard
 **Still open.** A page that is poisoned after the pause, and before it was sent, is gone. The VM is then lost at the postcopy timeout, with that cause. `known_issue_w1_…` shows it.
 
 **Second reader.** Ran `w1-unreadable.sh` again, which held, and added the test of what is still open.
+The gap opens at the last look, just before the pause, and not at the commit: a page that was poisoned in the pause of a forced postcopy lost the VM too.

@@ -11,3 +11,4 @@
 **Test.** `a_region_is_opened_while_its_mapping_is_split_and_joined` in `memory/tests/traps/regions.rs`.
 
 **Second reader.** Read it, and `make page-soak` lost no VM.
+With the fix taken out, its test fails.

@@ -10,4 +10,6 @@
 
 **Test.** `w3_a_poisoned_page_of_a_ram_file_…` in `engine/tests/engine/regions/missing.rs`.
 
-**Second reader.** Read, and found nothing.
+**Second reader.** The test passed without the fix, since [W1](bug-w1-unreadable-page-kills-vm.md)'s search finds the page first, by `pread`. It now also reads that page through the mapping, and without the fix dies of `SIGBUS`.
+By hand, a page was poisoned on the source in precopy and in the pause, and on the destination before its first copy and before its last. The engine lived, and with postcopy forbidden the VM stayed each time.
+A page that goes bad on the destination after its last copy is not noticed, and is left for the guest to meet.

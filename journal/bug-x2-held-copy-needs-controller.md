@@ -12,3 +12,4 @@ A plain Resume does not count as the operator's word, since Nova sends one by it
 **Test.** `checks/findings/proxy/held-copy.py`, with `whole` and with `stale`. `whole-copy-stuck.py` first showed it.
 
 **Second reader.** Read the objections against each step of the destination, and ran `held-copy.py whole`. Nothing found.
+Without the objections `held-copy.py stale` fails: the agent tries to resume the stale copy, and only the disk's lock stops it.

@@ -12,3 +12,4 @@ A completed move removes the source's definition as usual, also under a controll
 **Test.** `held::a_committed_source_that_restarts_without_its_guest_asks_the_destination` in the engine. `checks/findings/proxy/failed-though-moved.py` first showed it.
 
 **Second reader.** Read `orphan.rs`, which has no guest to resume and believes only two words, and reran the reproduction. Nothing found.
+With the fix taken out, its test fails.

@@ -11,4 +11,5 @@ Of such messages it decodes only the device state. A source takes no more than t
 
 **Test.** `engine/tests/engine/hostile.rs`. The random peers of `babble.rs`, and `engine/src/link/tests/extremes.rs`, found nothing, and now run with the rest.
 
-**Second reader.** Read, and found nothing.
+**Second reader.** Each of the fix's six parts was taken out by itself. Three had no test that failed: the two deadlines (`y3_…` in `engine/src/source/tests.rs`), and the message that is not decoded (`a_large_message_that_is_no_device_state_…`). Now each has.
+A device state is held twice while it is decoded: four of 64 MiB in a row took 128 MiB, and left nothing. When 32 connections kept taking the turn from each other the peak was 278 MiB, since one that is closed frees its message only when its thread next runs.

@@ -10,4 +10,4 @@
 
 **Test.** `a_guest_with_many_regions_…` in `engine/tests/engine/hostile.rs`, and `y4_regions_that_no_greeting_…` in `memory/tests/traps/regions.rs`.
 
-**Second reader.** Read, and found nothing.
+**Second reader.** Both tests fail without the fix, but the first passed with either half alone. Now each half has its own: `a_guest_moves_with_as_many_regions_…` in `hostile.rs`, which also moves a guest with the longest list that is allowed, and `y4_…` in `engine/src/net/tests.rs`.
