@@ -6,12 +6,13 @@
 
 **Fix.** A move whose [order](bug-k34-forgotten-move.md) is still in the store has had no final outcome. The leader that stores one publishes it.
 The proxy's moves have no order. A new leader publishes those that both hosts report as it catches up, and of which the store has no outcome.
+A move that ends `in-doubt` has no stored outcome, so the leader that sees that end marks the order, as `has_ended`. A new leader publishes the end of any move whose order has no mark.
 
-**Cost.** A store that is put back gives a second event for each move that has ended since.
+**Cost.** One more write for a move in doubt. A store that is put back gives a second event for each move that has ended since.
 
-**Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`, and `e10_the_proxys_move_…`.
+**Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`, and `e10_…`.
 
-**Still open.** There is no event if that move is `in-doubt`, if it is the proxy's and one of its hosts is silent, or if a leader dies between storing an outcome and publishing it (`known_issue_e10_…`). Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
+**Still open.** There is no event if no host reports that move; if it is the proxy's, and is `in-doubt` or has a silent host; or if a leader dies between storing an end and publishing it (`known_issue_e10_…`). One host could invent the proxy's move. Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
 
 **Second reader.** Read it, and saw its test fail without the fix. Found nothing new.
 

@@ -59,6 +59,9 @@ pub struct MoveOrder {
     /// The epoch of the source's copy then. The source raises it as it begins.
     pub(super) source_epoch: u64,
     pub(super) summary: Summary,
+    /// A leader has seen the move end in doubt, which has no stored outcome, and given its event.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_ended: bool,
 }
 
 impl MoveOrder {

@@ -332,7 +332,7 @@ impl Fleet {
             self.moves.settle(is_reachable, &mut self.changes);
             // A host that reports in this term, and is not busy, has had its last command from any
             // earlier one. If neither has lost its records since, each would list a move that began.
-            let is_unsent = |MoveOrder { hosts, boots, source_epoch, summary }: &MoveOrder| {
+            let is_unsent = |MoveOrder { hosts, boots, source_epoch, summary, .. }: &MoveOrder| {
                 let idle = |side: usize| {
                     let host = self.hosts.get(&hosts[side]).filter(|host| host.reachable)?;
                     let report = host.report.as_ref()?;

@@ -29,6 +29,8 @@ pub(super) struct MoveRecord {
     pub ordered: bool,
     /// An earlier controller did, and saw no final outcome.
     was_ordered_earlier: bool,
+    /// Nor did it see the move end in doubt.
+    is_end_untold: bool,
     /// An earlier controller stored its final outcome.
     was_settled_earlier: bool,
     /// The planner chose the move, not an operator.
@@ -442,11 +444,11 @@ impl MoveRecords {
     }
 
     /// The moves with a higher `number` whose end is news: they were under way when first reported, or
-    /// an earlier controller ordered them and this one has stored their outcome.
+    /// an earlier controller ordered them and saw no end, or this one has stored their outcome.
     pub fn started_after(&self, number: u64) -> impl Iterator<Item = &MoveRecord> {
         let is_news = |it: &MoveRecord| {
             let goes_on = || it.is_open() || it.settled.is_some();
-            !it.attempt.phase.is_over() || it.was_ordered_earlier && goes_on()
+            !it.attempt.phase.is_over() || it.is_end_untold || it.was_ordered_earlier && goes_on()
         };
         self.all().filter(move |record| record.number > number && is_news(record))
     }
@@ -484,6 +486,7 @@ impl MoveRecords {
                 destination: None,
                 ordered: false,
                 was_ordered_earlier,
+                is_end_untold: self.orders.get(&attempt.id).is_some_and(|it| !it.has_ended),
                 was_settled_earlier: settled.is_some(),
                 planned: false,
                 redirected: false,
@@ -542,6 +545,11 @@ impl MoveRecords {
                 if self.orders.remove(id).is_some() {
                     changes.record(Change::Order(*id, None));
                 }
+            } else if phase.is_over()
+                && let Some(order) = self.orders.get_mut(id).filter(|it| !it.has_ended)
+            {
+                order.has_ended = true;
+                changes.record(Change::Order(*id, Some(order.clone())));
             }
             record.settled.is_none()
         });

@@ -192,8 +192,13 @@ impl Fleet {
         let mut summary = Summary::of(&view);
         summary.started_us = Some(self.now_ms.saturating_mul(1000));
         let boots = hosts.map(|it| self.hosts[it].boot_id().unwrap_or_default().into());
-        let order =
-            MoveOrder { hosts: hosts.map(String::from), boots, source_epoch: copy.epoch, summary };
+        let order = MoveOrder {
+            hosts: hosts.map(String::from),
+            boots,
+            source_epoch: copy.epoch,
+            summary,
+            has_ended: false,
+        };
         self.moves.order(&view, order, &mut self.changes);
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);

@@ -426,6 +426,22 @@ fn e10_the_proxys_move_that_ends_while_nobody_leads_gives_one_event() {
 }
 
 #[test]
+fn e10_a_move_that_ends_in_doubt_gives_one_event_whether_or_not_anybody_leads() {
+    for is_led in [false, true] {
+        let (mut script, attempt) = Script::draining();
+        for (term, expected) in [1, 0, 0].into_iter().enumerate() {
+            if term > 0 || !is_led {
+                script = script.with_a_new_controller();
+            }
+            script.fleet.handle_unreachable("b", "cut off");
+            script.says("a", Some((VmState::Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+            let events = EventRecorder::default().poll(&script.fleet).into_iter();
+            assert_eq!(events.filter(|it| matches!(it, EventKind::Migration(_))).count(), expected);
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "its end gives no event")]
 fn known_issue_e10_an_end_gives_an_event_though_its_leader_dies_just_after_storing_it() {
     let (mut script, attempt) = Script::draining();
@@ -436,6 +452,21 @@ fn known_issue_e10_an_end_gives_an_event_though_its_leader_dies_just_after_stori
         script.says("a", None, Some(completed.clone()));
         script.says("b", Some((Running, 2)), Some(completed.clone()));
     }
+    let events = EventRecorder::default().poll(&script.fleet);
+    assert!(
+        events.iter().any(|it| matches!(it, EventKind::Migration(_))),
+        "its end gives no event"
+    );
+}
+
+/// One host could invent such a move.
+#[test]
+#[should_panic(expected = "its end gives no event")]
+fn known_issue_e10_the_proxys_move_that_ends_while_nobody_leads_gives_an_event_by_one_host() {
+    let (script, attempt) = (Script::new(), Script::draining().1);
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("a", "cut off");
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
     let events = EventRecorder::default().poll(&script.fleet);
     assert!(
         events.iter().any(|it| matches!(it, EventKind::Migration(_))),
