@@ -13,7 +13,7 @@ Asking had a fault of its own. It waited for a report with a later clock than th
 
 **Cost.** Two round trips to the agent for each handover. The store's records are the same.
 
-**Test.** `m15_…` in `fleet/src/state/rollout_tests.rs`, and in `fleet/tests/fake_agents.rs` for the clock.
+**Test.** `m15_…` in `fleet/src/state/rollout_tests.rs`, and in `fleet/tests/fake_agents.rs` for the clock. The outsider's `all` and `rollouts` then held on that seed, once each, but a seed does not fix the timing.
 
 **Still open.** A reboot by something else, from that last report until the patch's own reboot, passes for the patch's (`known_issue_m15_…`). It does harm only if the hook still ends with 0, or its leader changes, or the operator says `done`, while the real reboot is yet to come.
 The controller sees just the same of a hook that reboots its host and waits for it. Demanding a reboot after the hook's end would fail every such hook, and any whose end is heard late. So that was not done.
