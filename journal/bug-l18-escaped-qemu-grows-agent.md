@@ -11,3 +11,4 @@
 **Test.** That script, and `l18_qemu_cannot_choose_how_much_the_agent_copies`.
 
 **Second reader.** Ran the reproduction again: the agent took 25 MiB.
+Without the limit on small blocks, its unit test fails.

@@ -11,3 +11,4 @@
 **Test.** `http/tests/fencing.rs`: `only_a_controllers_request_makes_a_host_busy`.
 
 **Second reader.** Read the fix and ran its reproduction again, and found nothing.
+With the fix taken out, its test fails.

@@ -12,3 +12,4 @@ A new session in postcopy also pushed nothing until it had found every hole, whi
 **Test.** `w7_scattered_holes_…` in `engine/tests/engine/holes.rs`, `w7_the_search_…` in `engine/src/source/tests.rs`, and `checks/findings/pages/w7-extents.sh`.
 
 **Second reader.** `w7_the_search_…` fails without the deadline.
+`w7_scattered_holes_…` fails if every extent is listed.

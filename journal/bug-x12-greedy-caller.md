@@ -12,3 +12,4 @@ Users other than root have 64 connections each and 128 in all, and share two pla
 **Test.** The two `x12_` tests in `crates/proxy`.
 
 **Second reader.** Read the code for other things that an unauthenticated caller can pile up, and ran `greedy-caller.py` again: 67 MiB and 130 threads. It held.
+With the fix taken out, both tests fail.

@@ -11,3 +11,4 @@
 **Test.** `core/src/source/pool/tests.rs`: `a_destination_that_keeps_asking_for_urgent_connections_cannot_pile_them_up`.
 
 **Second reader.** Ran the hostile destination that first showed it against the engine, for 20 s. The source's urgent threads stopped at 130.
+With the fix taken out, its test fails.
