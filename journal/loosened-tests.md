@@ -37,7 +37,7 @@ A second reader checked each.
 A second reader checked each.
 
 - The domains' soak is stricter. A power cut excuses the same guests as before, and that excuse can now only be taken away. Both new planted cases were run: the one is flagged, and the other is not.
-  `PLANT=1` plants all that it did. But `PLANT=WORDS` that match no name plant nothing and pass, so read its `planted` lines.
+  `PLANT=1` plants all that it did. `PLANT=WORDS` that matched no name planted nothing and passed; that now fails the set-up.
 - `started-on-drained.sh` asserts all that it did about the hook. Its retry is for one error alone, the destination's job, which [is documented](../docs/libvirt.md) and ends by itself; after 60 s the script still fails.
   Its wait before the second drain did hide a fault, which is now [E26](bug-e26-drain-just-after-a-move.md), with a test of its own.
 - `x6_a_poll_of_libvirts_own_move_…` still needs a cancel, and the same answer to the poll. The second cancel that it drops is one that the proxy now sends on purpose, and `x6_a_cancel_that_no_agent_heard_…` covers that.

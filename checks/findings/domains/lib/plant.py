@@ -153,9 +153,9 @@ if "QEMU9" in os.environ: PLANTS = {
     "no-rest (its move is called completed)": lambda: held_on_arrival(said={"phase": "completed", "failure": None}),
     "lost-vm (resumed, and dead)": lambda: held_on_arrival(is_killed=True),
 }
-silent = []
-for name, plant in PLANTS.items():
-    if os.environ["PLANT"] != "1" and os.environ["PLANT"] not in name: continue
+silent, chosen = [], {name: plant for name, plant in PLANTS.items() if os.environ["PLANT"] == "1" or os.environ["PLANT"] in name}
+if not chosen: finish(f"PLANT={os.environ['PLANT']} is in none of these names: {list(PLANTS)}")
+for name, plant in chosen.items():
     before, wanted = violations.copy(), name.split("(")[0].strip()
     plant(), judge_daemons(), judge()
     ask, order = honest_ask, honest_order
