@@ -752,7 +752,7 @@ At `9ec6cbe`, on fresh seeds, with 80 s of faults for each profile. Other tests 
 To tell starvation from a fault, those seven seeds were run once more, at `c540e54` and a load under 50. That does not undo their failure, and a seed does not fix the timing. None stalled. Five held, and two failed:
 
 - **`all`:** a host got VMs between its hook and its reboot. That is [M15](bug-m15-reboot-just-before-the-hook.md), which is open.
-- **`crawl`:** a postcopy took 9.9 s while all its streams, and new ones too, were slowed to 1 Mbit/s. It was not traced.
+- **`crawl`:** a postcopy took 9.9 s while all its streams, and new ones too, were slowed to 1 Mbit/s. That was later traced to [C19](bug-c19-postcopy-waits-for-full-sockets.md).
 
 E27's fix came after all these runs.
 

@@ -140,7 +140,7 @@ struct Member {
     waiting_since: Instant,
     /// Its `batches` have been sent on another connection too.
     is_hedged: bool,
-    /// It has been stalled for turning slow in the pause. Once is enough, since the whole link may have.
+    /// It has been stalled for turning slow after the pause. Once is enough, since the whole link may have.
     has_turned_slow: bool,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
@@ -289,7 +289,7 @@ impl Pool {
         let batch_timeout = (4 * self.latest_latency).clamp(least, MAX_BATCH_TIMEOUT);
         if self.guest == Guest::Running {
             self.precopy_timeout = batch_timeout;
-        } else if self.is_overdue {
+        } else if self.is_overdue || self.guest == Guest::Waiting && self.may_have_quicker_way() {
             self.stall_slow_streams(now);
         }
         let is_urgent_a_carrier =
@@ -344,15 +344,18 @@ impl Pool {
         self.dial_what_is_missing(now);
     }
 
-    /// Each late acknowledgement restarts a stream's timeout, and lengthens it. So one that turns slow in the
-    /// pause would keep the guest waiting for all that its socket holds.
+    /// Each late acknowledgement restarts a stream's timeout, and lengthens it. So one that turns slow would
+    /// draw out the pause, or postcopy, by all that its socket holds.
     fn stall_slow_streams(&mut self, now: Instant) {
+        let timeout = if self.is_overdue { self.precopy_timeout } else { MAX_BATCH_TIMEOUT };
         let is_old = |batch: &BatchId| {
             let sent_at = self.in_flight.get(batch).map_or(now, |it| it.sent_at);
-            now - sent_at.max(self.thawed_at) > self.precopy_timeout
+            now - sent_at.max(self.thawed_at) > timeout
         };
+        // Postcopy can be long, and on a link that is slow as a whole each replacement would stall in its turn.
         let slow = self
             .bulk_streams()
+            .filter(|&(id, _)| self.is_overdue || !self.is_replacement(id))
             .filter(|(_, it)| !it.has_turned_slow && it.batches.front().is_some_and(is_old));
         for id in Vec::from_iter(slow.map(|(id, _)| id)) {
             self.open.entry(id).and_modify(|member| member.has_turned_slow = true);
@@ -753,6 +756,12 @@ impl Pool {
         }
         let trusted = self.bulk_streams().filter(|(_, it)| it.is_trusted());
         trusted.map(|(_, it)| it.latency).min().filter(|&latency| latency > CRAWL)
+    }
+
+    /// False if the control connection was slow for a batch too, since then the whole path or a host is.
+    fn may_have_quicker_way(&self) -> bool {
+        let control = self.open.get(&self.control);
+        self.can_fail_over && control.is_some_and(|it| it.latency < MIN_BATCH_TIMEOUT)
     }
 
     fn straggler_latency(&self) -> Duration {

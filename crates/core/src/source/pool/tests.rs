@@ -80,6 +80,33 @@ fn a_stream_is_stalled_only_once_for_turning_slow_in_the_pause() {
     assert_eq!(rig.actions.iter().filter(|&&it| it == Action::Retransmit(STREAM)).count(), 1);
 }
 
+/// The socket takes ten batches, and takes 250 ms longer for each than for the last.
+/// Gives how often it stalls.
+fn stalls_of_a_full_socket_that_turns_slow(rig: &mut Rig, stream: StreamId) -> usize {
+    rig.answering.push(stream);
+    rig.actions.clear();
+    for (batch, nth) in [(); 10].map(|()| rig.send(stream)).into_iter().zip(1..) {
+        rig.run(250 * nth);
+        rig.pool.on_ack(batch, rig.now);
+    }
+    rig.actions.iter().filter(|&&it| it == Action::Retransmit(stream)).count()
+}
+
+#[test]
+fn c19_postcopy_does_not_wait_for_all_that_the_socket_of_a_slow_stream_holds() {
+    let mut rig = Rig::new();
+    assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, STREAM), 0, "precopy can wait");
+    rig.pool.set_guest(Guest::Waiting);
+    rig.deliver(CONTROL, 400);
+    assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, STREAM), 0, "all is slow");
+    rig.deliver(CONTROL, 10);
+    assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, STREAM), 1);
+    // The whole link may be slow.
+    assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, STREAM), 0);
+    rig.pool.close(STREAM, rig.now);
+    assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, StreamId(3)), 0);
+}
+
 #[test]
 fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
     let (mut rig, [useless, good]) = (Rig::new(), [StreamId(3), StreamId(4)]);
