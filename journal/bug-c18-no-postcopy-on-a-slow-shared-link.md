@@ -20,7 +20,7 @@ The message for a move that got no page through for 10 s now names a full link t
 With guests of 8 MiB, 19 of 25 pauses were over their goal, by up to 0.8 s, on a machine with a load of 150. Withdrawing a forecast after a long wait for the link was tried. It made the worst pauses shorter in one run and not in the next,
 and most still missed their goal, so it is not in use.
 
-A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, up to 200. On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
+A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, up to 200: `known_issue_c18_a_move_that_cannot_converge_…`. On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
 With `--sizes 8` every move ended and the fleet came to rest, which it did not before.
 It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent twice ([C1](bug-c1-slow-link-livelock.md)), and a move can fail because its dials or the controller's calls do not get through.
 
@@ -28,6 +28,6 @@ It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent tw
 So every forecast used the first round's, and it was throttled or given up. Now quick rounds in a row add up to that 1 MiB, and do not count against the guest until then: `c18_a_slow_first_round_…`.
 That was shown in the policy alone, and the slow link was not run again. The tests of the rounding and of the time held back were seen to fail without their fixes. With postcopy allowed none of this is reached.
 
-**Second reader, of the quick rounds.** Its test fails with the old rule. Made-up rounds, in the policy alone, showed two limits. Neither can harm a guest's memory, and no test keeps them.
-Rounds of one page on the wire never add up to 1 MiB, so after a first round of 20 pages a second such a move gives up in its last round, and the guest stays. With two pages a round, or a first round of 40 a second, it switched over.
-And a shaper whose burst is over 1 MiB is believed after five quick rounds of 60 pages, so that pause can miss its goal, like those above.
+**Second reader, of the quick rounds.** Its test fails with the old rule. Made-up rounds, in the policy alone, showed two limits. Neither can harm a guest's memory.
+Rounds of one page on the wire never added up to 1 MiB, so after a first round of 20 pages a second such a move gave up in round 200, and the guest stayed. A quick round now counts as at least four pages: `c18_rounds_of_one_page_…`.
+The other has no test of its own: a shaper whose burst is over 1 MiB is believed after five quick rounds of 60 pages, so that pause can miss its goal, like those above.

@@ -39,6 +39,9 @@ const OUTLASTS_STRAGGLERS: Duration = Duration::from_secs(1);
 /// Rounds of fewer pages on the wire together may pass in one burst of a shaper, however slow the link is.
 const BURST_PAGES: f64 = 256.0;
 
+/// A round counts as at least so many of those, or rounds of one page would run out before they added up.
+const MIN_ROUND_PAGES: f64 = 4.0;
+
 /// Throttling starts above this waste. Below it, a guest converges by itself.
 const MAX_WASTE: f64 = 0.9;
 
@@ -147,8 +150,8 @@ impl Never {
             self.peak_link_rate = self.peak_link_rate.max(round.wire);
         }
         let is_quick = round.wire > self.peak_link_rate;
-        self.quick_pages =
-            if is_quick { self.quick_pages + round.wire * round.time.as_secs_f64() } else { 0.0 };
+        let pages = MIN_ROUND_PAGES.max(round.wire * round.time.as_secs_f64());
+        self.quick_pages = if is_quick { self.quick_pages + pages } else { 0.0 };
         let is_burst = is_quick && self.quick_pages < BURST_PAGES;
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
@@ -420,6 +423,23 @@ mod tests {
             let decision = decide_after(first.into_iter().chain([(2, hot, hot, false); 50]));
             assert!(matches!(decision, Decision::SwitchOver(_)), "{hot}: {decision:?}");
         }
+    }
+
+    #[test]
+    fn c18_rounds_of_one_page_show_a_fast_link_before_they_run_out() {
+        let decision =
+            decide_after([(10_000, 200, 1, false)].into_iter().chain([(2, 1, 1, false); 200]));
+        assert!(matches!(decision, Decision::SwitchOver(_)), "{decision:?}");
+    }
+
+    /// The guest would outrun even the whole link, but no round that waited for another move counts.
+    #[test]
+    #[should_panic(expected = "it gives up only in round 200")]
+    fn known_issue_c18_a_move_that_cannot_converge_gives_up_soon_though_it_shares_its_link() {
+        let shared = Model { link: |_| (300.0, true), ..SLOW };
+        let outcome = run(shared, Parameters { max_throttle_percent: 0, ..Parameters::default() });
+        assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
+        assert!(outcome.rounds < 30, "it gives up only in round {}", outcome.rounds);
     }
 
     #[test]
