@@ -23,6 +23,11 @@ The two `y5_` tests in `core/src/destination/machine/tests.rs` and `engine/tests
 **Still open.** That guest waits until there are threads, and its source's copy is `held` meanwhile: `known_issue_y5_…`. A fix needs standby threads that strangers cannot take, though a connection names its move only after its handshake.
 The threads of the lost connections do end, which makes room unless another process takes it.
 
+**A lost source during a shortage.** Each dropped caller also counted as progress. So a move whose source was lost showed no stall and fired no alert, and stayed `postcopy-active` while its guest hung.
+Now only the timeout begins afresh. The move shows `postcopy-paused`, and `stalled_s` counts from its last page: `y5_callers_that_find_no_thread_do_not_hide_…`.
+The guest is still not ended, nor listed as `failed`, until the callers or the shortage stop: `known_issue_y5_a_lost_source_…`. That needs the same standby threads, and was not tried.
+Excusing only callers from the source's address would be small, but would kill a guest whose source dials again by another route.
+
 **Second reader.** Read for work that waits behind a blocked call on the spare thread. A resume before the commit has nothing ahead of it. After the commit a resume can wait behind a dial, and a destination's kill behind a resume,
 each until that call's timeout or the next free thread. Neither lets a second copy run. Only the limit above was run.
 

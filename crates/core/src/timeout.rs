@@ -57,18 +57,26 @@ pub(crate) struct IdleTimer {
     idle: Duration,
     /// The part of `idle` since the peer was last heard.
     silence: Duration,
+    /// `idle`, and what came before it if the timeout was restarted.
+    stall: Duration,
     has_progress: bool,
+    is_restarted: bool,
     heard_at: Option<Instant>,
 }
 
 impl IdleTimer {
     pub fn new(now: Instant) -> Self {
-        let (idle, silence) = Default::default();
-        Self { ticked_at: now, idle, silence, has_progress: false, heard_at: None }
+        let (idle, silence, stall, has_progress, is_restarted) = Default::default();
+        Self { ticked_at: now, idle, silence, stall, has_progress, is_restarted, heard_at: None }
     }
 
     pub fn on_progress(&mut self) {
         self.has_progress = true;
+    }
+
+    /// Begins the timeout afresh, though there has been no progress.
+    pub fn restart(&mut self) {
+        self.is_restarted = true;
     }
 
     /// The peer is alive, which need not be progress.
@@ -79,9 +87,13 @@ impl IdleTimer {
     /// Gives the time since the previous tick.
     pub fn on_tick(&mut self, now: Instant) -> Duration {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
-        self.idle = match std::mem::take(&mut self.has_progress) {
+        self.stall = match std::mem::take(&mut self.has_progress) {
             true => Duration::ZERO,
-            false => self.idle + gap.min(MAX_TICK_GAP),
+            false => self.stall + gap.min(MAX_TICK_GAP),
+        };
+        self.idle = match std::mem::take(&mut self.is_restarted) {
+            true => Duration::ZERO,
+            false => self.stall.min(self.idle + gap.min(MAX_TICK_GAP)),
         };
         self.silence = self.idle.min(self.silence + gap.min(MAX_TICK_GAP));
         gap
@@ -97,7 +109,12 @@ impl IdleTimer {
         self.idle
     }
 
-    /// The part of that time in which nothing was heard.
+    /// The same, whatever has restarted the timeout.
+    pub fn stall(&self) -> Duration {
+        self.stall
+    }
+
+    /// The part of the idle time in which nothing was heard.
     pub fn silence(&self) -> Duration {
         self.silence
     }

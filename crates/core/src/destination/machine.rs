@@ -195,7 +195,7 @@ impl Destination {
     pub fn on_caller_dropped(&mut self) {
         if self.handover.step() == Step::Running {
             self.was_heard = true;
-            self.idle.on_progress();
+            self.idle.restart();
         }
     }
 
@@ -426,7 +426,7 @@ impl Destination {
     /// The status, which may be shown when [`poll_action`](Self::poll_action) has nothing more.
     pub fn status(&self) -> Status {
         let (handover, failure) = (&self.handover, self.handover.failure());
-        let stall = Stall::after(self.idle.idle(), None).filter(|_| !handover.is_concluded());
+        let stall = Stall::after(self.idle.stall(), None).filter(|_| !handover.is_concluded());
         let is_connected = self.session.as_ref().and_then(Session::control).is_some();
         let phase = match handover.step() {
             _ if handover.is_concluded() => final_phase(failure.as_ref()),

@@ -205,6 +205,30 @@ fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout(
     pair.assert_differs_in(&[]);
 }
 
+/// Without a thread, the destination cannot learn that a caller is not the source.
+#[test]
+#[should_panic(expected = "strangers keep a guest waiting for a source that is lost")]
+fn known_issue_y5_a_lost_source_is_reported_though_strangers_find_no_thread() {
+    let mut pair = with_every_page_missing();
+    pair.attempt.parameters.postcopy_timeout_ms = Some(3000);
+    pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
+    limited(|| pair.destination.open()).unwrap();
+    let address = pair.tapped(in_postcopy(&pair, |_| {
+        set_limit(Some(0));
+        Fate::Reset
+    }));
+    let moves = Moves { into: pair.receive(), out: pair.send(address) };
+    until("the guest runs", || moves.into.local_state() == LocalState::Postcopy);
+    until("the move ends, or is long overdue", || {
+        _ = std::net::TcpStream::connect(loopback(pair.destination.port())).unwrap();
+        std::thread::sleep(decant_core::timeout::TICK);
+        let migration = moves.into.migration();
+        migration.phase.is_over() || migration.stalled_s >= Some(10)
+    });
+    let is_over = moves.into.migration().phase.is_over();
+    assert!(is_over, "strangers keep a guest waiting for a source that is lost");
+}
+
 #[test]
 fn a_destination_without_threads_refuses_a_move_and_keeps_no_record_of_it() {
     let pair = pair();

@@ -105,6 +105,24 @@ fn y5_the_timeout_runs_only_from_the_last_caller_that_found_no_thread() {
 }
 
 #[test]
+fn y5_callers_that_find_no_thread_do_not_hide_that_the_guest_gets_no_pages() {
+    let mut rig = Rig::new(2);
+    let mut shown_after = |ticks, event: fn(&mut Rig)| {
+        for _ in 0..ticks {
+            rig.now += TICK;
+            event(&mut rig);
+            rig.destination.on_tick(rig.now);
+        }
+        let status = rig.destination.status();
+        (status.phase, status.stall.map(|it| it.seconds))
+    };
+    let shown = shown_after(3010, |rig| rig.destination.on_caller_dropped());
+    assert_eq!(shown, (Phase::PostcopyPaused, Some(60)));
+    let shown = shown_after(1, |rig| rig.destination.on_pages(0, 1, rig.now));
+    assert_eq!(shown, (Phase::PostcopyActive, None));
+}
+
+#[test]
 fn a_frame_that_trickles_in_is_waited_for_but_not_for_ever() {
     let (mut rig, mut bytes) = (Rig::new(2), 0);
     let stream = rig.dial(0);
