@@ -17,3 +17,5 @@ A move that ends `in-doubt` has no stored outcome, so the leader that sees that 
 **Second reader.** Read it, and saw its test fail without the fix. Found nothing new.
 
 **Second reader, of the proxy's moves.** Only read. The first release stored no outcomes, so the first leader after an upgrade from it gives an event for each ended move that both hosts still list.
+
+**Second reader, of `has_ended`.** Saw its test fail without it. By reading, a release that does not know the field passes over it.

@@ -26,3 +26,5 @@ was told that the old source still had a copy. It now waits for both, and assert
 **After a rollback** of the controller, a drained host refused starts even once it was uncordoned, since an earlier controller does not tell an agent of that. A controller now lists `start-lock` in `decant-features`.
 An agent drops its lock when a controller of the latest term, which lacks that, begins to follow it. So under an earlier controller nothing is refused, as in that release; a later one has the lock taken again.
 `drained-then-rolled-back.sh` shows it, and `e15_…` in `http/tests/fencing.rs` that a deposed controller does not count.
+
+**Second reader, of that.** Saw `e15_…` fail when any term counts, and ran both scripts three times. The script's wait went from 5 s to 60 s, which is as strict: the refusal never ended by itself. A replay was judged by reading only: the agent has seen the term of whoever had it take the lock.

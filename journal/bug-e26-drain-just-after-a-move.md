@@ -11,4 +11,6 @@ exited with 3 in 12 tries of 12: "host `b` has a copy of it already. Mend that, 
 
 **Test.** `e26_a_drain_waits_for_the_last_source_to_end_its_copy`.
 
-**Limits.** A dry run, or `vm migrate` to that source, still says that it has a copy, which is true. So does a drain under a leader that took over after the move had ended.
+**Limits.** A dry run, or `vm migrate` to that source, still says that it has a copy, which is true.
+
+**Second reader.** A leader that took over after the move still said `blocked`. It now allows each host those 10 s from the start of its term (`e26_so_does_a_leader_…`, which fails without that).

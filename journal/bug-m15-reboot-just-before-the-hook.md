@@ -17,3 +17,9 @@ Asking had a fault of its own. It waited for a report with a later clock than th
 
 **Still open.** A reboot by something else, from that last report until the patch's own reboot, passes for the patch's (`known_issue_m15_…`). It does harm only if the hook still ends with 0, or its leader changes, or the operator says `done`, while the real reboot is yet to come.
 The controller sees just the same of a hook that reboots its host and waits for it. Demanding a reboot after the hook's end would fail every such hook, and any whose end is heard late. So that was not done.
+
+**Second reader.** An undone handover left its run's id to the next. If that run had been withdrawn meanwhile, as by another controller with the same `--hook-dir`, the late news counted for the hook that had begun, and a second was ordered.
+Each handover now draws its own id, and its record withdraws that host's unstarted ones. `m15_a_host_that_rebooted_…` and `m15_a_run_withdraws_…` fail without that.
+Ran `soak-rollouts.sh`, also with the rollout paused and resumed without end, and rollouts over agents and stores of c4d8218 and 1d217ea, and back. Nothing broke.
+By reading: a leader that dies between the save and the second answer leaves a handover that its successor does not check again, so [M2](bug-m2-orphaned-hook.md)'s gap is a round trip longer, and a reboot in it still passes for the patch's.
+A host that is busy each time it is asked, but never for 10 s, stays `draining`. A lying host could do that before.

@@ -84,7 +84,10 @@ impl Hook {
         Ok(hook)
     }
 
+    /// Also withdraws what an undone handover of that host has left, so that records do not pile up.
     pub fn note_due(&self, run: &HookRun) -> io::Result<()> {
+        let earlier = self.records().filter_map(|(_, record)| record);
+        earlier.filter(|it| it.run.host == run.host).for_each(|it| self.withdraw(it.run.id));
         let record = Record { run: run.clone(), kernel_boot: self.kernel_boot.clone() };
         fs::write(self.file(run.id, "due"), serde_json::to_vec(&record)?)
     }
@@ -226,6 +229,16 @@ mod tests {
         assert!(!late.output().unwrap().status.success());
         assert!(!directory.path().join("began").exists());
         assert_eq!(ends(&first), [(1, HookEnd::Withdrawn)]);
+    }
+
+    #[test]
+    fn m15_a_run_withdraws_the_unstarted_ones_of_its_own_host() {
+        let directory = tempfile::tempdir().unwrap();
+        let hook = hook(directory.path(), "");
+        for run in [run(1), HookRun { host: "b".into(), ..run(2) }, run(3)] {
+            hook.note_due(&run).unwrap();
+        }
+        assert_eq!(ends(&hook), [(1, HookEnd::Withdrawn)]);
     }
 
     #[test]

@@ -77,7 +77,7 @@ pub struct Host<'a> {
     pub patch: Patch,
     /// Why the host cannot be emptied just now, whatever its VMs are doing.
     pub hindrance: Option<&'a str>,
-    /// A move from the host has just completed, so it may have yet to end its copy.
+    /// A move from the host may just have completed, and its copy there be about to end.
     pub is_clearing: bool,
     /// The host's rack.
     pub rack: Option<&'a str>,

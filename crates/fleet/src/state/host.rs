@@ -22,9 +22,6 @@ pub(super) struct HostRecord {
     pub last_change: u64,
     /// The host has reached `Patching`, but the patch is not ordered until the store has that.
     pub patch_order_pending: bool,
-    /// A run of the hook that was recorded and never ordered. The next handover takes it, so that
-    /// such records do not pile up.
-    pub unused_run: Option<u64>,
     /// An [`Order::Refresh`](super::Order::Refresh) is under way.
     pub is_refreshing: bool,
     /// The `change` of the one that has just finished.
@@ -54,7 +51,7 @@ pub(super) struct HostRecord {
     pub silent_ms: Option<u64>,
     /// Since when the agent has been busy without a break.
     pub busy_ms: Option<u64>,
-    /// When a move from this host last completed.
+    /// When a move from this host last completed, or else when this controller first planned for it.
     pub completed_ms: Option<u64>,
     /// Since when every move of the host's drain has failed.
     pub failing_ms: Option<u64>,
@@ -79,7 +76,6 @@ impl HostRecord {
             intent,
             last_change: 0,
             patch_order_pending: false,
-            unused_run: None,
             is_refreshing: false,
             refreshed: None,
             blocked_ms: None,
@@ -118,6 +114,8 @@ impl HostRecord {
             self.reachable && self.report.as_ref().is_some_and(|it| it.watermark.busy > 0);
         self.busy_ms = is_busy.then(|| self.busy_ms.unwrap_or(now_ms));
         self.silent_ms = (!self.reachable).then(|| self.silent_ms.unwrap_or(now_ms));
+        // A move may have completed just before this controller took over.
+        self.completed_ms.get_or_insert(now_ms);
     }
 
     /// What keeps the host from being emptied, besides the state of its VMs.

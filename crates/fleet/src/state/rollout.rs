@@ -323,11 +323,9 @@ impl Fleet {
     fn record_handover(&mut self, name: &str, now_ms: u64) {
         let host = self.host_mut(name);
         (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
-        let (boot, unused_run) =
-            (host.boot_id().unwrap_or_default().to_owned(), host.unused_run.take());
+        let boot = host.boot_id().unwrap_or_default().to_owned();
         // Below 2^52, so that any reader of JSON keeps it exact.
-        let new_run = || self.random.random::<u64>() >> 12;
-        let run = self.has_hook.then(|| unused_run.unwrap_or_else(new_run));
+        let run = self.has_hook.then(|| self.random.random::<u64>() >> 12);
         self.amend(name, |it| {
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot.clone()), run);
             it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
@@ -338,8 +336,7 @@ impl Fleet {
 
     /// For a handover that nobody has been told of.
     fn undo_handover(&mut self, name: &str) {
-        let host = self.host_mut(name);
-        (host.patch_order_pending, host.unused_run) = (false, host.intent.hook_run);
+        self.host_mut(name).patch_order_pending = false;
         self.amend(name, |it| {
             (it.unfinished_hook, it.hook_run) = (None, None);
             it.rollout_step = Some(RolloutStep::Draining);

@@ -129,7 +129,12 @@ fn m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboo
         }
         assert_eq!([handovers(&mut script), handovers(&mut script)].concat(), ["b"]);
         let run = script.fleet.hook_run("b");
-        assert!(script.fleet.take_due_hooks().iter().all(|it| Some(it.id) == run));
+        let mut undone = script.fleet.take_due_hooks();
+        assert_eq!((undone.pop().map(|it| it.id), undone.len()), (run, answers));
+        for run in undone {
+            script.fleet.handle_hook_end(&run, HookEnd::Withdrawn);
+            assert_eq!(handovers(&mut script), [""; 0], "a second hook");
+        }
 
         hook_ends(&mut script, 0, HookEnd::Exited(0));
         let why = "a reboot from before the hook was taken for the hook's";

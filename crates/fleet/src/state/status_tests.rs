@@ -476,9 +476,26 @@ fn known_issue_e10_the_proxys_move_that_ends_while_nobody_leads_gives_an_event_b
 
 #[test]
 fn e26_a_drain_waits_for_the_last_source_to_end_its_copy() {
+    drain_just_after_a_move(false);
+}
+
+#[test]
+fn e26_so_does_a_leader_that_took_over_after_that_move() {
+    drain_just_after_a_move(true);
+}
+
+fn drain_just_after_a_move(is_taken_over: bool) {
     let (mut script, attempt) = Script::draining();
-    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
-    script.says("a", Some((VmState::Leaving, 2)), Some(going(&attempt, Phase::Completed)));
+    let complete = |script: &mut Script| {
+        script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+        script.says("a", Some((VmState::Leaving, 2)), Some(going(&attempt, Phase::Completed)));
+    };
+    script.now_ms += 10_000;
+    complete(&mut script);
+    if is_taken_over {
+        script = script.with_a_new_controller();
+        complete(&mut script);
+    }
     script.fleet.uncordon("a").unwrap();
     script.drain("b");
     let progress = script.progress("b");
