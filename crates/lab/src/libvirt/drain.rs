@@ -2,8 +2,8 @@
 //! reboots every host under them.
 
 use anyhow::{Result, ensure};
-use decant_api::Phase;
 use decant_api::rollout::{Policy, Stage, StartRollout, State};
+use decant_api::{Failure, FailureKind, Migration, Phase, VmOutcome};
 
 use super::domain::Domain;
 use super::guest::{Guest, prepare_host, side_by_side};
@@ -85,15 +85,24 @@ fn check(guests: &mut [Guest]) -> Result<()> {
     side_by_side(guests, check).map(drop)
 }
 
-/// Every move must have completed, and by libvirt's own migration only where it had to.
+/// Every move that the planner did not take back must have completed, and by libvirt's own
+/// migration only where it had to.
 fn count_moves(rig: &Rig, guests: &[Guest], report: &mut Report) -> Result<()> {
     let history = rig.testbed.log.read();
     for Domain { name, kind, .. } in guests.iter().map(|guest| &guest.domain) {
         for attempt in history.vms.get(name).into_iter().flat_map(|vm| &vm.attempts) {
             let migration = attempt.view();
             let has_completed = attempt.views().any(|view| view.phase == Phase::Completed);
-            ensure!(has_completed, "a move of {name} failed: {:?}", migration.failure);
             ensure!(migration.engine == kind.engine(), "{name} went by {:?}", migration.engine);
+            if !has_completed {
+                let is_excused = was_redirected(rig, migration)?;
+                ensure!(is_excused, "a move of {name} failed: {:?}", migration.failure);
+                progress(format_args!(
+                    "{name} was sent down another path than to {}",
+                    migration.destination
+                ));
+                continue;
+            }
             // Only the destination knows of faults and of postcopy.
             let mut migration = migration.clone();
             if let Some(destination) = &attempt.destination {
@@ -104,4 +113,15 @@ fn count_moves(rig: &Rig, guests: &[Guest], report: &mut Report) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A drain may cancel a move whose path is slow. Only the controller knows that it was the one.
+fn was_redirected(rig: &Rig, at_agent: &Migration) -> Result<bool> {
+    let at_controller = rig.testbed.insist(async |api| api.migration(at_agent.id).await)?;
+    let (Some(agents), Some(controllers)) = (&at_agent.failure, &at_controller.failure) else {
+        return Ok(false);
+    };
+    let is_cancel =
+        |it: &Failure| (it.kind, it.vm_outcome) == (FailureKind::Cancelled, VmOutcome::Stayed);
+    Ok(is_cancel(agents) && is_cancel(controllers) && controllers.message.contains("faster path"))
 }
