@@ -103,6 +103,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move.
 - [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained. *Open.*
 - [H13](bug-h13-small-things-in-recovery.md). Small things in recovery. *Open.*
+- [H14](bug-h14-standstill-blamed-on-the-disks.md). A standstill of the agent was blamed on the guest's disks.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
@@ -132,6 +133,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
 - [K49](bug-k49-address-in-a-random-name.md). A test of the command failed if a random name held "IP".
+- [K50](bug-k50-redirect-taken-for-a-failure.md). A test took a redirected move for a failed one.
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.

@@ -26,8 +26,18 @@ The 186 scripts of `make test` passed three times of three at those loads.
 
 ## Two failures at 46aa749
 
-- `unlike_domains_are_drained_and_their_hosts_patched`: in the rollout, a move of `uefi2` failed with "the guest's disk I/O did not finish in 10s". The guest stayed, and the rollout finished.
-  Whether the machine's disk stalled, or the check for hung requests is wrong, was not traced. The test is unchanged, and had passed in the two runs before.
+- `unlike_domains_are_drained_and_their_hosts_patched`: in the rollout, a move of `uefi2` failed with "the guest's disk I/O did not finish in 10s". See [below](#a-move-that-failed-on-its-disk).
 - `unprotected-in-postcopy.sh libvirtd`, which is expected to fail, showed its gap by its second check and not its first: a change got in. Presumably libvirtd was slow to say that the job had gone.
   In that mode either check now gives the stated reason. The script asserts all that it did.
   Of 14 runs side by side, seven showed each. A second reader found the conditions unchanged, but noted that a fault in the agent's takeover would be masked in that mode; the mode with no restart still checks that.
+
+## A move that failed on its disk
+
+The guest stayed, and the rollout finished. The lab's disks are in a tmpfs, so no real disk had stalled.
+
+The test was run 28 more times at a load of 55 to 140, with a watch on each wait for the disks. In ten of those runs each drain was repeated for 120 ms. It passed every time, and the longest wait was 1.3 s.
+
+One cause that fits was found by reading, and is mended: [a standstill of the agent or the machine counted as the disks' time](bug-h14-standstill-blamed-on-the-disks.md).
+Nothing shows that this was the cause. A libvirtd or QEMU that did not answer for 10 s would give the same words.
+
+The same test later failed in CI by [a fault of its own](bug-k50-redirect-taken-for-a-failure.md).

@@ -16,7 +16,7 @@ use super::handover::{self, Handover, Input};
 use super::pool::{Guest, Pool};
 use super::sessions::{self, Restart, Sessions};
 use crate::status::final_phase;
-use crate::timeout::{self, IdleTimer, STALL, TICK};
+use crate::timeout::{self, IdleTimer, MAX_TICK_GAP, STALL, TICK};
 use crate::{Cause, Stall, Status, TooLate, recovery};
 
 /// The idle timeout of a guest that is paused and not committed, unless its downtime goal is longer.
@@ -126,6 +126,8 @@ pub struct Source {
     /// The phase until the switchover. It stays as it is while no control connection works.
     early_phase: Phase,
     idle: IdleTimer,
+    /// The part of [`Readings::disk_wait`] for which this host was awake.
+    disk_wait: Duration,
     is_rto_capped: bool,
     knocked_at: Instant,
     /// A pong has come since the last readings, while some connection could have carried pages.
@@ -188,6 +190,7 @@ impl Source {
             precopy: Precopy::Unstarted,
             early_phase: Phase::Setup,
             idle: IdleTimer::new(now),
+            disk_wait: Duration::ZERO,
             is_rto_capped: true,
             knocked_at: now,
             has_pong: false,
@@ -425,7 +428,9 @@ impl Source {
             let least = if decided { self.parameters.max_downtime_ms } else { 0 };
             self.parameters.max_downtime_ms = goal.max(least);
         }
-        let disk_wait = if is_precopy { readings.disk_wait } else { Duration::ZERO };
+        // A drain cannot end while this host stands still, which is not the disks' fault.
+        self.disk_wait = readings.disk_wait.min(self.disk_wait + gap.min(MAX_TICK_GAP));
+        let disk_wait = if is_precopy { self.disk_wait } else { Duration::ZERO };
         self.stall = self.find_stall(disk_wait, readings.stop_reason.is_some(), now);
         self.lift_throttle_if_blocked(readings, self.idle.idle().max(disk_wait), gap);
 

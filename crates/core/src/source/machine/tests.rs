@@ -310,3 +310,27 @@ fn a_short_postcopy_timeout_does_not_end_a_precopy_that_is_still_looking_for_a_c
     rig.run(1100);
     assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
 }
+
+#[test]
+fn h14_the_time_for_which_the_agent_stood_still_is_not_charged_to_the_disks() {
+    let wait_for_disks = |rig: &mut Rig, ms: u64| {
+        for _ in 0..ms / 20 {
+            rig.readings.disk_wait += TICK;
+            rig.run(20);
+        }
+    };
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let stood_still = Duration::from_secs(11);
+    rig.now += stood_still;
+    rig.readings.disk_wait = stood_still;
+    wait_for_disks(&mut rig, 20);
+    assert_eq!((rig.outcome(), rig.source.status().stall), (None, None));
+
+    // That drain ends, and the next one hangs.
+    rig.readings.disk_wait = Duration::ZERO;
+    wait_for_disks(&mut rig, 10_000);
+    assert_eq!(rig.outcome(), None);
+    wait_for_disks(&mut rig, 20);
+    let failure = rig.source.status().failure;
+    assert!(matches!(failure, Some((VmOutcome::Stayed, Cause::DiskHung(_)))), "{failure:?}");
+}
