@@ -65,3 +65,10 @@ That costs a caller that polled, and then stopped, up to 30 s of failed calls at
 **A success that nobody had heard of.** An escort's record went before its answer did, so after the agent's death the next one said that the move had failed. The agent now first notes the move in `state_dir/escorted`, which has the last 1,024.
 And with libvirt's reply lost, the agent reported a failure if the destination's libvirtd did not answer, or no longer had the guest. It now goes by libvirt's log of the domain, if that says that this migration ended the source's copy.
 `unheard-success.py forgotten` and `unreachable` failed before.
+
+**Second reader, of the spare and the list.** A spare that its caller never polled answered for the domain's next move, as a success, if libvirtd died over that move's probe. A new Perform call now drops it (`x6_a_success_that_was_never_polled_…`, which failed before).
+The three scripts failed with b335acc, and passed nine times, side by side. With the proxy and the destination's libvirtd killed, and an earlier move's `reason=migrated` in the log, an aborted move and a destroyed guest were both reported as failures.
+An agent starts with a damaged `escorted`, and so does that of b335acc. Only read: a `Conclude` that is answered from that list.
+
+**Still open, for an escaped guest.** QEMU writes to the domain's log too. With a forged line there, a destroyed guest and a dead proxy, the caller heard of a success (`known_issue_x6_…`).
+That harms only that guest, which Nova takes for moved in any case if it ends in libvirt's own move. Nothing else says why a transient domain has ended, and without the log a real success is reported as a failure.

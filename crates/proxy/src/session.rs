@@ -246,6 +246,12 @@ impl Session {
 
     /// `slot` is that of a large message.
     fn on_call(self: &Arc<Self>, call: Call, message: Message, slot: Option<Slot>) {
+        // If libvirtd died over the probe, an earlier move's success would answer this one's polls.
+        if let Call::Perform(Handle { domain, .. }, ..) = &call
+            && let Some(spare) = self.own_job(domain.uuid).filter(|it| it.is_spare())
+        {
+            self.forget(domain.uuid, &spare);
+        }
         let job = match &call {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
                 self.own_job(*uuid).filter(|it| !it.is_spare()).or(self.jobs.find(*uuid))

@@ -350,6 +350,18 @@ fn x6_libvirtd_dies_after_an_engines_move_that_fitted_between_two_polls() {
     assert_eq!(rig.poll(1, None), Ok(3));
 }
 
+#[test]
+fn x6_a_success_that_was_never_polled_does_not_answer_for_the_next_move() {
+    let rig = Rig::new();
+    rig.leave_to_libvirt(&[0]);
+    perform(1, &[]).write(&rig.caller).unwrap();
+    assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PROBE);
+    call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+    Message::read(&rig.libvirtd).unwrap();
+    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
+    rig.expect_hang_up();
+}
+
 /// A later poll may be of the domain's next move, and a caller that is kept cannot connect again.
 #[test]
 fn x6_libvirts_own_move_is_not_kept_for_a_caller_that_will_not_poll_it() {

@@ -72,6 +72,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "QEMU is believed")]
+    fn known_issue_x6_a_line_that_qemu_has_forged_passes_for_libvirts() {
+        let forged = "1: initiating migration\n2: shutting down, reason=migrated\n";
+        let log = [forged, "3: shutting down, reason=crashed\n"].concat();
+        assert!(!ends_by_its_migration(&log), "QEMU is believed");
+    }
+
+    #[test]
     fn l1_a_crash_is_not_taken_for_the_end_of_a_guest_that_never_ran() {
         assert!(!ends_by_restart("1: shutting down, reason=crashed\n"));
     }
