@@ -37,10 +37,17 @@ Debian's swtpm cannot share its state, so those scripts put the TPM into what li
 
 **An agent that died as it removed the placeholder** left a transient domain defined, since the next agent took the domain's own XML for an operator's (`shared-tpm.sh no-fault cut-short`, which failed before).
 A note made after the define would only have moved that gap, and the XML alone proves nothing, since an operator may define the same. So the XML gets a mark in its metadata, which names the QEMU, and the agent makes libvirt's draft of the file beforehand and keeps a link to it.
-A definition is removed only if it has that mark and that inode, has no autostart, and has started no other QEMU. It is locked for the last look, and the undefine keeps the TPM's state.
+A definition is removed only if it has that mark and that inode, has no autostart, and no other QEMU of it runs. It is locked for the last look, and the undefine keeps the TPM's state.
 `cut-short early` fails without the mark's check, and `cut-short defined` without the inode's.
 That costs five more `fsync`s once the guest runs, and an optional field in the record. The mark stays in the definition that libvirt remembers, and so goes along with `virsh migrate --persistent`.
-From reading, a define by hand between the agent's look at the placeholder and its own define is still overwritten.
+Still open: a define by hand between the agent's look at the placeholder and its own define is overwritten with the running domain's XML, which then stays (`shared-tpm.sh no-fault by-hand`). libvirt has no conditional define, and the lock would bar the agent's own.
+
+**Second reader, of the mark and the link.** Two faults, both mended.
+- The agent replaced any draft with its own empty one. With libvirtd's rename delayed by `strace`, an operator's define succeeded and left an empty file. The agent now leaves a draft alone, and does without its own define (`l20_the_draft_of_…`).
+- An agent that died with the lock left it there if the definition was gone by then, or had to stay. The name could not be defined until the next agent started. `cut-short late`, `autostart` and `restarted` failed before. The last two also fail without the checks of autostart and of the QEMU.
+
+By hand, with the agent dead before its undefine: the definition goes after a restart of libvirtd or a destroy. After a managed save it stays, and the agent warns every 5 s.
+A domain with metadata of its own kept that, and moved on with the mark by `virsh migrate --persistent` and back by decant, and kept its definition. Only read: this release's vetting and that of 1d217ea pass over metadata.
 
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 

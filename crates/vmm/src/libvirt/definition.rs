@@ -97,11 +97,18 @@ pub(super) fn remove_file_if(domain: &Domain, is_it: impl Fn(&str) -> bool) -> R
 ///
 /// libvirt writes into a draft that is there already. A second link keeps its inode from being reused.
 pub(super) fn pin_next(domain: &Domain) -> io::Result<()> {
-    let (pin, draft) = (own_file(domain), draft_of(domain));
-    unpin(domain).and_then(|()| unless_missing(fs::remove_file(&draft)))?;
+    if !is_pin(domain, &draft_of(domain)) {
+        make_draft(&own_file(domain), &draft_of(domain))?;
+    }
+    sync_directory(DEFINITION_DIR)
+}
+
+/// Fails if there is a draft. That may be of a define under way, which would rename an empty one into place.
+fn make_draft(pin: &Path, draft: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_file(pin))?;
     // A definition may hold passwords.
-    File::options().write(true).create_new(true).mode(0o600).open(&pin)?;
-    fs::hard_link(pin, draft).and_then(|()| sync_directory(DEFINITION_DIR))
+    File::options().write(true).create_new(true).mode(0o600).open(pin)?;
+    fs::hard_link(pin, draft)
 }
 
 /// Whether the definition has been written exactly once since [`pin_next`].
@@ -324,4 +331,20 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 
 fn xml_file(directory: &str, domain: &Domain) -> PathBuf {
     Path::new(directory).join(format!("{}.xml", domain.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l20_the_draft_of_a_define_under_way_is_not_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let [pin, draft] = ["pin", "draft"].map(|it| directory.path().join(it));
+        fs::write(&draft, "<domain/>").unwrap();
+        assert!(make_draft(&pin, &draft).is_err());
+        assert_eq!(fs::read_to_string(&draft).unwrap(), "<domain/>");
+        fs::remove_file(&draft).unwrap();
+        make_draft(&pin, &draft).unwrap();
+    }
 }

@@ -158,6 +158,9 @@ fn finish_one(
         definition::unlock(&domain)?;
         undefined?;
         definition::sync()?;
+    } else if ending.replaced_by.is_some() || Stamp::of(&domain)? == Stamp::Absent {
+        // An agent may have died with that lock.
+        definition::unlock(&domain)?;
     }
     definition::remove_file_if(&domain, is_placeholder)?;
     definition::unpin(&domain)?;
