@@ -23,6 +23,8 @@ const POLKIT: u32 = 2;
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+/// Shorter, so that a frozen virtlockd holds nothing up for long.
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An open connection to `qemu:///system`.
 ///
@@ -47,16 +49,30 @@ impl AsFd for Connection {
 impl Connection {
     /// Connects to libvirtd's read-write socket, which admits root without a password.
     pub fn open(socket: &Path) -> Result<Self, Error> {
+        Self::open_uri(socket, "qemu:///system", DEFAULT_TIMEOUT)
+    }
+
+    /// Has libvirtd make a call to virtlockd, which refuses it. Nothing changes in either.
+    pub fn knock_at_virtlockd(socket: &Path) -> Result<(), Error> {
+        const VIR_ERR_RPC: i32 = 39;
+        let uri = "qemu+unix:///system?socket=/run/libvirt/virtlockd-sock";
+        match Self::open_uri(socket, uri, KNOCK_TIMEOUT) {
+            Err(Error::Refused { code: VIR_ERR_RPC, .. }) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    fn open_uri(socket: &Path, uri: &str, timeout: Duration) -> Result<Self, Error> {
         let socket = UnixStream::connect(socket)
             .map_err(|error| Error::Unreachable(socket.into(), error))?;
         let mut this =
             Self { socket, serial: 0, has_event: false, followed: None, history: Vec::new() };
-        this.set_timeout(Some(DEFAULT_TIMEOUT))?;
+        this.set_timeout(Some(timeout))?;
         let methods = this.call(AUTH_LIST, Encoder::default())?;
         if Decoder::new(&methods).array(Decoder::u32)?.contains(&POLKIT) {
             this.call(AUTH_POLKIT, Encoder::default())?;
         }
-        this.call(OPEN, Encoder::default().u32(1).bytes("qemu:///system").u32(0))?;
+        this.call(OPEN, Encoder::default().u32(1).bytes(uri).u32(0))?;
         Ok(this)
     }
 

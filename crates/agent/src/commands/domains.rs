@@ -73,12 +73,16 @@ impl Agent {
 
     /// Says whether the scan was the last word on every domain.
     fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<bool, String> {
+        let is_new = kept.is_none();
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;
         let baseline = Baseline::take(&self.fresh_host());
         survey.clear_up(|name| baseline.is_moving(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
+        if is_new {
+            prime(libvirt);
+        }
         baseline.reconcile(&mut self.fresh_host(), &found)
     }
 
@@ -204,6 +208,10 @@ impl Agent {
         let domain = handle_of(&attempt.vm)?;
         definition::check_no_managed_save(&domain)
             .map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+        // Otherwise the survey has seen to it.
+        if !self.host.lock().knows_domains() {
+            prime(self.libvirt()?);
+        }
         let mut host = self.fresh_host();
         let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
         let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib)?;
@@ -362,4 +370,11 @@ fn unoffered() -> Problem {
 
 fn no_libvirt() -> Problem {
     Problem::new(ProblemKind::Invalid, "this host's agent has no `[vmm.libvirt]` table")
+}
+
+/// A failure is no reason to refuse a domain: the hang is rare, and sanlock has no virtlockd.
+fn prime(libvirt: &Libvirt) {
+    if let Err(error) = libvirt.prime() {
+        tracing::info!(%error, "libvirtd has not reached virtlockd");
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationId, Postcopy, VmState};
+use decant_vmm::libvirt::Libvirt;
 
 use super::domain::LOCAL_DIRECTORY;
 use crate::clock::{self, Seconds};
@@ -75,6 +76,8 @@ impl Rig {
         for host in &rig.testbed.hosts {
             host.enter(|| Ok(fs::write("/etc/hosts", &names)?))?;
             rig.await_libvirtd(&host.name)?;
+            // The first domains are started side by side, before any agent could do this.
+            rig.retry("virtlockd to answer", || host.enter(|| Ok(Libvirt::default().prime()?)))?;
         }
         Ok(rig)
     }

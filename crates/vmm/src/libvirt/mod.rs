@@ -185,6 +185,15 @@ impl Libvirt {
         settings.lines().any(|line| line.trim_start().starts_with("lock_manager"))
     }
 
+    /// Keeps libvirtd from hanging as it starts its first domains side by side.
+    ///
+    /// Between its fork and its exec, the child for a QEMU calls virtlockd. If libvirtd itself has
+    /// never called another daemon, the child first registers the types for that, under a lock of
+    /// GLib's. It waits for ever if another thread had that lock at the fork.
+    pub fn prime(&self) -> Result<(), decant_libvirt::Error> {
+        if self.has_lock_manager() { Connection::knock_at_virtlockd(&self.socket) } else { Ok(()) }
+    }
+
     /// A new connection to libvirtd.
     pub fn connect(&self) -> Result<Connection, decant_libvirt::Error> {
         Connection::open(&self.socket)

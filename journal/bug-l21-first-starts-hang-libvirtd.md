@@ -1,0 +1,20 @@
+# L21. Domains that arrived side by side hung a fresh libvirtd
+
+**Showed.** In the domains' soak, with virtlockd. A drain sent three domains within 150 ms to a host that had booted 4 s before. One Prepare never returned, and its move stayed after 90 s.
+From then on `virsh list` hung there, and the host could not be drained. No guest was harmed. libvirtd answered as soon as its child for that QEMU was killed.
+
+**Cause.** libvirt's. Between its fork and its exec that child calls virtlockd. If libvirtd has never called another daemon, the child must first register the types for that, under GLib's type lock.
+Another thread had that lock at the fork, as is likeliest in the first starts, so the child waited for ever. By default libvirtd has called virtlogd by then. So this needs both `lock_manager` and `stdio_handler = "file"`, as the lab has them.
+
+**Fix.** On a host with a `lock_manager`, the agent has libvirtd make one call to virtlockd, by asking it to open virtlockd's socket as if that were another libvirtd's. virtlockd refuses, and libvirtd has the types from then on, so its children take no such lock.
+The agent does that whenever it connects anew to list the domains, and for a domain that arrives before then. The lab does it before it starts its first domains, which it does side by side and with no agent.
+
+One Prepare at a time was not built. Other threads register types too, and the fallback's Prepare comes from the source's libvirtd.
+
+**Cost.** Each such call leaves `Cannot find program 536903814` in both daemons' logs. A frozen virtlockd delays the agent's first list by 10 s.
+
+**Test.** `checks/findings/libvirt/first-starts.sh` makes each child of libvirtd fail that takes such a lock. `engine` and `fallback` fail without either of the agent's two calls.
+By hand, 600 calls, three at a time, left both daemons with the descriptors and leases that they had, and the guest running.
+
+**Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, or while it is down: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
+Leave `stdio_handler` at its default, which the same test by hand showed to be safe. If libvirtd does hang, kill its child that has one thread and is still named `rpc-libvirtd`.
