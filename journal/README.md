@@ -155,6 +155,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
+- [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

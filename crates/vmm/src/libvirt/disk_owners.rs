@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use decant_libvirt::DomainXml;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::Storage;
+use crate::storage::{Handle, Storage};
 
 /// Who owned a disk's file when the move began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl DiskOwner {
         let storage = Storage::spawn()?;
         let owner = |(_, path)| {
             let handle = storage.find(path)?;
-            let (path, file) = (storage.real_path(handle)?, storage.stat(handle)?);
+            let (path, file) = (path_of(&storage, handle)?, storage.stat(handle)?);
             Ok(Self { path, inode: file.inode, user: file.user, group: file.group })
         };
         xml.writable_files().map(owner).collect()
@@ -50,10 +50,19 @@ impl DiskOwner {
         let storage = Storage::spawn()?;
         let handle = storage.find(&self.path)?;
         let file = storage.stat(handle)?;
-        if file.user == 0 && file.inode == self.inode && storage.real_path(handle)? == self.path {
+        if file.user == 0 && file.inode == self.inode && path_of(&storage, handle)? == self.path {
             tracing::warn!(disk = ?self.path, "giving a disk back to QEMU's user");
             storage.chown(handle, self.user, self.group)?;
         }
         Ok(())
     }
+}
+
+/// A file's real path. The kernel adds a word to that of a file whose only name is a mount.
+fn path_of(storage: &Storage, file: Handle) -> io::Result<PathBuf> {
+    let path = storage.real_path(file)?;
+    Ok(match path.to_str().and_then(|it| it.strip_suffix(" (deleted)")) {
+        Some(mount) if storage.find(&path).is_err() => mount.into(),
+        _ => path,
+    })
 }

@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use decant_api::disks::{Expected, Image};
+use decant_libvirt::DomainXml;
 use decant_vmm::disks::Marks;
+use decant_vmm::libvirt::DiskOwner;
 use decant_vmm::{Installation, Launcher, Vmm};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
 use serde_json::json;
@@ -201,4 +204,24 @@ fn the_destination_sees_an_image_that_has_grown_since_its_launch() {
     destination.load(&state).unwrap();
     assert_eq!(guest.disk().metadata().unwrap().len(), before + (1 << 20));
     drop((source, destination, old, new, mounted));
+}
+
+/// The lab's disks are such files.
+#[test]
+fn l22_a_disk_whose_only_name_is_a_mount_is_given_back_to_its_owner() {
+    let (home, file) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let disk = home.path().join("disk");
+    fs::write(&disk, "").unwrap();
+    let xml = format!(
+        "<domain><devices><disk><source file={disk:?}/><target dev='vda'/></disk></devices></domain>"
+    );
+    let owner = with_mount(file.path(), &disk, || {
+        fs::remove_file(&file).unwrap();
+        chown(&disk, Some(64055), None).unwrap();
+        let owners = DiskOwner::of_all(&DomainXml::parse(&xml).unwrap()).unwrap();
+        chown(&disk, Some(0), None).unwrap();
+        DiskOwner::restore_all(&owners);
+        fs::metadata(&disk).unwrap().uid()
+    });
+    assert_eq!(owner, 64055);
 }

@@ -1,0 +1,11 @@
+# L22. A disk whose only name is a mount stayed root's
+
+**Showed.** In 4 of 99 moves of `decant-lab libvirt faults --seed 897301`, the disk belonged to root after libvirtd had been killed. Every move in the lab logged `cannot check who owns a disk`.
+
+**Cause.** The agent gives a disk back to QEMU's user when libvirt has taken it. Since af37a92 it reads the disk's real path from `/proc`, which adds ` (deleted)` for a file that has been mounted and then unlinked, as the lab's disks are. No file has that path. Ordinary files were not affected.
+
+**Fix.** That word is taken off, unless some file does have that path. The inode is compared as before.
+
+**Cost.** None.
+
+**Test.** `l22_a_disk_whose_only_name_is_a_mount_…` in `vmm/tests/qemu/disks.rs`, which failed before.
