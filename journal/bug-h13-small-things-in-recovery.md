@@ -29,3 +29,5 @@ From reading: the first releases do not know `listed`, so after a rollback to on
 
 That refusal was only read. Its advice allowed a paused second copy, which the agent would then list as running; it now asks that there be none. Removing the file lowers no bar and resumes no domain: the operator has to.
 Its test has since been seen to fail without it.
+
+**Second reader, of the third open test.** It and the test that shares its helper passed 5 runs of 5. The latter asserts what it did before.

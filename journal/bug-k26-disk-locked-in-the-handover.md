@@ -30,3 +30,6 @@ It also found the fault below.
 **A backing file stayed claimed.** After a failed move, a snapshot left the claim on the old image, so no agent booted a reader on it until that domain had moved or stopped. The keeper asked only whether QEMU had the image open.
 It now leaves out a descriptor whose locks forbid writes and allow none, as a backing file's do. A writer in its handover forbids nothing, so that claim stays. This costs one read of `fdinfo` every 250 ms.
 `k26_after_a_failed_move_…` checks both for raw and qcow2 images, and failed before, as did `claim-keepers.sh snapshot`. That script now allows the keeper 60 s to end, not 5. A keeper that an earlier release started is as it was.
+
+**Second reader, of the backing file.** No fault found. Under QEMU 10.0.13 and 11.1.4, 13 kinds of writable disk (raw, qcow2, LUKS, shareable, sliced, and behind filters) were stopped, migrated, saved, made inactive and resumed. None showed a backing file's locks after any step.
+A read-only disk does, and is never claimed. Nor is a block device; that was only read. `claim-keepers.sh snapshot` passed 5 runs of 5, and fails at b335acc.

@@ -23,3 +23,6 @@ In 150 runs its process got `SIGKILL`, `SIGTERM` or `SIGSTOP` in mid-slice. The 
 
 **Two tests that could fail by chance,** though neither was seen to. The freezer's gave a tracer 300 looks to end its slice, in an emulated machine that can stall for longer. It now fails when a vCPU stays stopped by a tracer that is in the frozen cgroup,
 or after 60 s. In the signal's test the watchdog could kill the tracer before the signal was sent, after a stall of 250 ms; it is no longer armed there. Each still fails without its fix.
+
+**Second reader, of those tests.** They and the open one passed 5 runs of 5 on a busy machine. The open one runs the freezer's code without the move, so that can fail. The signal's test was not run without its fix.
+A nested machine bore 1,990 freezes and thaws with its CPUs busy.

@@ -20,3 +20,5 @@ From reading: the filter would be fatal to a QEMU that is still receiving its ow
 No other `ioctl` has that type. If a thread has other filters, the kernel installs nothing. The agent now logs each QEMU that gets no filter, that case too: `k37_a_process_that_takes_no_filter_is_logged`.
 
 **Second reader, of that log.** Its test fails without it, and passed 5 times side by side.
+
+**Second reader, of the two further open tests.** They have no clock, and failed for their stated reason in 5 runs of 5.

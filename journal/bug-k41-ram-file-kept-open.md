@@ -33,3 +33,5 @@ The adapted test is as strict. QEMU 11.1 was not run.
 
 **Second reader, of the open two.** The first one's test made a whole move in the emulated machine, and failed by chance in 5 of 16 runs at a load of 200, some of them with a smaller guest or one vCPU. In the two that were traced, its connections were not made within 10 s.
 It now confines a process and stores the pages by the same calls, with no clock, and asserts the same.
+
+**Second reader, of the old sandbox's script.** It showed its bug in 5 runs of 5.

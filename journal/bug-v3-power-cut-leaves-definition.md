@@ -46,3 +46,5 @@ Finish defines the domain before it waits for QEMU to load it, so libvirt's even
 
 **That script could fail by chance.** It stopped the agent, which leaves any definition alone if it wakes over 15 s after its last look, before the controller's cancel has come. With a delay of 16 s put in, the bug did not show.
 It now freezes the agent's way to libvirtd instead, until the agent has had the cancel, and asserts the same. The bug then showed with delays of 16 and 45 s too.
+
+**Second reader, of that script.** It asserts the same, and showed its bug in 7 runs of 7. An answer that waits in the frozen relay cannot hide the bug, since the agent then finds that Finish is no longer awaited; that was only read.
