@@ -14,7 +14,7 @@ One Prepare at a time was not built. Other threads register types too, and the f
 **Cost.** Each such call leaves `Cannot find program 536903814` in both daemons' logs. A frozen virtlockd delays the agent's first list by 10 s.
 
 **Test.** `checks/findings/libvirt/first-starts.sh` makes each child of libvirtd fail that takes such a lock. `engine` and `fallback` fail without either of the agent's two calls.
-By hand, 600 calls, three at a time, left both daemons with the descriptors and leases that they had, and the guest running.
+By hand, 600 calls, three at a time, left both daemons with the descriptors and leases that they had, and the guest running. The first 300 s of the soak that showed it, seed 2551853, then passed; the race is too rare for that to prove much.
 
 **Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, or while it is down: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
 Leave `stdio_handler` at its default, which the same test by hand showed to be safe. If libvirtd does hang, kill its child that has one thread and is still named `rpc-libvirtd`.
