@@ -6,12 +6,15 @@
 
 **Fix.** A failed read has an error of its own, with its place and its errno, and the VM stays. It is an exit only if the kernel says so: by the pidfd, a pending `SIGKILL`, or `ESRCH`.
 Postcopy would meet a poisoned page only after the commit. So a host whose `HardwareCorrupted` is not zero reads every page before the move starts, and again before the pause if that figure has risen.
+If it rises again before the commit, the source refuses to commit a move that may use postcopy, and the guest stays. To read every page then would lengthen the pause.
 
 **Cost.** On such a host each move first reads its guest once. A guest with a poisoned page stays where it is.
+The pause has one read of `/proc/meminfo`. An error in any memory of the host, between the last look and the commit, fails the move; `--postcopy never` gets a guest off a host that keeps having them.
 
-**Test.** The five `w1_` tests in `engine/tests/engine/regions/missing.rs`, and `checks/findings/pages/w1-unreadable.sh`.
+**Test.** The `w1_` tests in `engine/tests/engine/regions/missing.rs`, and `checks/findings/pages/w1-unreadable.sh`.
 
-**Still open.** A page that is poisoned after the pause, and before it was sent, is gone. The VM is then lost at the postcopy timeout, with that cause. `known_issue_w1_…` shows it.
+**Still open.** A page that is poisoned after the commit, and before it was sent, is gone. The VM is then lost at the postcopy timeout, with that cause. `known_issue_w1_…` shows it.
 
 **Second reader.** Ran `w1-unreadable.sh` again, which held, and added the test of what is still open.
 The gap opens at the last look, just before the pause, and not at the commit: a page that was poisoned in the pause of a forced postcopy lost the VM too.
+That is now closed, by the check at the commit. `w1_a_memory_error_in_the_pause_…` fails without it. It shows the engine a `/proc/meminfo` of its own: a test that really poisoned a page there died of its own `SIGBUS`, since it is also the VMM.

@@ -98,6 +98,11 @@ impl Reader {
         Ok(())
     }
 
+    /// Whether the host has had a memory error since the last look began.
+    pub fn may_be_poisoned(&self) -> bool {
+        decant_memory::corrupted_kib() > self.corrupted_kib.load(Ordering::Relaxed)
+    }
+
     pub fn all(&self) -> Span {
         self.ram.all()
     }

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use decant_api::Milestone;
+use decant_api::{Milestone, Postcopy};
 use decant_core::Cause;
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, Readings};
@@ -68,6 +68,8 @@ pub struct Runner {
     /// `None` in a later agent, whose guest is committed or is resumed at once.
     guard: Option<Guard>,
     last_heartbeat: Instant,
+    /// Whether this agent has paused the guest, and has yet to commit. No later commit may be refused.
+    is_before_commit: bool,
     throttle: Arc<Throttle>,
     publisher: Publisher,
     session: Option<Session>,
@@ -99,6 +101,7 @@ impl Runner {
             outbox: outbox.map(Arc::new),
             guard,
             last_heartbeat: Instant::now(),
+            is_before_commit: false,
             session: None,
             stopping: Vec::new(),
             precopy: None,
@@ -152,9 +155,25 @@ impl Runner {
         self.machine.lock().source.handle(Input::Failed(cause), Instant::now());
     }
 
+    /// Postcopy cannot bring a poisoned page, and to look for one would lengthen the pause.
+    fn check_memory(&self) -> Result<(), Cause> {
+        let this = &self.dialer.this;
+        let is_allowed =
+            this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested();
+        if is_allowed && self.outbox().reader.may_be_poisoned() {
+            let message = "the source has just had a memory error, which could lose the VM in \
+                           postcopy: try again, or forbid postcopy";
+            return Err(Cause::Host(message.into()));
+        }
+        Ok(())
+    }
+
     /// Only the marker can say whether the guard has resumed the guest, at whatever moment this thread
     /// stood still.
-    fn commit(&self) -> Result<(), Cause> {
+    fn commit(&mut self) -> Result<(), Cause> {
+        if std::mem::take(&mut self.is_before_commit) {
+            self.check_memory()?;
+        }
         let (Some(_), Some(guest)) = (&self.guard, &self.guest) else { return Ok(()) };
         match marker::commit(&guest.ram, self.dialer.this.attempt().epoch) {
             Ok(true) => Ok(()),
@@ -187,7 +206,7 @@ impl Runner {
                 Some(Err(cause)) => {
                     self.machine.lock().source.handle(Input::CommitRefused(cause), Instant::now())
                 }
-                _ => this.record(Step::Source(step), self.guest.as_ref()),
+                _ => self.dialer.this.record(Step::Source(step), self.guest.as_ref()),
             },
             Action::Mark(milestone) => {
                 if milestone == Milestone::Committed {
@@ -368,7 +387,8 @@ impl Runner {
         self.precopy = precopy.ok();
     }
 
-    fn pause_guest(&self) {
+    fn pause_guest(&mut self) {
+        self.is_before_commit = true;
         let (guest, throttle) = (self.guest(), self.throttle.clone());
         let (outbox, epoch) = (self.outbox().clone(), self.dialer.this.attempt().epoch);
         let pause = self.spawn_or_fail("pause", move |report| {

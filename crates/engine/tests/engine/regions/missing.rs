@@ -1,7 +1,8 @@
 //! Pages that leave a guest's RAM: by its balloon, by a memory error, or as its VMM exits.
 
-use std::fs::File;
+use std::fs::{File, read_to_string};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use decant_engine::LocalState;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use decant_vmm::{RamLayout, Vmm};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
+use tempfile::NamedTempFile;
 
 use super::kinds::{FIRST, HUGETLB, Kinds, MIXED, SECOND, touched};
 use super::source::{Cut, LATEST};
@@ -167,7 +169,7 @@ fn w5_a_read_that_fails_after_the_commit_is_repeated() {
     pair.assert_differs_in(&[]);
 }
 
-/// The page stands for one that is poisoned after the pause.
+/// The page stands for one that is poisoned after the commit.
 fn start_and_lose_a_page() -> (Pair, Moves) {
     let is_unreadable = Flag::default();
     let (pair, moves) = start_before(&is_unreadable, Anonymous);
@@ -230,6 +232,49 @@ fn w1_a_guest_with_a_poisoned_page_that_precopy_never_read_stays_on_debians_kern
         assert!(!pair.new.has_run().unwrap(), "the guest was handed over without that page");
         pair.stayed(&Moves { out, into });
     });
+}
+
+/// Has `/proc/meminfo` show `file` to this thread, and to those that it starts.
+#[allow(unsafe_code)]
+fn replace_meminfo(file: &Path) {
+    // SAFETY: it touches no memory, and leaves the descriptors shared.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+    let run = |mount: &mut Command| assert!(mount.status().unwrap().success());
+    run(Command::new("mount").args(["--make-rprivate", "/"]));
+    run(Command::new("mount").arg("--bind").arg(file).arg("/proc/meminfo"));
+}
+
+/// Forbidding postcopy is the way off a host whose memory keeps failing.
+#[test]
+fn w1_a_memory_error_in_the_pause_keeps_the_guest_from_postcopy() {
+    let (meminfo, real) = (NamedTempFile::new().unwrap(), read_to_string("/proc/meminfo").unwrap());
+    replace_meminfo(meminfo.path());
+    let start = |postcopy, kib_before: u32, kib_in_the_pause: u32| {
+        let (file, real) = (meminfo.reopen().unwrap(), real.clone());
+        let show = move |kib| {
+            file.write_all_at(format!("HardwareCorrupted: {kib} kB\n{real}").as_bytes(), 0).unwrap()
+        };
+        show(kib_before);
+        let pair = Pair::new(postcopy);
+        // The commit waits for the load.
+        *pair.new.on_load.lock() = Some(Box::new(move |_| {
+            show(kib_in_the_pause);
+            Ok(())
+        }));
+        let moves = pair.start(|_| Fate::Pass);
+        (pair, moves)
+    };
+
+    for postcopy in [Postcopy::Force, Postcopy::Auto] {
+        let (pair, moves) = start(postcopy, 4, 8);
+        until("the move ends", || moves.into.migration().phase.is_over());
+        assert!(!pair.new.has_run().unwrap(), "the guest was handed over after the error");
+        assert!(pair.stayed(&moves).message.contains("memory error"));
+    }
+    for (postcopy, kib_before) in [(Postcopy::Never, 4), (Postcopy::Force, 8)] {
+        let (pair, moves) = start(postcopy, kib_before, 8);
+        pair.moved(&moves);
+    }
 }
 
 /// A huge-page tmpfs of 64 MiB, as `var-lib-libvirt-qemu-ram.mount` is but for its size.
