@@ -14,4 +14,4 @@ By hand, with a thread added that published a page every 20 ms and the load's an
 **Second reader.** Only read. It found no wrong commit or page. Any failure to read the process's mappings was taken for its exit; now only their absence is.
 
 **Second reader, running it.** No test failed if the engine did not consult the load, so those two were added. Each of the fix's four parts now has a test that fails without it. The test in `dying.rs` passed 60 times, four at once.
-No test shows that another failure to read the mappings is not taken for an exit.
+`e27_only_absent_mappings_…` in `memory/src/procfs.rs` shows that another failure to read the mappings is not taken for an exit.

@@ -8,6 +8,6 @@
 
 **Cost.** A grant can stay for an hour, or longer if that agent keeps restarting. So a short soak may still count some.
 
-**Test.** `x16_only_a_grant_that_has_outlasted_its_request_is_stale` covers the choice. The removal was run once by hand, with a shorter interval.
+**Test.** `x16_only_a_grant_that_has_outlasted_its_request_is_stale` covers the choice, and `x16_a_sweep_removes_…` the removal, against a scripted libvirtd. On a real one it was run once by hand, with a shorter interval.
 
-**Second reader.** Only read. A grant is defined just before its request and has a name of its own, so none that is in use is in two lists. An operator's domain would need such a name and at most 1 MiB. No test fails if the agent never sweeps.
+**Second reader.** Only read. A grant is defined just before its request and has a name of its own, so none that is in use is in two lists. An operator's domain would need such a name and at most 1 MiB. No test fails if the agent never calls the sweep.

@@ -64,8 +64,8 @@ pub struct Sweeper {
 
 impl Sweeper {
     /// Call it often. It looks once in a [`LIFETIME`].
-    pub fn sweep(&mut self, libvirt: &Libvirt) -> Result<(), decant_libvirt::Error> {
-        for grant in self.stale(Instant::now(), || libvirt.connect()?.all_domains())? {
+    pub fn sweep(&mut self, libvirt: &Libvirt, now: Instant) -> Result<(), decant_libvirt::Error> {
+        for grant in self.stale(now, || libvirt.connect()?.all_domains())? {
             let mut connection = libvirt.connect()?;
             // A domain that only has such a name has more than a grant's memory.
             if connection.memory_mib(&grant)? <= 1 {
@@ -201,7 +201,52 @@ fn first_label(output: String) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::{UnixListener, UnixStream};
+    use std::sync::Arc;
+
+    use decant_libvirt::message::{Message, Procedure};
+    use decant_libvirt::xdr::{Decoder, Encoder};
+    use parking_lot::Mutex;
+
     use super::*;
+
+    /// Answers as a libvirtd that has these definitions, each with its memory in KiB.
+    fn serve(socket: &UnixStream, defined: &Mutex<Vec<(Domain, u64)>>) {
+        let [get_max_memory, undefine, list_all] = [17, 231, 273].map(Procedure::remote);
+        while let Ok(call) = Message::read(socket) {
+            let (mut defined, mut body) = (defined.lock(), Encoder::default());
+            let named = || Domain::decode(&mut Decoder::new(&call.body)).unwrap();
+            if call.procedure == list_all {
+                let start = body.u32(defined.len() as u32);
+                body = defined.iter().fold(start, |to, it| to.fixed(&it.0.encode().finish()));
+            } else if call.procedure == get_max_memory {
+                body = body.u64(defined.iter().find(|it| it.0 == named()).unwrap().1);
+            } else if call.procedure == undefine {
+                defined.retain(|it| it.0 != named());
+            }
+            let body = body.u32(0).finish();
+            Message { kind: Message::REPLY, body, ..call }.write(socket).unwrap();
+        }
+    }
+
+    #[test]
+    fn x16_a_sweep_removes_a_stale_grant_and_spares_a_domain_of_such_a_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let libvirt = Libvirt { socket: directory.path().join("socket"), ..Libvirt::default() };
+        let (stale, namesake) = ((of_ticket("old"), 1024), (of_ticket("namesake"), 2048));
+        let defined = Arc::new(Mutex::new(vec![stale.clone(), namesake.clone()]));
+        let (listener, served) = (UnixListener::bind(&libvirt.socket).unwrap(), defined.clone());
+        let accept = move || listener.incoming().for_each(|it| serve(&it.unwrap(), &served));
+        decant_threads::spawn("libvirtd", accept).unwrap();
+
+        let (mut sweeper, start) = (Sweeper::default(), Instant::now());
+        sweeper.sweep(&libvirt, start).unwrap();
+        assert_eq!(*defined.lock(), [stale, namesake.clone()]);
+        let fresh = (of_ticket("new"), 1024);
+        defined.lock().push(fresh.clone());
+        sweeper.sweep(&libvirt, start + LIFETIME).unwrap();
+        assert_eq!(*defined.lock(), [namesake, fresh]);
+    }
 
     #[test]
     fn x16_only_a_grant_that_has_outlasted_its_request_is_stale() {

@@ -42,6 +42,14 @@ pub(crate) fn maps(process: BorrowedFd) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&maps).into_owned())
 }
 
+/// Whether this result of [`maps`] shows that the process has exited.
+pub(crate) fn are_gone(maps: io::Result<String>) -> bool {
+    match maps {
+        Ok(maps) => maps.is_empty(),
+        Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
+    }
+}
+
 /// Where the pages of a mapping come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -102,5 +110,18 @@ impl<'a> Area<'a> {
         };
         let path = fields.next().unwrap_or_default();
         Some(Self { addresses: hex(start)?..hex(end)?, origin, is_code, path, offset })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn e27_only_absent_mappings_are_taken_for_an_exit() {
+        let failure = |errno| Err(io::Error::from_raw_os_error(errno));
+        assert!([libc::ENOENT, libc::ESRCH].map(failure).into_iter().all(are_gone));
+        assert!(![libc::EMFILE, libc::ENOMEM, libc::EACCES].map(failure).into_iter().any(are_gone));
+        assert!(are_gone(Ok(String::new())) && !are_gone(fs::read_to_string("/proc/self/maps")));
     }
 }

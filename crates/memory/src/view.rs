@@ -284,11 +284,7 @@ impl GuestView {
             }
         });
         // The kernel says this of a process that has exited, too.
-        let is_gone = || match procfs::maps(self.process.as_fd()) {
-            Ok(maps) => maps.is_empty(),
-            Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
-        };
-        if done == Err(Errno::NOMEM) && is_gone() {
+        if done == Err(Errno::NOMEM) && procfs::are_gone(procfs::maps(self.process.as_fd())) {
             return Err(Error::Exited);
         }
         done.map_err(Error::trying("release the guest's memory"))

@@ -1,7 +1,7 @@
 //! The commands, as they are for libvirt's domains.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::agent::{
     Attempt, FallbackOffer, FallbackOrder, IncomingDomain, Offer, Outgoing, Resolve,
@@ -52,7 +52,7 @@ impl Agent {
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
                 agent.seal_places(libvirt);
-                if let Err(error) = grants.sweep(libvirt) {
+                if let Err(error) = grants.sweep(libvirt, Instant::now()) {
                     tracing::warn!(%error, "cannot remove the grants that other hosts have left");
                 }
             }
