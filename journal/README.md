@@ -140,7 +140,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*
 - [L5](bug-l5-failed-flush-ignored.md). The engine ignored a flush that failed in the pause.
 - [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path. *Open.*
-- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain.
+- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain. *Open.*
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.
@@ -150,7 +150,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L15](bug-l15-fallback-false-completed.md). `completed`, of a domain that never left.
 - [L16](bug-l16-managed-save-blocks-drain.md). An old managed save image kept a drain from ending.
 - [L16](bug-l16-odd-domain-blocks-host.md). One odd domain kept every domain of its host from being listed or moved.
-- [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending.
+- [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
@@ -168,7 +168,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
-- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
 - [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move is called blocked for a moment.
 - [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
@@ -181,7 +181,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
 - [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook is taken for the hook's. *Open.*
-- [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
+- [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
 - [N4](bug-n4-package-from-tmp.md). install.md gave root to any local user.

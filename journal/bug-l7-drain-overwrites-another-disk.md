@@ -20,7 +20,7 @@ Nothing tells whether a device has been written, short of reading it whole as th
 It costs this: a domain comes back to a device, or retries a copy that has written to one, only once the operator has zeroed it or defined the domain there. A retry to a file may be refused if the agent was down as the move failed.
 `libvirt/local-disk-written-at-once.sh failed` and `device` failed before. They replace `known_issue_l7_…`.
 A file counts as the domain's for as long as libvirt has the domain, and a writer that sets its modification time back is not noticed.
-libvirt logs that end before QEMU has closed its images, and nothing on the host says who made a write, so a stricter rule would refuse the retry of any failed move. A device's write beyond its first MiB is never noticed.
+libvirt logs that end before QEMU has closed its images, and nothing on the host says who made a write, so a stricter rule would refuse the retry of any failed move.
 
 **Second reader, of the seal.** A write between a power cut and the agent's start was overwritten (`local-disk-written-unseen.sh power-cut`). With no end in the log, a file must now be older than the boot.
 The 5 s were also granted after a QEMU that had ended already, and no longer are.
