@@ -31,3 +31,5 @@ That was shown in the policy alone, and the slow link was not run again. The tes
 **Second reader, of the quick rounds.** Its test fails with the old rule. Made-up rounds, in the policy alone, showed two limits. Neither can harm a guest's memory.
 Rounds of one page on the wire never added up to 1 MiB, so after a first round of 20 pages a second such a move gave up in round 200, and the guest stayed. A quick round now counts as at least four pages: `c18_rounds_of_one_page_…`.
 The other has no test of its own: a shaper whose burst is over 1 MiB is believed after five quick rounds of 60 pages, so that pause can miss its goal, like those above.
+
+**Second reader, of the four pages.** Only read, and its tests run. After 64 quick rounds of one page, a burst of 256 KiB is now believed too. At worst that pause misses its goal.

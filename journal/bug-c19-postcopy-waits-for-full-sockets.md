@@ -15,3 +15,12 @@ Nor does any while the control connection's latest batch took 0.3 s or more.
 **Test.** `core/src/source/pool/tests.rs`: `c19_postcopy_does_not_wait_for_all_that_the_socket_of_a_slow_stream_holds`. With the fix, the longest of the script's 80 postcopies took 6.0 s.
 
 **Limits.** A timeout of 3 s can still pass twice: before the other connections take over, and for the last batches. A replacement that was quick, and turns slow in a second fault, is still waited for.
+
+**Second reader.** No fault found, at a load of 60 to 220. Its test fails without the fix. The script's 8 s is within the judge's bound, 8.5 s for that VM, which is older than the bug.
+The cases of C1, C10, C17, O1 and O4 held, though O1's set-up failed once first. So did the outsider's `trickle`, also with lost packets, its `crawl`, and 20,000 seeds of the simulator.
+`narrow`, seed 4102, failed for two stalls of 3.5 and 5.3 s at a load of 190. Both were before the pause, where this rule does not act.
+With the whole link cut to 3 to 8 Mbit/s at the pause, and 1 to 64 streams, 74 moves completed, in about the time that they took without the fix. At the worst, 64 streams on 3 Mbit/s, it was 94 s against 93 s, and either sent the VM two or three times over.
+Three runs of that set-up ended early, since a call to the controller timed out, at a load of 160 to 200. The runs without the fix, which were of a release build, did not, nor did any at a load under 100. That was not traced further.
+
+Two tests on Debian's kernel had timed out once with an earlier form of the fix. With a probe in it, the rule never acted in the engine's 197 tests, nor in two more runs of those two, at a load of 80 to 120.
+Older peers were only read: one without `failover` never meets the rule. A control connection that has had no batch acknowledged counts as quick, so that guard does not always hold the rule back on a slow path.

@@ -37,3 +37,5 @@ A source's new session needed a thread for its workers, so a guest that made no 
 **Second reader, of that spare.** No fault found. Its test fails without it, and the nine tests of `threads.rs` passed five times. The rest was only read.
 The spare takes jobs in order and each waits only for earlier ones, so they cannot deadlock. A job drops what it holds before it counts as ended, and the spare ends after its runner and its last job.
 A source that is recovered after a restart now needs three threads, where it needed two.
+
+**Second reader, of the hidden stall.** No fault found. By reading, the timeout counts as it did. `y5_callers_that_find_no_thread_do_not_hide_…` fails without the fix, and the engine's `y5_` tests gave the same result six times.

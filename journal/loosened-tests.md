@@ -50,3 +50,7 @@ A second reader checked both.
   The lab now accepts two cases that it called misses: a stream that closes just after its fault is in place, and a fault on a stand-in. Each is a real fault on a live stream of the same move, and no two faults share a stream, so the move bears as many as before.
   The wait for a stream ends at the pause, and a device that is made early limits nothing until its filter is added. `slow_streams_…` was run once; the stand-ins were only read.
 - `a_committed_move_that_loses_its_connections_waits_for_threads` is now `a_committed_source_that_loses_its_connections_dials_with_no_new_thread`, and is stricter. It has the same guest, cut and assertions, but never lifts the limit on threads.
+
+## The tests of W3 and K28
+
+A second reader checked both. W3's keeps its assertion and gains one. K28's has the same set-up, now in a helper, and the same assertions.
