@@ -55,8 +55,17 @@ impl Connection {
     /// Has libvirtd make a call to virtlockd, which refuses it. Nothing changes in either.
     pub fn knock_at_virtlockd(socket: &Path) -> Result<(), Error> {
         const VIR_ERR_RPC: i32 = 39;
-        let uri = "qemu+unix:///system?socket=/run/libvirt/virtlockd-sock";
-        match Self::open_uri(socket, uri, KNOCK_TIMEOUT) {
+        const VIRTLOCKD: &str = "/run/libvirt/virtlockd-sock";
+        let uri = format!("qemu+unix:///system?socket={VIRTLOCKD}");
+        // If a client hangs up on this call, libvirtd serves nobody until virtlockd has answered.
+        // So first see that it does answer.
+        if let Err(Error::Disconnected(cause)) =
+            Self::open_uri(VIRTLOCKD.as_ref(), &uri, KNOCK_TIMEOUT)
+            && cause.kind() == io::ErrorKind::TimedOut
+        {
+            return Err(Error::Unreachable(VIRTLOCKD.into(), cause));
+        }
+        match Self::open_uri(socket, &uri, KNOCK_TIMEOUT) {
             Err(Error::Refused { code: VIR_ERR_RPC, .. }) => Ok(()),
             outcome => outcome.map(drop),
         }
