@@ -14,3 +14,5 @@ exited with 3 in 12 tries of 12: "host `b` has a copy of it already. Mend that, 
 **Limits.** A dry run, or `vm migrate` to that source, still says that it has a copy, which is true.
 
 **Second reader.** A leader that took over after the move still said `blocked`. It now allows each host those 10 s from the start of its term (`e26_so_does_a_leader_…`, which fails without that).
+
+Another saw that test fail without it, too.

@@ -10,3 +10,5 @@ the move failed with "the guest's disk I/O did not finish in 10s; check the stor
 **Cost.** On a host that is too starved to tick five times a second, a hung disk is reported later.
 
 **Test.** `h14_the_time_for_which_the_agent_stood_still_is_not_charged_to_the_disks`, which fails without the fix.
+
+**Second reader.** Saw the test fail without the fix, and ran the engine's test of a hung disk. By reading, each tick adds to the wait, so a hung disk is always reported.

@@ -52,3 +52,5 @@ A domain with metadata of its own kept that, and moved on with the mark by `virs
 **Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
 
 **Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.
+
+**Second reader, of those two mends.** Ran `cut-short autostart`, `restarted` and `late`, and `by-hand`, five times each, side by side. The code was only read.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `l22_a_disk_whose_only_name_is_a_mount_…` in `vmm/tests/qemu/disks.rs`, which failed before. That seed then passed its first 50 moves, among them the 46th, which had failed, and gave a disk back three times.
+
+**Second reader.** Saw the test fail without the fix. By reading, the file that is given back must still be root's, and have the recorded inode and path.

@@ -23,3 +23,5 @@ Each handover now draws its own id, and its record withdraws that host's unstart
 Ran `soak-rollouts.sh`, also with the rollout paused and resumed without end, and rollouts over agents and stores of c4d8218 and 1d217ea, and back. Nothing broke.
 By reading: a leader that dies between the save and the second answer leaves a handover that its successor does not check again, so [M2](bug-m2-orphaned-hook.md)'s gap is a round trip longer, and a reboot in it still passes for the patch's.
 A host that is busy each time it is asked, but never for 10 s, stays `draining`. A lying host could do that before.
+
+**Second reader, of the runs' ids.** Saw `m15_a_host_that_rebooted_…` fail without them. Its changed assertion still demands that the last run due is the host's, and now also counts the others.

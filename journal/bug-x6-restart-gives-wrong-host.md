@@ -72,3 +72,5 @@ An agent starts with a damaged `escorted`, and so does that of b335acc. Only rea
 
 **Still open, for an escaped guest.** QEMU writes to the domain's log too. With a forged line there, a destroyed guest and a dead proxy, the caller heard of a success (`known_issue_x6_…`).
 That harms only that guest, which Nova takes for moved in any case if it ends in libvirt's own move. Nothing else says why a transient domain has ended, and without the log a real success is reported as a failure.
+
+**Second reader, of dropping the spare.** Saw its test fail without that. By reading, a spare is made only once its move has completed, so no move under way is forgotten.
