@@ -18,3 +18,5 @@ The pause has one read of `/proc/meminfo`. An error in any memory of the host, b
 **Second reader.** Ran `w1-unreadable.sh` again, which held, and added the test of what is still open.
 The gap opens at the last look, just before the pause, and not at the commit: a page that was poisoned in the pause of a forced postcopy lost the VM too.
 That is now closed, by the check at the commit. `w1_a_memory_error_in_the_pause_…` fails without it. It shows the engine a `/proc/meminfo` of its own: a test that really poisoned a page there died of its own `SIGBUS`, since it is also the VMM.
+
+**Second reader, of that check.** It was only read. It refuses at the one point at which the guard's marker can, which the model check covers, and only an agent's first commit after its own pause.
