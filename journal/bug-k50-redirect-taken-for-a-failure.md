@@ -8,3 +8,5 @@ It read only the agents' records, and an agent calls whoever cancels a move an o
 **Fix.** The test excuses a move only if both records say that it was cancelled and the VM stayed, and the controller's says that it redirected it. Its workload and limits are unchanged, and decant was not at fault.
 
 **Test.** None of its own. In 28 runs on a busy machine, four had such a move, and so would have failed before. All 28 passed.
+
+**Second reader.** The excuse is strict enough. But the test held the history's lock while it asked the controller, and a retry of that call would have hung it. It now works on a copy.

@@ -88,9 +88,10 @@ fn check(guests: &mut [Guest]) -> Result<()> {
 /// Every move that the planner did not take back must have completed, and by libvirt's own
 /// migration only where it had to.
 fn count_moves(rig: &Rig, guests: &[Guest], report: &mut Report) -> Result<()> {
-    let history = rig.testbed.log.read();
     for Domain { name, kind, .. } in guests.iter().map(|guest| &guest.domain) {
-        for attempt in history.vms.get(name).into_iter().flat_map(|vm| &vm.attempts) {
+        // A copy, since a call to the controller may need the history's lock.
+        let attempts = rig.testbed.log.read().vms.get(name).map(|vm| vm.attempts.clone());
+        for attempt in attempts.iter().flatten() {
             let migration = attempt.view();
             let has_completed = attempt.views().any(|view| view.phase == Phase::Completed);
             ensure!(migration.engine == kind.engine(), "{name} went by {:?}", migration.engine);
