@@ -120,13 +120,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM could not be opened never gave up.
 - [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
 - [K33](bug-k33-dead-hosts-vms-running.md). A dead host's VMs were listed as `running` until it was removed.
-- [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock is set back, an agent forgets its newest moves first.
+- [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock was set back, an agent forgot its newest moves first.
 - [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
 - [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life. *Open.*
 - [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*
 - [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
-- [K41](bug-k41-ram-file-kept-open.md). A QEMU that is taken over during its launch can keep its RAM file open. *Open.*
+- [K41](bug-k41-ram-file-kept-open.md). A QEMU that was taken over during its launch could keep its RAM file open. *Open.*
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
 - [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova.
 - [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
@@ -170,7 +170,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
-- [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move is called blocked for a moment.
+- [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move was called blocked for a moment.
 - [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
@@ -180,7 +180,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
-- [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook is taken for the hook's. *Open.*
+- [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook was taken for the hook's. *Open.*
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
@@ -225,4 +225,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
 - [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
-- [Y5](bug-y5-thread-cannot-start.md). A thread that cannot start aborts the agent. *Open.*
+- [Y5](bug-y5-thread-cannot-start.md). A thread that could not start aborted the agent. *Open.*

@@ -1,4 +1,4 @@
-# E26. A drain just after a move is called blocked for a moment
+# E26. A drain just after a move was called blocked for a moment
 
 **Showed.** `started-on-drained.sh` failed now and then, and was [made to wait](loosened-tests.md#the-last-changes). On two hosts, `host drain` of the host that a domain had just come to
 exited with 3 in 12 tries of 12: "host `b` has a copy of it already. Mend that, or add a host". Nothing needed mending, and each time the host was drained by itself within 1.5 s.

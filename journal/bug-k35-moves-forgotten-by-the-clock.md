@@ -1,4 +1,4 @@
-# K35. After its clock is set back, an agent forgets its newest moves first
+# K35. After its clock was set back, an agent forgot its newest moves first
 
 **Showed.** From the code, and then with 64 records that were dated a day ahead: the move that had just ended was the one forgotten.
 

@@ -1,4 +1,4 @@
-# K41. A QEMU that is taken over during its launch can keep its RAM file open
+# K41. A QEMU that was taken over during its launch could keep its RAM file open
 
 **Showed.** From the code, and then with an argument that opens the file in place of a hostile image. QEMU could then resize the file, or hold its lock against the agent.
 

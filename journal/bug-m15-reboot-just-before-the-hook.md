@@ -1,4 +1,4 @@
-# M15. A reboot just before the hook is taken for the hook's
+# M15. A reboot just before the hook was taken for the hook's
 
 **Showed.** The outsider's `all`, seed 2327552. An operator rebooted a drained host, uncordoned it and began a rollout, all within 2 s. The host was handed over at once, and its hook ended.
 A quarter of a second after the handover it was sent three VMs, and then the hook's reboot came. They were still in precopy; any that had been committed would have died.

@@ -60,7 +60,7 @@ A restarted agent still knows the engine's latest moves: with it and the proxy k
 The same held for an engine's move that fitted between two polls. The proxy now knows which domains a caller is polling, and keeps such a move as a *spare* job, which is in the notes too.
 While libvirtd lives, its answer is passed on and the spare is dropped, so the spare cannot be taken for a later move.
 That costs a caller that polled, and then stopped, up to 30 s of failed calls at libvirtd's next restart. The notes gain the optional field `completed`.
-`last-poll.py libvirt proxy` and `libvirt libvirtd` failed before, as did the two `x6_libvirtd_dies_` tests. A caller that has never polled the domain is not kept.
+`last-poll.py libvirt proxy` and `libvirt libvirtd` failed before, as did the two `x6_libvirtd_dies_…` tests. A caller that has never polled the domain is not kept.
 
 **A success that nobody had heard of.** An escort's record went before its answer did, so after the agent's death the next one said that the move had failed. The agent now first notes the move in `state_dir/escorted`, which has the last 1,024.
 And with libvirt's reply lost, the agent reported a failure if the destination's libvirtd did not answer, or no longer had the guest. It now goes by libvirt's log of the domain, if that says that this migration ended the source's copy.

@@ -1,4 +1,4 @@
-# Y5. A thread that cannot start aborts the agent
+# Y5. A thread that could not start aborted the agent
 
 **Showed.** From the code, then with `clone` refused by a seccomp filter, and under a real `RLIMIT_NPROC`. An abort fails every precopy of the host, and its postcopies wait for the next agent.
 The controller aborted likewise at its next write to the store, and the proxy cut off a caller who might be waiting for a committed move.

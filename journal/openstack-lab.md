@@ -15,7 +15,7 @@
 ## What it found
 
 - **Nova's XML needed two more entries** in the engine's list: `<interface type='ethernet'>` and virtio video. Until it had both, the proxy left the move to libvirt, and said why.
-- **A controller that only watched cancelled the first move that reached the engine,** 2 ms after the destination had begun. That is [the bug found by reading](proxy.md#a-bug-found-by-reading); this build did not have the fix yet.
+- **A controller that only watched cancelled the first move that reached the engine,** 2 ms after the destination had begun. That is [the bug found by reading](proxy.md#two-bugs); this build did not have the fix yet.
 - **After a migration ends in `error`, the server cannot be moved to that host again,** under either mover. Nova has not rolled back, so the port keeps its binding there,
   and the next request fails with "No valid host". We first reused such servers, and lost the postcopy rows of a run to it. Now each kill has a server of its own.
 - **The source's agent counts no remote faults;** the destination does. The first run reported 0 for a postcopy of 2.5 s. The report now takes the controller's record, which has both.

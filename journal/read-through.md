@@ -104,4 +104,4 @@ The draw was easy: about half were one line on a plain type, field or method, an
 ## Left as it is
 
 - The clients for one server and for several each have a two-line `get` and `post`. Sharing them takes a trait that is longer.
-- "Fence" has two meanings, both in published formats. [ARCHITECTURE.md](../ARCHITECTURE.md#words) gives both.
+- "Fence" has two meanings, both in published formats. [ARCHITECTURE.md](../ARCHITECTURE.md#qemus-words-and-ours) gives both.
