@@ -2,11 +2,12 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use decant_api::Postcopy;
 use decant_api::agent::Outgoing;
+use decant_core::timeout::BEFORE_COMMIT;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination;
 use decant_protocol::handshake::{Format, Lane, RegionSize, Reply, ZeroPages};
@@ -15,7 +16,7 @@ use decant_protocol::{Round, StreamId};
 
 use crate::guest::{Backing, PAGES};
 use crate::nonsense::{false_destination, join};
-use crate::pair::{Pair, loopback, until};
+use crate::pair::{Pair, in_time, loopback, until};
 use crate::peer::{Peer, label};
 use crate::wiretap::Fate;
 
@@ -48,10 +49,11 @@ fn list_of_zeros(empty: Vec<u8>, count: usize, item_bytes: usize) -> Vec<u8> {
     body
 }
 
+/// Says whether it came. `has_arrivals` turns true once a handover has lasted a moment.
 fn await_pong(peer: &mut Peer) -> bool {
-    let pong = message::encode(&ToSource::Pong { has_arrivals: false });
+    let pongs = [false, true].map(|has_arrivals| message::encode(&ToSource::Pong { has_arrivals }));
     peer.tell(&ToDestination::Ping);
-    std::iter::from_fn(|| peer.listen()).any(|(_, body)| body == pong)
+    std::iter::from_fn(|| peer.listen()).any(|(_, body)| pongs.contains(&body))
 }
 
 /// Y3. `MoveControl` lifts the limit of 1 MiB on any connection, which must not keep its buffer.
@@ -217,19 +219,25 @@ fn a_large_message_that_is_no_device_state_is_not_decoded() {
 /// Y3. Each is held twice for a moment: as its frame, and decoded.
 #[test]
 fn device_states_take_twice_the_size_of_one() {
-    let pair = Pair::with_pages(Postcopy::Auto, PAGES);
     let body = message::encode(&ToDestination::State(vec![1; 64 * MIB]));
-    let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
-    // This resets the peak.
-    fs::write("/proc/self/clear_refs", "5").unwrap();
-    let (header, before) = (header.seal(&body), mib("VmHWM:"));
-    let _into = pair.receive();
-    let mut control = join(&pair, Lane::Control);
-    control.tell(&ToDestination::State(b"registers".to_vec()));
-    for _ in 0..4 {
-        control.write(&header);
-        control.write(&body);
-    }
-    let growth = mib("VmHWM:").saturating_sub(before);
-    assert!(growth < 180, "states of 64 MiB took {growth} MiB");
+    // With no commit, the move times out, and the destination hangs up as long again after that.
+    let has_read_all = in_time(2 * BEFORE_COMMIT, || {
+        let pair = Pair::with_pages(Postcopy::Auto, PAGES);
+        let header = decant_protocol::frame::Header::plain(Kind::Message, label(&pair.attempt));
+        // This resets the peak.
+        fs::write("/proc/self/clear_refs", "5").unwrap();
+        let (header, before) = (header.seal(&body), mib("VmHWM:"));
+        let (began, _into) = (Instant::now(), pair.receive());
+        let mut control = join(&pair, Lane::Control);
+        control.tell(&ToDestination::State(b"registers".to_vec()));
+        for _ in 0..4 {
+            control.write(&header);
+            control.write(&body);
+        }
+        let has_read_all = await_pong(&mut control);
+        let growth = mib("VmHWM:").saturating_sub(before);
+        assert!(growth < 180, "states of 64 MiB took {growth} MiB");
+        (began, has_read_all)
+    });
+    assert!(has_read_all, "the destination hung up");
 }
