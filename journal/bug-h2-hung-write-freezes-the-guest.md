@@ -10,7 +10,7 @@
 
 **Test.** `a_hung_flush_is_waited_for_before_the_pause_while_qemu_runs_on`, `a_hung_request_to_linux_aio_is_waited_for_without_a_drain`, and `host/h11-reader-freezes-writer.sh` for the engine's call.
 
-**Still open.** With Linux AIO or io_uring, one request that hangs while others on its queue complete is not seen, nor is one on SATA or IDE: QEMU shows no more. Nor is a request that begins to hang after the check (`known_issue_h2_…`). The fallback is checked only as it starts, and only in `/proc`, since QEMU decides when to pause.
+**Still open.** With Linux AIO or io_uring, one request that hangs while others on its queue complete is not seen (`known_issue_h2_…` in `vmm/src/qemu/virtqueues.rs`), nor is one on SATA or IDE: QEMU shows no more. Nor is a request that begins to hang after the check (`known_issue_h2_…`). The fallback is checked only as it starts, and only in `/proc`, since QEMU decides when to pause.
 
 No fix is possible from outside a stock QEMU that opens its images itself, as a domain's does. The pause itself must flush the disks once the vCPUs have stopped, so there is always a request that begins after any check, and holding the guest's own requests back would not help.
 QEMU waits for it with its big lock held, which a vCPU needs in order to start, and so does every monitor command but four: in 10.0, `query-qmp-schema` allows only `migrate-recover`, `migrate-pause`, `yank` and `query-yank` out of band, and none of them ends a request to a file.

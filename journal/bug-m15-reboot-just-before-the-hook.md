@@ -22,6 +22,6 @@ The controller sees just the same of a hook that reboots its host and waits for 
 Each handover now draws its own id, and its record withdraws that host's unstarted ones. `m15_a_host_that_rebooted_…` and `m15_a_run_withdraws_…` fail without that.
 Ran `soak-rollouts.sh`, also with the rollout paused and resumed without end, and rollouts over agents and stores of c4d8218 and 1d217ea, and back. Nothing broke.
 By reading: a leader that dies between the save and the second answer leaves a handover that its successor does not check again, so [M2](bug-m2-orphaned-hook.md)'s gap is a round trip longer, and a reboot in it still passes for the patch's.
-A host that is busy each time it is asked, but never for 10 s, stays `draining`. A lying host could do that before.
+A host that is busy each time it is asked, but never for 10 s, stays `draining`. A lying host could do that before. `known_issue_m15_a_handover_…` and `known_issue_m15_a_host_that_is_busy_…` show these two.
 
 **Second reader, of the runs' ids.** Saw `m15_a_host_that_rebooted_…` fail without them. Its changed assertion still demands that the last run due is the host's, and now also counts the others.

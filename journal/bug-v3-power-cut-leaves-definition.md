@@ -37,7 +37,7 @@ That costs one system call in the pause, and no `fsync`. `power-cut-leaves-arriv
 The fallback had the same fault with no power cut: after a failed move it removed, or replaced, any definition that was newer than the move. It now takes one that appears while libvirt's job awaits Finish for the host's own,
 and leaves one that is newer than Finish. `libvirt/defined-on-destination.sh` failed before.
 
-**What is left.** In doubt the definition stays, without autostart: if the power goes between the define and the mark, if the fallback's agent was down at Finish, or if `/etc` has no extended attributes.
+**What is left.** In doubt the definition stays, without autostart: if the power goes between the define and the mark, if the fallback's agent was down at Finish, or if `/etc` has no extended attributes. `domains/unmarked-definition.sh` shows each.
 
 **Second reader.** The scripts above were run three times each. The mark is an attribute of the file, so it is in no XML, and an edit ends it. By reading: a move turns autostart on only once the guest has run, so a definition that stays starts nothing at a boot.
 

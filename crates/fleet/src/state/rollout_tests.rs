@@ -179,6 +179,40 @@ fn known_issue_m15_a_host_that_something_else_reboots_during_its_hook_stays_clos
     assert_eq!(stage(&script), Stage::Returning, "another reboot was taken for the hook's");
 }
 
+/// The store does not say whether the second check was made.
+#[test]
+#[should_panic(expected = "a reboot from before any hook was taken for the patch's")]
+fn known_issue_m15_a_handover_is_checked_again_though_its_leader_dies_just_after_saving_it() {
+    let (mut script, _) = dies_before_its_hook();
+    script.reboots("b");
+    script.step();
+    let why = "a reboot from before any hook was taken for the patch's";
+    assert_ne!(stage(&script), Stage::Patched, "{why}");
+}
+
+/// `b` is busy whenever it is asked for a fresh report, and idle a second later.
+#[test]
+#[should_panic(expected = "it has kept its turn for an hour")]
+fn known_issue_m15_a_host_that_is_busy_whenever_it_is_asked_loses_its_turn() {
+    let mut script = Script::new();
+    start(&mut script, "b").unwrap();
+    let reports = |script: &mut Script, busy| {
+        let mut report = script.report("b", None, None);
+        report.watermark.busy = busy;
+        script.fleet.handle_report(report);
+    };
+    let keeps_turn = |_| {
+        script.now_ms += 1000;
+        reports(&mut script, 0);
+        let orders = unanswered(&mut script);
+        let [refresh @ Order::Refresh { .. }] = &orders[..] else { return false };
+        reports(&mut script, 1);
+        script.fleet.finished(refresh, None);
+        unanswered(&mut script).is_empty() && stage(&script) == Stage::Draining
+    };
+    assert!(!(0..3600).all(keeps_turn), "it has kept its turn for an hour");
+}
+
 #[test]
 fn the_end_of_an_earlier_rollouts_hook_does_not_count() {
     let mut script = patching();

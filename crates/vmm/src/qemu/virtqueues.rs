@@ -40,3 +40,37 @@ pub fn await_completions(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Checks one queue, on which a request hangs and so many others complete between two looks.
+    fn check_hung_request(others: u64, timeout: Duration) -> Result<(), Error> {
+        let used = Cell::new(0);
+        let qmp = |command: &str, _| {
+            Ok(match command {
+                "x-query-virtio" => json!([{ "name": "virtio-blk", "path": "/disk" }]),
+                "x-query-virtio-status" => json!({ "num-vqs": 1 }),
+                _ => json!({ "inuse": 1, "used-idx": used.replace(used.get() + others) }),
+            })
+        };
+        await_completions(qmp, timeout)
+    }
+
+    #[test]
+    fn a_hung_request_on_a_quiet_queue_is_seen() {
+        let error = check_hung_request(0, Duration::ZERO).unwrap_err();
+        assert!(error.to_string().contains("does not finish"), "{error}");
+    }
+
+    /// The counters do not say which request has completed.
+    #[test]
+    #[should_panic(expected = "the hung request is missed")]
+    fn known_issue_h2_a_hung_request_is_seen_while_others_on_its_queue_complete() {
+        let outcome = check_hung_request(1, Duration::from_secs(600));
+        assert!(outcome.is_err(), "the hung request is missed");
+    }
+}
