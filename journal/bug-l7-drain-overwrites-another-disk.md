@@ -19,8 +19,14 @@ libvirt logs a failed QEMU's end before QEMU has closed its images. So the agent
 Nothing tells whether a device has been written, short of reading it whole as the domain leaves, and a host is rebooted then. So a device must now be blank, or named by a definition of the domain, which replaces the 15 s and the hash.
 It costs this: a domain comes back to a device, or retries a copy that has written to one, only once the operator has zeroed it or defined the domain there. A retry to a file may be refused if the agent was down as the move failed.
 `libvirt/local-disk-written-at-once.sh failed` and `device` failed before. They replace `known_issue_l7_…`.
-A file counts as the domain's for as long as libvirt has the domain, and a writer that sets its modification time back is not noticed.
-libvirt logs that end before QEMU has closed its images, and nothing on the host says who made a write, so a stricter rule would refuse the retry of any failed move.
+
+**An older time.** A file that was copied in with its own time, as by `cp -p`, passed for the domain's while the claim was not sealed. A time before the claim's now ends the claim (`l7_an_older_file_…`).
+So a domain's own file is refused if the clock was set back that far meanwhile, or if the file had a time in the future.
+
+**Still open.** A file counts as the domain's for as long as libvirt has the domain. A file's times do not say who wrote, and QEMU writes until it has closed its images, so a stricter rule would refuse the retry of any failed move.
+Nor is a writer noticed that sets the modification time back to one at which the domain had the file. The two tests `known_issue_l7_…` show these.
+The change time was tried in place of the modification time. It notices the second case, but not the first. And it also moves with a `chown`, such as libvirt's after QEMU's end, so a domain could not come back to its own disk
+(`local-disk-written-unseen.sh down` and `l7_a_claim_outlasts_a_change_of_owner_but_no_write` failed). That was undone.
 
 **Second reader, of the seal.** A write between a power cut and the agent's start was overwritten (`local-disk-written-unseen.sh power-cut`). With no end in the log, a file must now be older than the boot.
 The 5 s were also granted after a QEMU that had ended already, and no longer are.

@@ -57,9 +57,14 @@ impl Claim {
     /// Nobody may have looked since the domain went, as while the agent was down. Then libvirt's log
     /// tells until when a write can have been the domain's.
     fn is_current(&self, place: &Stat, now: u64) -> bool {
+        !place.is_device() && self.covers(now, last_write_by)
+    }
+
+    fn covers(&self, now: u64, last_write_by: impl Fn(&str) -> io::Result<SystemTime>) -> bool {
         let name = match (self.sealed, &self.origin) {
-            _ if place.is_device() => return false,
             (Some(then), _) => return then == now,
+            // QEMU never sets the time back, but `cp -p` does.
+            (None, Some((_, then))) if now < *then => return false,
             (None, Some((name, then))) if *then != now => name,
             (None, _) => return true,
         };
@@ -293,7 +298,7 @@ fn backing_of(storage: &Storage, image: &Path) -> io::Result<Option<PathBuf>> {
     Ok(name())
 }
 
-/// The place's modification time.
+/// The place's modification time. Its change time also moves when libvirt gives it back to its owner.
 fn fingerprint(storage: &Storage, path: &Path) -> io::Result<u64> {
     Ok(storage.cached_stat(find_image(storage, path)?.0)?.modified)
 }
@@ -367,5 +372,77 @@ mod tests {
         }
         assert_eq!(after("failed"), Some(true));
         assert_eq!(after("migrated\n3: starting up libvirt"), None);
+    }
+
+    /// A file that was last written long ago, and a domain's claim to it.
+    struct Place(tempfile::NamedTempFile, Claim);
+
+    impl Place {
+        fn claimed() -> Self {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let (path, place, uuid) = (file.path().into(), String::new(), String::new());
+            let mut it = Self(file, Claim { path, place, uuid, sealed: None, origin: None });
+            it.write(Some(1000));
+            it.1.origin = Some(("web".into(), it.fingerprint()));
+            it
+        }
+
+        fn sealed() -> Self {
+            let mut it = Self::claimed();
+            it.1.sealed = Some(it.fingerprint());
+            it
+        }
+
+        fn fingerprint(&self) -> u64 {
+            fingerprint(&Storage::spawn().unwrap(), self.0.path()).unwrap()
+        }
+
+        /// Perhaps sets the modification time afterwards, in seconds.
+        fn write(&self, time: Option<u64>) {
+            self.0.as_file().write_all(b"data").unwrap();
+            if let Some(time) = time {
+                self.0.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(time)).unwrap();
+            }
+        }
+
+        /// If libvirt has had the domain until now.
+        fn may_be_overwritten(&self) -> bool {
+            self.1.covers(self.fingerprint(), |_| Ok(SystemTime::now()))
+        }
+    }
+
+    #[test]
+    fn l7_a_claim_outlasts_a_change_of_owner_but_no_write() {
+        let place = Place::sealed();
+        std::os::unix::fs::chown(&place.0, Some(place.0.path().metadata().unwrap().uid()), None)
+            .unwrap();
+        assert!(place.may_be_overwritten());
+        place.write(None);
+        assert!(!place.may_be_overwritten());
+    }
+
+    #[test]
+    fn l7_an_older_file_that_is_copied_in_with_its_time_is_not_the_domains() {
+        let place = Place::claimed();
+        place.write(Some(1001));
+        assert!(place.may_be_overwritten());
+        place.write(Some(999));
+        assert!(!place.may_be_overwritten());
+    }
+
+    #[test]
+    #[should_panic(expected = "another's write passes for the domain's")]
+    fn known_issue_l7_a_write_while_libvirt_has_the_domain_is_overwritten() {
+        let place = Place::claimed();
+        place.write(None);
+        assert!(!place.may_be_overwritten(), "another's write passes for the domain's");
+    }
+
+    #[test]
+    #[should_panic(expected = "the write is not noticed")]
+    fn known_issue_l7_a_write_that_puts_the_old_time_back_is_overwritten() {
+        let place = Place::sealed();
+        place.write(Some(1000));
+        assert!(!place.may_be_overwritten(), "the write is not noticed");
     }
 }
