@@ -29,12 +29,20 @@ The destination now looks through its processes' descriptors, and takes no lock 
 **Still open.** If all three are old, no code of this release runs, so no fix is possible (`l6-old-peer.sh OLD a b c`).
 With an old source or controller, a third host's lock on the destination's file still passes (`l6-neighbours-lock.sh OLD remote`). A lock does not say whose it is, so only refusing every move from an old host would close that.
 
+**A mount that changes after the proof.** For decant's own QEMUs, the destination now holds the proven files open, and fails the move unless the QEMU that it launches has those very files. That QEMU is given descriptors, and opens no path later.
+It costs a few `stat` calls, and a mount stays busy for up to 300 s if the controller goes away between the two steps.
+`host/l6-mount-changes.sh` failed before, and `l6_a_mount_that_changes_between_the_proof_and_the_launch_is_noticed` tests the comparison.
+
+**Still open for a domain** (`libvirt/mount-changes.sh`). The engine has a like comparison for the time of libvirt's Prepare, and a mount from the `prepare` hook was refused. But libvirt sets `auto-read-only`, so a waiting QEMU has its disks open only for reading,
+and opens their paths again as it takes them over. With a file mounted just before the pause, the move completed onto that file. So no comparison before the pause can close this, and it was not extended back to the proof.
+A comparison after the takeover was not tried: it would have to undo a handover in which QEMU has already opened the wrong image for writing.
+
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
 That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.
 `libvirt/dry-run-asks.sh storage` and `l6_a_dry_run_says_that_it_does_not_know_…` show it.
 
-**Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason. A mount that changes between the proof and QEMU's open is not noticed; that was read, not run.
+**Second reader.** A domain with an identical base image or ISO on each host could not move at all, though that is safe. Those are now compared by SHA-256 (`libvirt/local-base-image.sh`). `other-disk.sh` passed whatever kept the guest at home, and now checks the reason.
 
 **Third reader.** `other-disk.sh` is stricter than it was, and `proxy/other-disk.py` is the same without its new argument.
 

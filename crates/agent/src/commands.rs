@@ -306,13 +306,16 @@ impl Agent {
         if attempt.vm.vmm == LIBVIRT {
             return self.incoming_fallback(attempt, None);
         }
-        let attempt = &self.with_verified_disks(attempt)?;
+        let (ref attempt, proven) = self.with_verified_disks(attempt)?;
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
             inventory.admit_incoming(attempt, launcher.kind(), space_mib)
         })?;
         host.note(attempt).map_err(internal)?;
         self.launch(host, launcher, entry.clone(), |guest| {
+            if let Some(proven) = proven {
+                proven.check_opened_by(guest.vmm.attachment().pid).map_err(disks::refusal)?;
+            }
             self.fresh_host().save(entry).map_err(internal)?;
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
             Ok(self.follow(name, Arc::new(moving)))

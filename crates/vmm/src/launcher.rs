@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attach::Client;
 use crate::cgroup::Cgroups;
+use crate::disks::Proven;
 use crate::qemu::Qemu;
 use crate::storage::Storage;
 use crate::{Error, Installation, Process, Vmm};
@@ -87,13 +88,17 @@ impl Launcher {
         &self,
         settings: &serde_json::Value,
         images: &[Image],
-    ) -> Result<(), String> {
+    ) -> Result<Proven, String> {
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        self.kind().images(settings)?.iter().try_for_each(|path| {
-            let image = images.iter().find(|it| it.path == *path);
+        let prove = |path: PathBuf| {
+            let image = images.iter().find(|it| it.path == path);
             let image = image.ok_or_else(|| format!("`{}` was not marked", path.display()))?;
-            crate::disks::verify(&storage, path, &image.expected, self.vouched_directories())
-        })
+            crate::disks::verify(&storage, &path, &image.expected, self.vouched_directories())
+                .map(|stat| (path, stat))
+        };
+        let images =
+            self.kind().images(settings)?.into_iter().map(prove).collect::<Result<_, _>>()?;
+        Ok(Proven { storage, images })
     }
 
     /// As [`Self::verify_disks`], if the source or the controller is too old to have them marked.
@@ -103,11 +108,13 @@ impl Launcher {
         name: &str,
         settings: &serde_json::Value,
         in_use: &[PathBuf],
-    ) -> Result<(), String> {
-        let Self::Qemu(_) = self else { return Ok(()) };
+    ) -> Result<Option<Proven>, String> {
+        let Self::Qemu(_) = self else { return Ok(None) };
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let images = crate::qemu::images(settings)?;
-        crate::disks::verify_unmarked(&storage, name, images, in_use, self.vouched_directories())
+        let vouched = self.vouched_directories();
+        let images = crate::disks::verify_unmarked(&storage, name, images, in_use, vouched)?;
+        Ok(Some(Proven { storage, images }))
     }
 
     fn vouched_directories(&self) -> &[PathBuf] {

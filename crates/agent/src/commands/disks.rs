@@ -9,7 +9,7 @@ use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain};
 use decant_api::disks::{Image, REFUSAL};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_libvirt::disks::Disk;
-use decant_vmm::disks::Marks;
+use decant_vmm::disks::{Marks, Proven};
 use decant_vmm::libvirt::{DiskPlan, Libvirt, Purpose};
 use parking_lot::Mutex;
 
@@ -32,6 +32,8 @@ pub struct Pending {
     marked: Mutex<BTreeMap<String, Marked>>,
     /// For which attempt each VM's disks were verified, by name. Its settings may have gained backing files.
     completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
+    /// The files that were proven for each attempt, and when, until its VMM is launched. Not a domain's.
+    proven: Mutex<BTreeMap<MigrationId, (Instant, Proven)>>,
     /// When the disks of each domain that is not announced yet were verified, by its UUID.
     verified: Mutex<BTreeMap<String, Instant>>,
     /// The marks of dry runs, and when they were made. A move's own are not disturbed.
@@ -105,7 +107,9 @@ impl Agent {
         self.check_incoming(attempt)?;
         let settings = decant_vmm::with_backing(&attempt.vm.settings, images);
         let vm = VmSpec { settings, ..attempt.vm.clone() };
-        self.verify_images(&vm, images)?;
+        if let Some(proven) = self.verify_images(&vm, images)? {
+            let _earlier = self.disks.proven.lock().insert(attempt.id, (Instant::now(), proven));
+        }
         self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
         Ok(())
     }
@@ -118,10 +122,14 @@ impl Agent {
 
     /// The attempt, with the backing files that were verified for it. If none were, as with a source or
     /// a controller of an earlier release, this host has to make sure of the disks by itself.
-    pub(super) fn with_verified_disks(&self, attempt: &Attempt) -> Result<Attempt, Problem> {
+    pub(super) fn with_verified_disks(
+        &self,
+        attempt: &Attempt,
+    ) -> Result<(Attempt, Option<Proven>), Problem> {
+        let mut proven = self.disks.proven.lock().remove(&attempt.id).map(|it| it.1);
         let completed = self.disks.completed.lock().remove(&attempt.vm.name);
         if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id) {
-            return Ok(Attempt { vm, ..attempt.clone() });
+            return Ok((Attempt { vm, ..attempt.clone() }, proven));
         }
         if attempt.vm.may_have_disks() {
             let launcher = self.launcher(&attempt.vm)?;
@@ -132,11 +140,11 @@ impl Agent {
                 others.flat_map(|it| it.kind.images(&it.spec.settings).unwrap_or_default());
             let in_use = Vec::from_iter(in_use);
             drop(host);
-            launcher
+            proven = launcher
                 .verify_unmarked_disks(&attempt.vm.name, &attempt.vm.settings, &in_use)
                 .map_err(refusal)?;
         }
-        Ok(attempt.clone())
+        Ok((attempt.clone(), proven))
     }
 
     /// Fails if a domain has a file or a device for a disk, and nobody has had it verified.
@@ -151,12 +159,18 @@ impl Agent {
         }
     }
 
-    pub(super) fn verify_images(&self, vm: &VmSpec, images: &[Image]) -> Result<(), Problem> {
+    pub(super) fn verify_images(
+        &self,
+        vm: &VmSpec,
+        images: &[Image],
+    ) -> Result<Option<Proven>, Problem> {
         self.disks.verified.lock().extend(vm.domain().map(|it| (it.uuid, Instant::now())));
         match vm.vmm == LIBVIRT {
-            _ if images.is_empty() => Ok(()),
-            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move),
-            false => self.launcher(vm)?.verify_disks(&vm.settings, images),
+            _ if images.is_empty() => Ok(None),
+            true => {
+                self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move).map(|()| None)
+            }
+            false => self.launcher(vm)?.verify_disks(&vm.settings, images).map(Some),
         }
         .map_err(refusal)
     }
@@ -167,8 +181,9 @@ impl Agent {
         vm.domain().and_then(|it| self.disks.verified.lock().remove(&it.uuid));
     }
 
-    /// Removes the marks of dry runs whose controller never came back.
+    /// Removes the marks of dry runs, and closes the proven files, if their controller never came back.
     pub(super) fn expire_marks(&self) {
+        self.disks.proven.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
         self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
     }
 

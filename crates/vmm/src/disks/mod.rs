@@ -4,7 +4,7 @@ mod device;
 pub(crate) mod handover;
 mod proof;
 
-pub use self::proof::Marks;
+pub use self::proof::{Marks, Proven};
 pub(crate) use self::proof::{
     READ_TIMEOUT, can_grow_on_fuse, find_image, is_unlocked, is_within, place_id, verify,
     verify_unmarked,

@@ -95,6 +95,16 @@ impl Marks {
 
     /// Also says whether the VM may write to it.
     fn check_open(&self, real: &Path, image: &Stat) -> io::Result<bool> {
+        self.find_open(real, image)?.ok_or_else(|| {
+            io::Error::other(
+                "it has been replaced, and the VM still has the old file open; \
+                 put that back, or restart the VM",
+            )
+        })
+    }
+
+    /// Whether the VM may write to an image, if it has that open.
+    fn find_open(&self, real: &Path, image: &Stat) -> io::Result<Option<bool>> {
         let (mut files, mut is_open) = (open_files(self.pid)?, false);
         files.sort_by_key(|(_, path)| path != real);
         for (fd, path) in files {
@@ -106,29 +116,42 @@ impl Marks {
                 // The link's mode is the descriptor's.
                 let link = fs::symlink_metadata(format!("/proc/{}/fd/{fd}", self.pid));
                 if !link.is_ok_and(|it| it.permissions().readonly()) {
-                    return Ok(true);
+                    return Ok(Some(true));
                 }
                 is_open = true;
             }
         }
-        if is_open {
-            return Ok(false);
-        }
-        Err(io::Error::other(
-            "it has been replaced, and the VM still has the old file open; \
-             put that back, or restart the VM",
-        ))
+        Ok(is_open.then_some(false))
     }
 }
 
-/// On the destination: fails unless the image at `path` is the source's.
+/// The files that a destination has proven. They are held open, so that no other gets their numbers.
+pub struct Proven {
+    pub(crate) storage: Storage,
+    pub(crate) images: Vec<(PathBuf, Stat)>,
+}
+
+impl Proven {
+    /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
+    pub fn check_opened_by(self, pid: i32) -> Result<(), String> {
+        let marks = Marks { storage: self.storage, pid };
+        let other = "has changed since it was proven; mount the same storage there, and try again";
+        self.images.iter().try_for_each(|(path, image)| {
+            explain(path, marks.find_open(path, image).map(|it| it.is_none().then(|| other.into())))
+        })
+    }
+}
+
+/// On the destination: fails unless the image at `path` is the source's. Gives the file that it proved.
 pub(crate) fn verify(
     storage: &Storage,
     path: &Path,
     expected: &Expected,
     vouched: &[PathBuf],
-) -> Result<(), String> {
-    explain(path, compare(storage, path, expected, is_within(path, vouched)))
+) -> Result<Stat, String> {
+    let mut image = find_image(storage, path).map_err(|error| unusable(path, &error))?;
+    let difference = compare(storage, path, &mut image, expected, is_within(path, vouched));
+    explain(path, difference).map(|()| image.1)
 }
 
 /// On a domain's destination, once [`verify`] has passed: whether the VM writes to
@@ -165,9 +188,9 @@ pub(crate) fn verify_unmarked(
     mut images: Vec<(PathBuf, bool)>,
     in_use: &[PathBuf],
     vouched: &[PathBuf],
-) -> Result<(), String> {
+) -> Result<Vec<(PathBuf, Stat)>, String> {
     images.sort_by_key(|(_, is_written)| !is_written);
-    let mut shared_mounts = Vec::new();
+    let mut proven = Vec::<(PathBuf, Stat)>::new();
     images.iter().try_for_each(|(path, is_written)| {
         let check = |(file, stat): (Handle, Stat)| {
             let byte = if *is_written { WRITES } else { READS };
@@ -175,7 +198,7 @@ pub(crate) fn verify_unmarked(
             // The lock may be another VM's, on a copy. Any number of VMs may read one.
             let may_be_shared = match is_written {
                 true => !in_use.contains(path) && !has_other_writer(storage, &stat, name)?,
-                false => shared_mounts.contains(&stat.mount),
+                false => proven.iter().any(|it| it.1.mount == stat.mount),
             };
             let is_locked = lock.is_ok_and(|it| it != Locked::No) && may_be_shared;
             if !is_locked && !is_within(path, vouched) {
@@ -184,11 +207,12 @@ pub(crate) fn verify_unmarked(
                      it; upgrade decant on the source and the controllers, or, {VOUCH}"
                 )));
             }
-            shared_mounts.push(stat.mount);
+            proven.push((path.clone(), stat));
             if *is_written { why_miss_growth(storage, file, &stat) } else { Ok(None) }
         };
         explain(path, find_image(storage, path).and_then(check))
-    })
+    })?;
+    Ok(proven)
 }
 
 fn explain(path: &Path, difference: io::Result<Option<String>>) -> Result<(), String> {
@@ -196,18 +220,23 @@ fn explain(path: &Path, difference: io::Result<Option<String>>) -> Result<(), St
     match difference {
         Ok(None) => Ok(()),
         Ok(Some(difference)) => Err(format!("`{shown}` {difference}")),
-        Err(error) => Err(format!("cannot use `{shown}`: {error}")),
+        Err(error) => Err(unusable(path, &error)),
     }
 }
 
-/// Says what is wrong, if anything is.
+fn unusable(path: &Path, error: &io::Error) -> String {
+    format!("cannot use `{}`: {error}", path.display())
+}
+
+/// Says what is wrong, if anything is. It may find `image` anew.
 fn compare(
     storage: &Storage,
     path: &Path,
+    image: &mut (Handle, Stat),
     expected: &Expected,
     is_vouched: bool,
 ) -> io::Result<Option<String>> {
-    let (mut file, mut stat) = find_image(storage, path)?;
+    let (mut file, mut stat) = *image;
     let is_proven = match expected {
         Expected::Device { id, bytes } if stat.is_device() => {
             let (own_id, size) = (device::id(stat.rdev)?, storage.open(file, OFlags::RDONLY)?);
@@ -236,7 +265,8 @@ fn compare(
                 found => Some(storage.cached_stat(found?)?),
             };
             // Looking for the marker has made an NFS client check the names that it has cached.
-            (file, stat) = find_image(storage, path)?;
+            *image = find_image(storage, path)?;
+            (file, stat) = *image;
             found.is_some_and(|it| it.mount == stat.mount)
                 && storage.real_path(file)? == real
                 && name_of(&real) == *name

@@ -32,7 +32,7 @@ fn mark(guest: &Guest, source: &dyn Vmm) -> Result<(Marks, Image), String> {
 
 fn verify(guest: &Guest, image: &Image) -> Result<(), String> {
     let destination = Launcher::Qemu(Installation::default());
-    destination.verify_disks(&guest.settings, std::slice::from_ref(image))
+    destination.verify_disks(&guest.settings, std::slice::from_ref(image)).map(drop)
 }
 
 /// As a host that has `other` mounted at `place`.
@@ -75,6 +75,25 @@ fn a_copy_at_the_same_path_is_not_the_disk() {
 }
 
 #[test]
+fn l6_a_mount_that_changes_between_the_proof_and_the_launch_is_noticed() {
+    let (guest, copy, [old, same, other]) =
+        (with_disk(), tempfile::tempdir().unwrap(), [(); 3].map(|()| Home::new()));
+    fs::copy(guest.disk(), copy.path().join("disk")).unwrap();
+    let source = guest.launch(&old, false, &[]).unwrap();
+    let (_marks, image) = mark(&guest, &*source).unwrap();
+    let (destination, images) = (Launcher::Qemu(Installation::default()), [image]);
+    let [first, second] =
+        [(); 2].map(|()| destination.verify_disks(&guest.settings, &images).unwrap());
+
+    let on_disk = guest.launch(&same, true, &[]).unwrap();
+    first.check_opened_by(on_disk.attachment().pid).unwrap();
+    let on_copy =
+        with_mount(copy.path(), guest.storage(), || guest.launch(&other, true, &[]).unwrap());
+    let refusal = second.check_opened_by(on_copy.attachment().pid).unwrap_err();
+    assert!(refusal.contains("has changed since it was proven"), "{refusal}");
+}
+
+#[test]
 fn a_disk_that_was_replaced_under_its_guest_is_refused() {
     let (guest, home) = (with_disk(), Home::new());
     let source = guest.launch(&home, false, &[]).unwrap();
@@ -112,7 +131,7 @@ fn verify_between([first, second]: [&Storage; 2], is_vouched: bool) -> Result<()
     let vouched_directories = Vec::from_iter(is_vouched.then(|| guest.storage().into()));
     let destination = Launcher::Qemu(Installation { vouched_directories, ..Default::default() });
     with_mount(other.path(), guest.storage(), || {
-        destination.verify_disks(&guest.settings, &[image])
+        destination.verify_disks(&guest.settings, &[image]).map(drop)
     })
 }
 
