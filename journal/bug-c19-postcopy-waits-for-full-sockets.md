@@ -24,3 +24,5 @@ Three runs of that set-up ended early, since a call to the controller timed out,
 
 Two tests on Debian's kernel had timed out once with an earlier form of the fix. With a probe in it, the rule never acted in the engine's 197 tests, nor in two more runs of those two, at a load of 80 to 120.
 Older peers were only read: one without `failover` never meets the rule. A control connection that has had no batch acknowledged counts as quick, so that guard does not always hold the rule back on a slow path.
+
+**Still open.** With the fix, a postcopy took 13.6 s in [the outsider's `crawl`, seed 3751968](independent-check.md#at-b335acc-and-after-its-fixes). That was not traced, and has no test yet.

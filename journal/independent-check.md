@@ -756,6 +756,35 @@ To tell starvation from a fault, those seven seeds were run once more, at `c540e
 
 E27's fix came after all these runs.
 
+## At b335acc, and after its fixes
+
+A reader who wrote none of the product repeated the check on release builds and fresh seeds. All runs shared ten cores, which were nearly full; the whole machine's load was 45 to 220.
+**No run showed a wrong page, a second copy, or a VM lost without an excuse. Four failed: two for new bugs, one for what is left of C19, and one that was not traced.**
+The judge's self-test gave 47 of 47. Each of the outsider's runs had 100 s of faults, and each of the domains' soaks had `POWER_CUTS WRITES LONG_FAULTS`. Only (b) was repeated, after its fix.
+
+| commit | check | seeds | result |
+| --- | --- | --- | --- |
+| `b335acc` | Outsider, every profile: 2,822 moves and 708 faults | `all` 7591864; `calm` 5172017; `crawl` 5960818; `disks` 8820889; `drains` 8089606; `flows` 4918560; `hosts` 7702279; `mixed` 8175764; `narrow` 1011047; `never` 1720602; `races` 3614562; `races-faults` 7738843; `rollouts` 6081544; `short` 1337163; `silences` 2065994; `storm` 3683325; `trickle` 5823986 | Held |
+| | Domains, 480 s; with `OTHER_STORAGE`, 420 s | 2551853; 9622286 | **Failed** (a); held |
+| | `proxy/soak.py`, 480 s; `pages/soak.sh`, 300 s, with regions and a balloon | 8687679; 1053 | Held |
+| | `make soak`'s twelve fleets, two at a time at most | 9606, 265882, 383481, 393148, 477290, 588043; compressible 21886, 37563, 464805, 623613, 776794, 990832 | Held |
+| | `chaos`, 100 runs each | 3007541, 3274474, 6442166, 7763506, 8118822 | Held |
+| | `libvirt --moves 50`; `libvirt drain`; the test of hugetlbfs | | Held |
+| | `libvirt faults`, stopped after 129 moves | 897301 | **Failed** (b) |
+| | `make paging`'s tests, of huge pages and of small ones | | Held; **failed** (c) |
+| `c21ad94` | Outsider | `all` 6190232; `drains` 5664817; `flows` 9003390; `hosts` 9777359; `narrow` 5100448; `never` 5465254; `rollouts` 6110216; `silences` 2193730 | Held |
+| | | `crawl` 3751968 | **Failed** (d) |
+| | Domains, 480 s; `libvirt faults`, stopped after 229 of 300 moves for lack of time | 9378355; 897301 | Held |
+| `3d404c1` | Outsider; domains, 240 s; `proxy/soak.py`, 150 s | `all` 6022951, `short` 9346161, `storm` 3658188; 2906767; 9067865 | Held |
+
+- **(a)** [L21](bug-l21-first-starts-hang-libvirtd.md): a fresh libvirtd hung, until its child was killed by hand. The soak also called two definitions lost, because `virsh list` timed out; both were on disk.
+- **(b)** [L22](bug-l22-mounted-disk-stays-roots.md): eight moves left a disk to root. At `c21ad94` none did.
+- **(c)** The second move timed out, and its guest stayed. Both tests' emulated machines shared the cores with five other runs. Starvation is likely, **but it was not traced.**
+- **(d)** [C19](bug-c19-postcopy-waits-for-full-sockets.md), with its fix: a postcopy took 13.6 s, at a load of 76. Its 16 streams fell to 1 Mbit/s in all just before the pause, while other connections, and new ones, had the whole link.
+  Twelve were replaced after 3 s, and then none for 10.5 s. No fault of the guest took over 7 ms. Perhaps the last batches were on streams that the rule skips, as it stalls each only once; that was not traced.
+
+No verdict changes: promises 22, 23 and 60 were broken already. Not run: `libvirt --moves 10 --debian trixie-backports`, `make simulate`, the fleet's and the upgrades' soaks, `disks --etcd`, and domains on hugetlbfs under faults.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
