@@ -25,4 +25,18 @@ Three runs of that set-up ended early, since a call to the controller timed out,
 Two tests on Debian's kernel had timed out once with an earlier form of the fix. With a probe in it, the rule never acted in the engine's 197 tests, nor in two more runs of those two, at a load of 80 to 120.
 Older peers were only read: one without `failover` never meets the rule. A control connection that has had no batch acknowledged counts as quick, so that guard does not always hold the rule back on a slow path.
 
-**Still open.** With the fix, a postcopy took 13.6 s in [the outsider's `crawl`, seed 3751968](independent-check.md#at-b335acc-and-after-its-fixes). That was not traced, and has no test yet.
+**Still open.** With the fix, a postcopy took 13.6 s in [the outsider's `crawl`, seed 3751968](independent-check.md#at-b335acc-and-after-its-fixes). No page was wrong, and no fault of the guest took over 7 ms.
+
+*The record shows* one fault: the 16 streams shared 1 Mbit/s from the pause on, and all other connections, new ones too, had the whole link. Twelve replacements opened 3.0 s after the resume, and none later.
+The destination logged no closed connection; 30 of the run's 36 other moves with replacements have one. It dropped 1,838 copies of pages that it had already. The source reported a stall, which takes 2 s without progress, just before the end.
+
+*The rest is inferred,* since the log names no batch, stall or pong. A replacement that delivers closes a stalled stream, so probably none delivered. The code gives a replacement no retransmission while any stream is trusted.
+So the twelve's batches would have gone to the other four, which were as slow. A stalled stream is trusted again once its socket has drained and it answers a ping, and the rule never stalls it twice.
+If the four stalled in their turn, their batches went back to such streams, and no more were dialled, since the idle replacements count as live. The control connection helps with only one batch at a time.
+The record cannot tell this from four streams that never stalled, nor the rule from the ordinary timeout at 3.0 s.
+
+`known_issue_c19_retransmissions_…` runs the real pool over a model of three streams on one slow path, with sockets of any size. It takes that course: two replacements at 3 s, which carry nothing, none later, and 21 s in all.
+That shows that the pool can do so, not that this move did. The test's bound is met if a stream that has turned slow gets no more batches, but that was tried in this model only, and not on a link that is slow as a whole.
+
+Two other gaps are known from the code. A replacement that was quick and turns slow is waited for (`known_issue_c19_a_replacement_…`); that takes a second fault, which this move did not have.
+And the rule does not act while the control connection's latest batch was slow, even if the urgent one is quick (`known_issue_c19_the_control_connection_…`). That connection was not slowed here, but at a load of 76 one late batch cannot be ruled out.

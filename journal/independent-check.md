@@ -781,7 +781,7 @@ The judge's self-test gave 47 of 47. Each of the outsider's runs had 100 s of fa
 - **(b)** [L22](bug-l22-mounted-disk-stays-roots.md): eight moves left a disk to root. At `c21ad94` none did.
 - **(c)** The second move timed out, and its guest stayed. Both tests' emulated machines shared the cores with five other runs. Starvation is likely, **but it was not traced.**
 - **(d)** [C19](bug-c19-postcopy-waits-for-full-sockets.md), with its fix: a postcopy took 13.6 s, at a load of 76. Its 16 streams fell to 1 Mbit/s in all just before the pause, while other connections, and new ones, had the whole link.
-  Twelve were replaced after 3 s, and then none for 10.5 s. No fault of the guest took over 7 ms. Perhaps the last batches were on streams that the rule skips, as it stalls each only once; that was not traced.
+  Twelve were replaced after 3 s, and then none for 10.5 s. No fault of the guest took over 7 ms. Probably their batches went from one slow stream to another while the replacements idled; C19's entry says what is only inferred.
 
 No verdict changes: promises 22, 23 and 60 were broken already. Not run: `libvirt --moves 10 --debian trixie-backports`, `make simulate`, the fleet's and the upgrades' soaks, `disks --etcd`, and domains on hugetlbfs under faults.
 

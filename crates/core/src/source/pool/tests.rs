@@ -107,6 +107,95 @@ fn c19_postcopy_does_not_wait_for_all_that_the_socket_of_a_slow_stream_holds() {
     assert_eq!(stalls_of_a_full_socket_that_turns_slow(&mut rig, StreamId(3)), 0);
 }
 
+/// The `sockets`' streams share a path that delivers one batch in 100 ms, from each in turn. Any other
+/// connection takes 10 ms. Every socket has room, as after a quick precopy. Gives how long the pages take.
+fn postcopy_on_a_shared_slow_path(rig: &mut Rig, sockets: [(StreamId, usize); 3]) -> Duration {
+    let start = rig.now;
+    // Each batch has one page, which is named by the batch that first had it.
+    let mut queues = BTreeMap::<StreamId, VecDeque<(BatchId, BatchId)>>::new();
+    for (stream, batches) in sockets {
+        queues.insert(stream, (0..batches).map(|_| rig.send(stream)).map(|it| (it, it)).collect());
+    }
+    let mut missing = Vec::from_iter(queues.values().flatten().map(|&(_, page)| page));
+    let slow = sockets.map(|(stream, _)| stream);
+    let (mut turns, mut pinged) = (slow.into_iter().cycle(), Vec::new());
+    let mut unsent = VecDeque::new();
+    for tick in 1..6000 {
+        rig.run(10);
+        let is_busy = |id: &StreamId| !queues[id].is_empty();
+        let turn = (tick % 10 == 0).then(|| turns.by_ref().take(3).find(is_busy)).flatten();
+        for (&id, queue) in &mut queues {
+            if (turn == Some(id) || !slow.contains(&id))
+                && let Some((batch, page)) = queue.pop_front()
+            {
+                rig.pool.on_ack(batch, rig.now);
+                missing.retain(|&it| it != page);
+            }
+        }
+        for action in std::mem::take(&mut rig.actions) {
+            match action {
+                Action::Ping(id) => pinged.push(id),
+                Action::Retransmit(id) => {
+                    let held = queues.get(&id).into_iter().flatten().map(|&(_, page)| page);
+                    unsent.extend(held.filter(|it| missing.contains(it)));
+                }
+                _ => {}
+            }
+        }
+        // A worker takes the carrier with the fewest batches in flight.
+        while let Some(to) =
+            rig.carriers(true).into_iter().min_by_key(|&it| rig.pool.batches_in_flight(it))
+            && let Some(page) = unsent.pop_front()
+        {
+            queues.entry(to).or_default().push_back((rig.send(to), page));
+        }
+        // A ping waits behind what its socket holds.
+        for id in pinged.extract_if(.., |id| queues.get(id).is_none_or(VecDeque::is_empty)) {
+            rig.pool.on_pong(id, rig.now);
+        }
+        if missing.is_empty() {
+            return rig.now - start;
+        }
+    }
+    panic!("pages were still missing after a minute");
+}
+
+/// Two streams stall after 3 s. Their batches go to the idle third, since no replacement is trusted with
+/// a retransmission. When that one stalls too, the second has answered its ping. It gets them, and keeps them.
+#[test]
+#[should_panic(expected = "postcopy waited for the slow streams")]
+fn known_issue_c19_retransmissions_go_from_one_slow_stream_to_another_while_replacements_idle() {
+    let mut rig = Rig::with_streams(3);
+    rig.pool.set_guest(Guest::Waiting);
+    let sockets = [(STREAM, 80), (StreamId(3), 20), (StreamId(4), 0)];
+    let took = postcopy_on_a_shared_slow_path(&mut rig, sockets);
+    // Two timeouts, and time to spare.
+    assert!(took < 3 * MAX_BATCH_TIMEOUT, "postcopy waited for the slow streams: {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "its socket was waited for")]
+fn known_issue_c19_a_replacement_that_was_quick_turns_slow() {
+    let (mut rig, replacement) = (Rig::new(), StreamId(3));
+    rig.pool.set_guest(Guest::Waiting);
+    rig.pool.close(STREAM, rig.now);
+    rig.run(10);
+    rig.deliver(replacement, 10);
+    let stalls = stalls_of_a_full_socket_that_turns_slow(&mut rig, replacement);
+    assert!(stalls > 0, "its socket was waited for");
+}
+
+#[test]
+#[should_panic(expected = "its socket was waited for")]
+fn known_issue_c19_the_control_connection_is_slow_too_but_the_urgent_one_is_quick() {
+    let mut rig = Rig::new();
+    rig.pool.set_guest(Guest::Waiting);
+    rig.deliver(CONTROL, 400);
+    rig.deliver(URGENT, 10);
+    let stalls = stalls_of_a_full_socket_that_turns_slow(&mut rig, STREAM);
+    assert!(stalls > 0, "its socket was waited for");
+}
+
 #[test]
 fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
     let (mut rig, [useless, good]) = (Rig::new(), [StreamId(3), StreamId(4)]);
