@@ -57,3 +57,7 @@ A dry run now only tests the locks, and `dry-run-asks.sh` looks for claims. 28 m
 Only read: hung storage, large fleets, and that only an operator may ask. A VM that leaves just as its source is asked may be listed as refused.
 
 **Second reader.** `host/upgrade-soak.sh` passed with `ROLLBACK=1` from c4d8218 and from 1d217ea, two rounds each. No earlier release refuses an unknown key in a format, and neither of those two is sent a fallback's offer.
+
+**Second reader, of the held files.** Once the destination had given up waiting and closed the files, after 300 s, it still took their proof, and checked nothing. It now looks by itself then, as for an old controller (`l6-mount-changes.sh unheld`, which failed before).
+Four VMs moved at once, four times, with backing chains, links, shared read-only images, overlayfs and a bind mount of an unlinked file. None was refused, and no helper, descriptor or marker stayed. An agent that was killed between proof and launch took the VM.
+L6's cases and three short upgrade soaks passed. Block devices and NFS were only read.

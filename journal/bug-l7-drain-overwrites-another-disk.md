@@ -37,3 +37,5 @@ The 5 s were also granted after a QEMU that had ended already, and no longer are
 
 **Second reader.** On a loaded machine, two runs each moved a domain with a local file there and back three times. Before each move, one was cancelled, one aborted and one had its new QEMU killed. None of the 48 attempts was refused.
 A zeroed device is no qcow2 image, so there the way on is to define the domain, or to make a new image on it.
+
+**Second reader, of the older time.** L7's cases passed, and no new fault was found. From the code, an equal time keeps the claim, so neither coarse timestamps nor a disk that the guest never wrote are refused.

@@ -128,7 +128,8 @@ impl Agent {
     ) -> Result<(Attempt, Option<Proven>), Problem> {
         let mut proven = self.disks.proven.lock().remove(&attempt.id).map(|it| it.1);
         let completed = self.disks.completed.lock().remove(&attempt.vm.name);
-        if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id) {
+        // A proof counts only while its files are held.
+        if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id && proven.is_some()) {
             return Ok((Attempt { vm, ..attempt.clone() }, proven));
         }
         if attempt.vm.may_have_disks() {
