@@ -19,7 +19,7 @@ By hand, 600 calls, three at a time, left both daemons with the descriptors and 
 **Second reader.** One fault, mended. With virtlockd frozen, the agent hung up on its call after 10 s, and libvirtd then answered nobody: its main loop waited for that call's lock.
 The agent now first makes the call to virtlockd itself, which logs one more line, and leaves libvirtd alone if that times out (`frozen-virtlockd.sh`, which failed before). Such a libvirtd goes without the call until the agent next connects.
 A virtlockd that freezes between the two calls still holds libvirtd up until it goes on.
-With no lock manager no call is made. With virtlockd dead, or the agent's proxy on, the domains were listed within a second. The guest ran on, and a live virtlockd kept its leases.
+With no lock manager no call is made. With virtlockd dead, or the agent's proxy on, the domains were listed within a second. The guest ran on, and a live virtlockd kept its leases. That mend was only read by another.
 
 **Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, or while it is down: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
 Leave `stdio_handler` at its default, which the same test by hand showed to be safe. If libvirtd does hang, kill its child that has one thread and is still named `rpc-libvirtd`.

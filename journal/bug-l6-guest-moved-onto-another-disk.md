@@ -61,3 +61,5 @@ Only read: hung storage, large fleets, and that only an operator may ask. A VM t
 **Second reader, of the held files.** Once the destination had given up waiting and closed the files, after 300 s, it still took their proof, and checked nothing. It now looks by itself then, as for an old controller (`l6-mount-changes.sh unheld`, which failed before).
 Four VMs moved at once, four times, with backing chains, links, shared read-only images, overlayfs and a bind mount of an unlinked file. None was refused, and no helper, descriptor or marker stayed. An agent that was killed between proof and launch took the VM.
 L6's cases and three short upgrade soaks passed. Block devices and NFS were only read.
+
+**Second reader, of that mend.** It was only read, and no fault was found.
