@@ -11,4 +11,4 @@
 **Test.** `engine/src/link/tests/order.rs`: `a_destination_that_trickles_cannot_keep_the_link`; and `core/far-path.sh` in `checks/findings`.
 
 **Second reader.** Only read it. It changes the order of moves on a link, and nothing that a postcopy or a handover is owed.
-With the fix taken out, its test fails. `far-path.sh` was not run again.
+With the fix taken out, its test fails. `far-path.sh` [passed at f2d2ae2](independent-check.md#after-the-last-fixes), in one run.

@@ -785,6 +785,28 @@ The judge's self-test gave 47 of 47. Each of the outsider's runs had 100 s of fa
 
 No verdict changes: promises 22, 23 and 60 were broken already. Not run: `libvirt --moves 10 --debian trixie-backports`, `make simulate`, the fleet's and the upgrades' soaks, `disks --etcd`, and domains on hugetlbfs under faults.
 
+## After the last fixes
+
+The check was repeated at `f2d2ae2`, on fresh seeds and all 32 cores, at a load of up to 81, by a reader who wrote none of the product. The builds were release builds, but for the pages' soak, whose regions need the sabotage build.
+**All 21 runs with real processes held. The simulator lost one VM without an excuse in a million runs.** No run showed a wrong page or a second copy, and none was repeated to get a pass.
+
+| check | seeds | result |
+| --- | --- | --- |
+| Outsider, every profile, 100 s each: 3,943 moves and 788 faults | `all` 2428262; `calm` 1512511; `crawl` 3627958; `disks` 7599069; `drains` 5382698; `flows` 1049304; `hosts` 4904427; `mixed` 2997150; `narrow` 1587375; `never` 3134806; `races` 6389930; `races-faults` 2375538; `rollouts` 5678965; `short` 6874288; `silences` 7602303; `storm` 9025875; `trickle` 9536313 | Held |
+| Domains, 480 s, with `POWER_CUTS WRITES`, and `LONG_FAULTS`; or `OTHER_STORAGE` | 1483131; 5738242 | Held. In each, one move was `lost`, which the soak's judge excused; their histories were not read. |
+| `proxy/soak.py`, 480 s | 5278491 | Held, with no wrong answer and no grant left |
+| `pages/soak.sh`, 320 s, with regions | 9683716 | Held: 331 guests, no wrong page |
+| `checks/findings/run C12`, once | | Gone: the near move took 1517 ms, against 1498 ms alone |
+| A million simulated runs, with 2.9 million faults | from 944055405772 | **Failed:** seed 944056238723 |
+
+**The simulator's loss** replays with `decant-lab simulate --seed 944056238723 --runs 1 --trace`, and at `b335acc` too. The kernels do not cap TCP's backoff, as before Linux 6.15; the timeout is 30 s; new connections are blocked, and the bulk streams are dead.
+A cut begins at the commit and lasts 29.5 s. Backoff keeps the other two connections silent for 21.5 s more. 80 ms after they are heard again, large packets are dropped for 29.99 s, and the guest is killed 1 s before that ends, after 80 s with no page.
+So two outages, each shorter than the timeout, counted as one, because backoff took up the whole gap between them. [C3](bug-c3-uncapped-backoff.md)'s doubled timeout allows for only one.
+That breaks promises 7, 21 and 31, which were broken already, so no verdict changes. This check tried no fix, and did not try it on a real kernel.
+
+`crawl` held, but one seed does not close C19. Its judge noted three moves that sent under 3 MB/s, for up to 12.9 s, while all their bulk streams were slowed; they completed.
+Not run: the fleet's and the upgrades' soaks, `disks --etcd`, the lab's soaks, `make paging`, and the judge's self-test.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
