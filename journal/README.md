@@ -66,7 +66,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 ## Bugs
 
-One file for each bug that was known at 1d217ea, or found since: how it showed, its cause, its fix, what that cost, and its test. Those marked *open* are not fixed, or only in part;
+One file for each bug that was known at 1d217ea, or found since: how it showed, who found it, its cause, its fix, what that cost, and its test. Those marked *open* are not fixed, or only in part;
 [the README](../README.md#known-issues) says what they mean for operators.
 
 - [C1](bug-c1-slow-link-livelock.md). A link that turned slow killed the guest, or made a precopy endless.

@@ -3,6 +3,8 @@
 **Showed.** With the source's link cut to 5 or 10 Mbit/s for two minutes, a guest in postcopy was killed for "no page", while the link was full of pages.
 A precopy sent the same batches for ever.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea.
+
 **Cause.** A batch keeps the size that it had on the fast path, and its timeout is at most 3 s, so every copy of it timed out. The backlog then forgot the copy's id,
 threw away the acknowledgement that came late, and sent the batch again before anything new.
 

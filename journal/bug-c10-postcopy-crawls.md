@@ -2,6 +2,8 @@
 
 **Showed.** With its only stream slowed, a postcopy took 134 s in place of 6, while the control and urgent connections idled (O4, K3).
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the outsider's check and by the audit of known issues.
+
 **Cause.** Batches went to other connections only if no stream was trusted, and a stream stays trusted while any acknowledgement comes.
 
 **Fix.** After the pause, if even the quickest stream takes over 100 ms for a batch, the control connection gets one batch at a time. It is rested unless it is four times as quick,

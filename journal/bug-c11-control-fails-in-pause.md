@@ -2,6 +2,8 @@
 
 **Showed.** With the control connection cut at the pause, the guest stood still for 1 s and stayed, though 17 others worked (K24). The simulator excused it.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** A ping timed out after 1 s, and so did the pause. The device state was sent once, and not kept.
 
 **Fix.** In the pause's first second the control connection's ping times out like a batch, from 0.3 s, unless TCP is still delivering the state. The state is kept until a later ping is answered, and goes again

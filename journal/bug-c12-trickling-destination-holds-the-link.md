@@ -2,6 +2,8 @@
 
 **Showed.** Behind a move on a path of 20 Mbit/s and 400 ms, a move of 1.6 s took 8.2 s. In the scheduler alone, a destination that takes under 70 KB/s held the link for over half of ten minutes. A drain is delayed; no VM is at risk.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea.
+
 **Cause.** A path on trial holds back all others. A trial lasts 8 to 24 of the peer's round trips, and can be repeated after 250 ms.
 
 **Fix.** A path's trials may keep the link without filling it for 400 ms, and a tenth of the time that passes. For the next 8 s they run beside the other paths.

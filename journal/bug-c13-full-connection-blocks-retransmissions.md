@@ -2,6 +2,8 @@
 
 **Showed.** Once in two million simulated runs, a guest was killed while three connections were idle.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea.
+
 **Cause.** Answers to fetches were stuck in a former urgent connection. It had no batch and got no ping, so it never stalled. It outranked the control connection, and had no room.
 
 **Fix.** Every connection that may hold such answers, a former urgent or control one, is pinged each second. It stalls like any other.

@@ -3,6 +3,8 @@
 **Showed.** `libvirt/source-destroyed.sh` failed in its set-up: on a link of 20 Mbit/s, a forced postcopy ended with "timed out", and the VM stayed after a pause of 1.5 s.
 That set-up by itself failed in 6 of 132 moves, and in none of 156 at 1d217ea.
 
+**Found by** a reproduction of another bug, whose set-up failed. Who ran it is not recorded.
+
 **Cause.** In four traced failures the device state of 370 kB was getting through all the time, but shared the link with bulk streams that were still emptying their sockets. Its ping timed out after 1 s,
 and its second copy was given up at 1.5 s. Since [C1](bug-c1-slow-link-livelock.md), a late acknowledgement ends the wait before the pause while the retransmission is still on its way.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Once in a million simulated runs (seed 830989998), a guest was killed while four urgent connections could carry its pages, at 1.6 s a page. All others dropped large packets. Seed 950005973 lost one in the same way.
 
+**Found by** the simulator.
+
 **Cause.** Those were replacements, and each batch of theirs was acknowledged only after it had timed out, which ended no probation. So every retransmission went to the control connection of the moment, a new one each second.
 That was on probation too, yet it kept all others from being tried.
 

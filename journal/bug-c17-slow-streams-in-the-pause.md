@@ -2,6 +2,8 @@
 
 **Showed.** In the outsider's `crawl`, seed 9416 (I9), bulk streams fell to 1 Mbit/s as the guest paused. Two guests stood for 3.1 and 3.8 s, and one stayed, though the urgent connection had the whole link.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** A stream's timeout runs from its last acknowledgement, and is four times the latest latency. One that delivered a small batch now and then thus never stalled, or only after the pause's own timeout of 1 s,
 and the guest waited for all that its socket held.
 

@@ -4,6 +4,8 @@
 They had up to 101 rounds and 586 replaced streams, and one spent 210 s in a round. In the moves that completed, 12 of 21 and 21 of 32 pauses were over `--max-downtime`, by up to a second.
 Twice, at `7819d31` only, a move failed with "the downtime would still be 11ms", or 56, which was within its goal. No page was wrong.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** On such a link nearly every round ends with stragglers, and such a round neither steered the throttle nor counted as fruitless. So a guest ran at full speed through 200 rounds of 25 s.
 A round was also excused if its last half second had yielded the link at all, and not if the rest of it had. A short straggling round only fills the sockets, so its rate was up to ten times the link's.
 It gave the 11 ms, and later forecasts that were too short. So did a round that fitted into one burst of the shaper. The round of 210 s was no fault: a guest of 192 MiB needs that at a third of this link.

@@ -4,6 +4,8 @@
 `outsider/c19-full-sockets.py` has the same fault, and 3 of its 80 postcopies took 8.8 to 11.8 s. In one that was traced, the control connection had sent every page that was left within a second.
 It then idled for over 5 s, while four sockets held 1.2 MB. No page was wrong.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** [C17](bug-c17-slow-streams-in-the-pause.md)'s, whose fix covered only a pause with postcopy forbidden. Each late acknowledgement restarts a stream's timeout, and lengthens it to 3 s.
 So a stream that delivered a batch now and then never stalled, and the batches that its socket had taken while it was quick went nowhere else. At 1 Mbit/s, 1.2 MB take 10 s.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A cut of 29.8 s lost a VM whose timeout was 30 s (O2, K2). With a timeout of 1 or 2 s, a guest was killed while its source was looking for the connection that worked (O3, K4).
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the outsider's check and by the audit of known issues.
+
 **Cause.** The destination killed the guest once no page had come for the timeout. TCP's retransmission, a dial and the search all counted, and so did the wait for the commit.
 The docs called it a limit, and both checkers excused it: the lab's the last second, and the simulator any kill within 8 s of a fault.
 

@@ -3,6 +3,8 @@
 **Showed.** Once in [a million simulated runs](independent-check.md#after-the-last-fixes): seed 944056238723. New connections were blocked and the bulk streams dead. A cut of 29.5 s began at the commit,
 and 21.6 s after its end large packets were dropped for 30 s. The timeout was 30 s, and the guest was killed after 80 s with no page.
 
+**Found by** the simulator, in [the independent check](independent-check.md).
+
 **Cause.** Backoff kept the last two connections silent for all but 80 ms of the gap, so no page passed in it. [C3](bug-c3-uncapped-backoff.md)'s doubled timeout allows for one outage.
 
 **Still open.** No fix was coded. The agents cannot shorten that backoff, and with no new connection they cannot tell it from the cut. A longer wait would save this seed, but no finite one closes the bug:

@@ -2,6 +2,8 @@
 
 **Showed.** With new connections blocked and `TCP_RTO_MAX_MS` refused, as on Debian 13, the VM was lost (K1). The lab counted such a cut twice, and its test shortened the cut.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** Without that option TCP's backoff keeps a connection silent, after a cut, for up to as long again. Nothing allowed for it.
 
 **Fix.** Each host says in its format whether its kernel caps the RTO. Unless both do, the timeout counts twice. Both matter, since a stuck pong holds up the next ping.

@@ -3,6 +3,8 @@
 **Showed.** The agent died between the pause and the commit, and was down for 20 s. So was the guest. That window is milliseconds as a rule, and up to 10 s with postcopy forbidden.
 systemd restarts an agent that crashed, but not one that was stopped, is frozen, or cannot start.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** Only an agent resumed a guest, and the limit on the pause was its own timer.
 
 **Fix.** Each outgoing move has a *guard*: a process of the same binary, which gets a heartbeat from the move's runner (`engine/src/guard.rs`). When the agent dies, or misses 2 s of heartbeats in the pause,

@@ -2,6 +2,8 @@
 
 **Showed.** The scheduler panicked after a few minutes of made-up readings of a steady path.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea.
+
 **Cause.** Each trial that agreed with the last doubled the time until the next, with no limit.
 
 **Fix.** That time stops at 60 s.

@@ -2,6 +2,8 @@
 
 **Showed.** With a full tmpfs in postcopy, the agent had over 1,100 threads after 90 s.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea.
+
 **Cause.** A connection's thread waited for room though its connection had been closed, and the source dialled another.
 
 **Fix.** It stops waiting once either end has closed its connection. Its batch was not acknowledged, so it comes again. The move now times the wait, since no one thread sees all of it.

@@ -2,6 +2,8 @@
 
 **Showed.** With `--max-downtime` over 10 s and postcopy forbidden, or after `virsh migrate-setmaxdowntime` (X15), the guest was paused for 10 s and then stayed.
 
+**Found by** the reviewer of the state machines and the link, in the review of 1d217ea; also by the reviewer of the proxy.
+
 **Cause.** The policy pauses a guest once the forecast meets the goal, and the state machine gave up after 10 s whatever the goal. Nor did it learn of a goal that was changed.
 
 **Fix.** The hard limit is 10 s or twice the goal, whichever is longer. The machine reads the goal until the pause.

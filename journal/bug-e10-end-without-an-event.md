@@ -2,6 +2,8 @@
 
 **Showed.** `vm migrate --no-wait`, a kill of the controller, and a restart once the move had completed. The list had the move, but the events and `decant_migrations_ended_total` did not.
 
+**Found by** the list of promises at 1d217ea, as an exception that the documents admitted; then shown by [the independent check](independent-check.md).
+
 **Cause.** A new leader took every move that had already ended for old news, since agents list hundreds.
 
 **Fix.** A move whose [order](bug-k34-forgotten-move.md) is still in the store has had no final outcome. The leader that stores one publishes it.

@@ -2,6 +2,8 @@
 
 **Showed.** In [the independent check](independent-check.md), by hand: `host drain` said that the host may be rebooted, and `virsh start` then worked there.
 
+**Found by** the list of promises at 1d217ea, as an exception that the documents admitted; then shown by [the independent check](independent-check.md).
+
 **Cause.** A cordon is the controller's record. libvirt asks nobody before it starts a domain.
 
 **Fix.** The package gives libvirt a hook, which refuses a start while the agent holds a lock on `/run/libvirt/decant-drained`. It calls neither libvirt nor decant.

@@ -2,6 +2,8 @@
 
 **Showed.** The move fails as the device state loads, with `VQ 0 vring.num 1024 exceeds allocated max 256`. So does `virsh migrate`. The guest runs on.
 
+**Found by** the list of promises at 1d217ea, as an exception that the documents admitted. Who first saw it is not recorded.
+
 **Cause.** The two branches of QEMU [fixed one CVE in different ways](newer-qemu.md): 10.0.13 makes every virtqueue 1,024 long, and 11.1 refuses one that is longer than its device asked for.
 
 **Fix.** None.

@@ -3,6 +3,8 @@
 **Showed.** It was a documented exception. Such a move keeps its connections, though a revoked certificate's should end within a second. If they break while the guest lacks pages, the VM is lost,
 unless the fresh certificate is in place within the postcopy timeout.
 
+**Found by** the list of promises at 1d217ea, as an exception that the documents admitted. Who first saw it is not recorded.
+
 **Cause.** The open connections are spared, since closing them would kill the guest. A new one is refused by TLS, before it can name its move.
 
 **Fix.** While a move is in its handover, TLS lets a revoked certificate as far as the greeting, and the move's ticket decides. A revoked source gets an answer only with the ticket of such a move.

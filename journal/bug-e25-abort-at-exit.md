@@ -2,6 +2,8 @@
 
 **Showed.** A test of [E24](bug-e24-revoked-in-the-handover.md) aborted in 2 of 60 runs, after it had passed. Six tests then avoided `exit`. An agent that stops, or the lab, could have ended with `SIGABRT` in the same way.
 
+**Found by** a test of E24's fix.
+
 **Cause.** `exit` runs AWS-LC's destructors, which shut its generator down while other threads still run. A thread that then draws its first random number aborts the process.
 
 **Fix.** A process that loads an identity sets an exit handler, which ends it before any library's destructor runs (`memory/src/exit.rs`). The six tests end as others do.

@@ -3,6 +3,8 @@
 **Showed.** `started-on-drained.sh` failed now and then, and was [made to wait](loosened-tests.md#the-last-changes). On two hosts, `host drain` of the host that a domain had just come to
 exited with 3 in 12 tries of 12: "host `b` has a copy of it already. Mend that, or add a host". Nothing needed mending, and each time the host was drained by itself within 1.5 s.
 
+**Found by** a second reader of the change to that script.
+
 **Cause.** A move is `completed` before its source has ended its copy. The planner waits for a failed move's copy to go (`is_being_cleared`), but not for this one.
 
 **Fix.** For 10 s after a move from a host has completed, a copy that is leaving that host counts as being cleared too.

@@ -2,6 +2,8 @@
 
 **Showed.** `known_issue_e20_…` failed once in `make test`. The move had failed and the guest had stayed, as expected, but the reason was "could not publish pages: No such process", and not QEMU's word on which device it had refused.
 
+**Found by** `make test`.
+
 **Cause.** A QEMU that refuses its device state exits. It counts as alive until the load has asked libvirt why, but a thread that published a page meanwhile met its exit, and the first failure is the one reported.
 
 **Fix.** Publishing or revealing pages to a process that has gone now says that it has exited. During a load that is left to the load, which reports its own error, or the exit if it had succeeded.

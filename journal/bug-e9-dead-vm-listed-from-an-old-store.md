@@ -2,6 +2,8 @@
 
 **Showed.** In [the independent check](independent-check.md), profile `disks`, seed 8115: for half a second, with the note that its host did not answer.
 
+**Found by** the list of promises at 1d217ea, as an exception that the documents admitted; then shown by [the independent check](independent-check.md).
+
 **Cause.** A new leader shows the registry's entry for a VM whose host it has not heard, as that host's last word. An old store's entry is not the last word. And agents were not told of saves that changed only the registry, so the loss of those could go unnoticed.
 
 **Fix.** Once a store is found to be old, the VMs of each host that has not been heard since are `unknown`, whoever leads, and the reason names every such host. Agents are told of the registry's saves too.

@@ -2,6 +2,8 @@
 
 **Showed.** In the outsider's `narrow`, with 64 streams, a postcopy of 32 MiB took 11.5 s on a link that needs 1.3. At a load of 200, other guests waited over 3 s for a page.
 
+**Found by** [the independent check](independent-check.md), and by the second reader of [O1](bug-o1-full-session-replaced.md).
+
 **Cause.** Each new batch went first to an idle replacement, of which there were always dozens, and reached the stream that worked only after its timeout. And the search for that stream took 20 ms for each dead one.
 
 **Fix.** While replacements fail and another connection works, one is tried at a time. The search goes through all streams in 320 ms, however many there are. On the same seed `narrow` then held.

@@ -2,6 +2,8 @@
 
 **Showed.** On Debian's kernel, a guest that wrote more than `overhead_mib` to a `writeback` disk on NFS was killed by the kernel. No move and no fault was needed.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** Dirty page cache counts towards the VMM's `memory.max`. NFS has no cgroup writeback, so nothing flushes those pages or slows the writer before the limit is reached.
 
 **Fix.** The agent bounds the dirty pages of every NFS, FUSE, CIFS, Ceph and 9p mount to a quarter of `overhead_mib`, by its backing device's `max_ratio_fine` and `strict_limit`, as it starts and at each launch. More than two such mounts share half of it evenly.

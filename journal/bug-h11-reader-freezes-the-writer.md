@@ -2,6 +2,8 @@
 
 **Showed.** A clone was booted from a running VM's disk. That VM's next move committed, and neither host could lock the disk again.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** The agent takes a reader's locks without looking for a writer, since any reader can forge one. The writer keeps its permission only until it gives it up.
 
 **Fix.** Before the pause, each file on which QEMU holds a write lock is tested, through QEMU's own open file, for another's lock that forbids it. The move then fails with the guest running. The reader's boot logs a warning.

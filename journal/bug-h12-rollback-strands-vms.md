@@ -2,6 +2,8 @@
 
 **Showed.** The old agent could not move a QEMU that the new one had launched: "could not save its state: No such file".
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** That QEMU saves its devices to a file in its sandbox. The old agent reads the same path outside.
 
 **Fix.** The path outside is a link into the sandbox, through `/proc/PID/root`. A bind mount would not do: the old agent deletes the file after reading it, and QEMU could fill `state_dir`.

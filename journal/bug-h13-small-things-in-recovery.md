@@ -2,6 +2,8 @@
 
 **Showed.** A truncated `entry`, `epochs` or `boot` kept the agent from starting, and the message named no file. With `boot` missing it deleted every record, and then refused to start. A copy that could not be removed for lack of descriptors kept its RAM. The package upgraded an agent on a kernel that it then refused.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** Every bad record was fatal; a missing `boot` was taken for a reboot; a removal was tried once; the package had no check.
 
 **Fix.** A damaged `epochs` or `boot` counts as missing, and is logged. Only another kernel's ID proves a reboot. Each save of an `entry` also writes a copy, in the file `listed`, from which one that is damaged or lost is restored. Without the copy it is named, and removed if its VMM and its RAM are gone.

@@ -3,6 +3,8 @@
 **Showed.** By reading, in the search for [a move that failed on its disk](flaky-tests.md#a-move-that-failed-on-its-disk). If the source's agent stood still for 10 s during a drain of the disks,
 the move failed with "the guest's disk I/O did not finish in 10s; check the storage". The guest stayed.
 
+**Found by** whoever traced that failed move, by reading. Their role is not recorded.
+
 **Cause.** The idle timeout counts only the time for which this host was awake. The disks' timeout counted the clock's.
 
 **Fix.** It now counts as the idle timeout does. A move outlives a standstill of both hosts, and after one of the source alone it fails for the true reason.

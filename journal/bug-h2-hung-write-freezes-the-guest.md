@@ -2,6 +2,8 @@
 
 **Showed.** A guest that ran on with a hung write stood still from the move's pause until the storage returned. With Linux AIO a hung read did the same in precopy.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** QEMU's pause and its drain wait for every request with the big lock held. The move looked only for reads, and only in `/proc`.
 
 **Fix.** Once, when precopy ends, the move waits for the writes and flushes in flight while the guest runs, and fails after 10 s. Before each drain it waits until every virtqueue of a disk has been idle, or has completed as many requests as it had.

@@ -2,6 +2,8 @@
 
 **Showed.** After a move on FUSE storage, a guest read zeros from its qcow2 disk.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** The destination's kernel cached the size when QEMU opened the image, and the guest grew it afterwards.
 
 **Fix.** While the devices load, which is after the source's flush and before the commit, the storage helper calls `statx(AT_STATX_FORCE_SYNC)` on each file that QEMU has open. A failure fails the move. Domains get the same, and under the fallback just before the destination resumes them. A block device's size is compared before the move.

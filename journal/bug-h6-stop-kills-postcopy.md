@@ -2,6 +2,8 @@
 
 **Showed.** `SIGTERM` ended the source's agent with 8 s of postcopy to go, and the destination killed the guest 30 s later.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** The agent handled no signal.
 
 **Fix.** On `SIGTERM` it refuses new moves, fails those that are not committed, waits for the rest, and gives their copies 10 s to settle (`agent/src/commands/stop.rs`). They fail and are not cancelled, so that a drain repeats them soon.

@@ -2,6 +2,8 @@
 
 **Showed.** Every new destination refused a VM of the first release whose qcow2 disk had a backing file.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** Its settings list no chain, and a running VM's settings could not be changed.
 
 **Fix.** The source asks that QEMU for its chain, and marks those files too (L6). The destination proves them, checks them against `directories`, and adds them to its copy's settings. The source's entry is unchanged, so the VM can still go to an old host. Only a QEMU that runs as root is asked: one in a sandbox could name another VM's disk.

@@ -2,6 +2,8 @@
 
 **Showed.** The source refused: "this host's VM is not the one that the attempt describes".
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** The controller leaves out the parameters that the destination does not know, and the source compared them with its entry.
 
 **Fix.** The source compares all but the parameters, and keeps its own.

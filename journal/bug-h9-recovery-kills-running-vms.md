@@ -2,6 +2,8 @@
 
 **Showed.** With an old `state_dir` unpacked over the present one, a starting agent killed about half of the VMs that had been away and come back. It also killed a VM whose `entry` was missing.
 
+**Found by** the reviewer of the host's side, in the review of 1d217ea.
+
 **Cause.** Of two entries with one name, the one whose random ID sorted later displaced the other. And a directory with no entry was always taken for half made or half removed.
 
 **Fix.** Of entries with one name, the one with a live VMM stays; failing that, the one with a RAM file. If two VMMs live, the agent refuses to start.

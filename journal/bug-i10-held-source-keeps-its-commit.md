@@ -3,6 +3,8 @@
 **Showed.** Once, in the outsider's `silences` 9807 at `a53f986`. A cut lost the commit, and the destination was frozen for longer than the postcopy timeout of 7 s, so the source's copy became `held`.
 The destination thawed, and the source connected again. The guest stayed paused for 7.9 s more, and then ran on at its source. Nothing was lost.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** By the logs and the code: a held source served pages, but `Handover::tell` sent nothing once its move was over. The destination, which does not count the time that it was frozen,
 waited out `timeout::before_commit`, which is 10 s at most. Only then did it say `stayed`, on which the controller resumes the source.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In the domains' soak, under a QEMU before 10.0. The source lost power just after libvirt had ended its copy. Minutes later both hosts answered, the destination's copy was `held`, and the move had not ended.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** That destination waits for word that the source's QEMU has ended, and the controller waited for the destination. A source that has lost its records can never give that word.
 
 **Fix.** The move ends `in-doubt`, and its cause names `vm resolve`. The copy stays held, since libvirt may have resumed the source's before the power went.

@@ -2,6 +2,8 @@
 
 **Showed.** From the code. Since Linux 6.14 `MADV_DONTNEED` can free a page table, and some kernels call such a range unwritten. That had never been tried.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The second scan, for pages with no entry, does find such a range. But it came after the scan for written pages, and fetches read the guest during the last scan.
 A read between the two gave the page an entry again, so neither found it. Linux 6.12 has the same gap for a discarded huge page.
 

@@ -2,6 +2,8 @@
 
 **Showed.** From the code. Its direct read could then land after its page had been sent.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The kernel may skip a thread when another exits during a listing. Two listings that agreed were believed.
 
 **Fix.** The threads are counted between two listings, by `/proc/PID/status`. Those that are in both were there at the count, so if they are as many, none was missed.

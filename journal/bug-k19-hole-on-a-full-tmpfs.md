@@ -2,6 +2,8 @@
 
 **Showed.** In 1 of 400 chaos runs, in which root fills the tmpfs with another file. The guest dies whether it is moving or not.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Admission counts every hole, and what other files take at that moment. But a tmpfs has no reservations, so a file that comes later can take the room.
 
 **Fix.** None. Each of these was tried by hand, with a sparse file of 32 MiB and then another of 80 MiB:

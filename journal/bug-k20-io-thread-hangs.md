@@ -10,6 +10,8 @@ It hangs under KVM too. A guest with no OS read a virtio disk in a file without 
 | The same, with 5 ms of delay after each wake-up that a thread sends | | Hung in 2 runs of 2, at the first and second |
 | Without an I/O thread | Fine in 2 runs | No hang was seen |
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Each time QEMU had completed the request, and the guest had no interrupt. By QEMU's source, the I/O thread puts the interrupt off until the end of its batch, and by then it has woken the main thread,
 which finds no request left and closes the notifier. The delay widens just that gap.
 

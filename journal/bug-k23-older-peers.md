@@ -2,6 +2,8 @@
 
 **Showed.** From the code. A destination took the pings of a first-release source for progress, so on a path that drops large packets its guest waited for ever.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** That source may leave one postcopy waiting until another has ended, and the destination could not tell that from a broken path. The other ways to lose a VM are in the old agent's own code.
 
 **Fix.** Such a source answers fetches even while it waits for its turn. So when no page has come for a second, the destination asks for one that is missing, and pings no longer count as progress.

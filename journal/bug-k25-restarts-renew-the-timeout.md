@@ -2,6 +2,8 @@
 
 **Showed.** From the code: an agent that crashes in a loop never ends a guest whose source is gone.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The time waited was kept only in the agent's memory.
 
 **Fix.** The record has the silence so far, and when that was noted. An agent whose port is open within 2 s of that goes on with it. The lives of restarted agents that never hear the source add up, however long the gaps.

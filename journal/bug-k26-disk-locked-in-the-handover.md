@@ -2,6 +2,8 @@
 
 **Showed.** From the code, and then with a third QEMU. Neither copy can resume until it lets go. The agent keeps trying, and `decant migration show` says why.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The source gives up its disks' locks as it saves its state, and the destination takes them as it resumes. Nobody has them in between.
 
 **Fix.** For the VMs that decant boots: the source [claims](bug-h11-reader-freezes-the-writer.md) its disks before it gives up their locks, and no agent boots a reader or a writer on a claimed image.

@@ -3,6 +3,8 @@
 **Showed.** From the code, in three ways. An agent that freezes in an injection keeps one thread of QEMU stopped until it thaws or dies. If cgroup v1 freezes the throttle's tracer in a slice, the vCPUs stay stopped until the thaw.
 If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a vCPU was about to take is lost.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The agent itself traces in an injection, with no watchdog. The throttle's watchdog is a `SIGKILL`, which that freezer holds back. Its tracer collects each stop, where an injection only peeks.
 
 **Fix.** The throttle's tracer only peeks too (`WNOWAIT`), so no signal is lost. And if the agent is in a cgroup of v1's freezer, it moves the tracer to the top of that hierarchy, which is never frozen without the guests.

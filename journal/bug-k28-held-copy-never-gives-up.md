@@ -2,6 +2,8 @@
 
 **Showed.** From the code. It tried for a session every 100 ms until it was resolved.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** A source with no pages to serve failed each session as if its dial had failed, and a held copy has no timeout.
 
 **Fix.** It logs why, tells the destination once that no page will come, and stops. The copy stays `held`, and can be resolved as before.

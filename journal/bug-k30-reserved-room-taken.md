@@ -2,6 +2,8 @@
 
 **Showed.** A draining host waited 160 s for room that it had been given.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** An operator's boot or move was placed without the plan's reservations.
 
 **Fix.** It now counts those of a rollout's hosts.

@@ -2,6 +2,8 @@
 
 **Showed.** They had only a note, and raised no alert of their own.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** A host's last report stood for ever.
 
 **Fix.** After five minutes of silence its VMs are `unknown`. A new leader counts afresh.

@@ -2,6 +2,8 @@
 
 **Showed.** From the code. After a new leader and two reboots, `migration show` knew no such move, though its VM was rightly listed.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The store had a move only once its outcome was final.
 
 **Fix.** Each order is stored, and no move is shown before that. Its outcome replaces it. An order that no host reports is `in-doubt`, which is all that anybody knows, until a host does report it. It has `stayed` if both hosts answer, are idle and have kept their records, and the source's copy runs in its old epoch: the order was never sent.

@@ -2,6 +2,8 @@
 
 **Showed.** The docs admitted it. Under test, a stall was counted from before Prepare, and a discard left autostart on ([L2](bug-l2-fallback-leaves-autostart.md)).
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The limits were mixed with calls to libvirtd and the real clock.
 
 **Fix.** They are in `agent/src/domains/fallback/progress.rs`, which takes the time as an argument.

@@ -2,6 +2,8 @@
 
 **Showed.** From the code, and then with a small process that registered a page with the injected descriptor. A guest that has taken QEMU over could so stall a system call, which helps to exploit races in the kernel.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The agent injects the descriptor, and never closes it. libvirt's sandbox lets QEMU use it; decant's own does not.
 
 **Fix.** The injection first gives all of QEMU's threads a seccomp filter that refuses every `ioctl` on a userfaultfd, as decant's own sandbox does.

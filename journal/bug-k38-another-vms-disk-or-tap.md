@@ -2,6 +2,8 @@
 
 **Showed.** From the code, and admitted in docs/libvirt.md.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Vetting knew nothing of the destination's other domains, or of its networks.
 
 **Fix.** A destination refuses a tap or a file that another running domain has, unless both only read the file, and the NVRAM and logs of any other domain. `interfaces` lists the bridges and taps that a domain may name.

@@ -2,6 +2,8 @@
 
 **Showed.** From the code. A VMM that cleared `O_NONBLOCK` could make its own move wait for ever.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** `RWF_NOWAIT` works on a userfaultfd only from Linux 6.10, and the agent fell back on a plain read.
 
 **Fix.** The agent needs 6.10, and the plain read is gone.

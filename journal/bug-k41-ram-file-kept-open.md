@@ -2,6 +2,8 @@
 
 **Showed.** From the code, and then with an argument that opens the file in place of a hostile image. QEMU could then resize the file, or hold its lock against the agent.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** QEMU's user owned the file until the launch had ended, and QEMU opens its images before its RAM.
 
 **Fix.** QEMU's own code never gets a descriptor. Looking for one after the launch would not do, since it can hide in a socket.

@@ -2,6 +2,8 @@
 
 **Showed.** Until then it served a revoked certificate.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Only the leader exchanged lists with agents.
 
 **Fix.** While it waits for the lead, a controller reads some hosts from etcd, and exchanges lists with three of them every 5 s.

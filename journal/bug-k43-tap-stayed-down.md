@@ -2,6 +2,8 @@
 
 **Showed.** About once in 20 moves on a loaded machine, a guest ran on its destination with no network until its tap was raised by hand. See [the OpenStack lab](openstack-lab.md#a-tap-that-stayed-down).
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Open vSwitch in user space makes a new tap promiscuous by reading its flags and writing them back. If libvirt raises the tap in between, that is undone. With neither decant nor libvirt,
 a loop that added a port, made its tap and raised it within 4 ms left 9 taps of 300 down and promiscuous, as in the lab.
 

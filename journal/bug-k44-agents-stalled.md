@@ -2,6 +2,8 @@
 
 **Showed.** In [run 5](separate-machines.md) they stopped sending bulk frames, and their moves stayed in precopy.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** Inferred from the logs and the code, and never seen: answers to page faults ran up a debt in the pacer, which outlived their move. The link's code has since been replaced, so that run cannot be traced any further.
 
 **Fix.** The debt is at most 20 ms, in the present pacer too. One later run was clean.

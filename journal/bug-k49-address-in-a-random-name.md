@@ -2,6 +2,8 @@
 
 **Showed.** Once in `make test`. By arithmetic, one temporary directory in about 770 has those two letters in its six random ones.
 
+**Found by** `make test`.
+
 **Cause.** The tests write `IP` for their own address, and replaced it everywhere in a command or a file, even in that directory's path.
 
 **Fix.** Only `IP:` is replaced. The one test that wants an address with no port spells one out. decant itself was not at fault.

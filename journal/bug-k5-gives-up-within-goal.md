@@ -2,6 +2,8 @@
 
 **Showed.** On a path of 250 ms, with a goal of 8 s: "after 200 rounds the downtime would still be 379ms".
 
+**Found by** the audit of known issues, in the review of 1d217ea.
+
 **Cause.** A round whose acknowledgements took over a fixed 200 ms, or left a gap of 20 ms, counted as straggling, and that bars the switchover.
 
 **Fix.** Both waits are longer by two RTTs and the goal, of which at most 3 s count. If late acknowledgements are still why a move gives up, the message says so.

@@ -2,6 +2,8 @@
 
 **Showed.** `unlike_domains_are_drained_and_their_hosts_patched` failed in CI: "a move of hotadded0 failed", and "cancelled by an operator". The drain had ended well.
 
+**Found by** CI.
+
 **Cause.** A drain [may cancel a move](../docs/cli.md#what-a-drain-does) to take a faster path, and on a busy machine one path can seem slow. The test asked that every move complete.
 It read only the agents' records, and an agent calls whoever cancels a move an operator. The controller's record, which users see, gave the true reason.
 

@@ -3,6 +3,8 @@
 **Showed.** An emulating QEMU 10.0 with several vCPUs failed an assertion in about 1 boot of 160, and hung in about 1 of 400, with no decant near it. By arithmetic that failed one `make test` in ten.
 Four places booted again after a failure, and so forgave any assertion.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** A race in QEMU: one vCPU changes the memory map while another does MMIO, and the access goes to a stale section. Linux changes the map for each PCI device as it boots.
 
 **Fix.** The lab's Linux, the nested machine and the corpus's guests boot with `maxcpus=1`, and start their other CPUs once their devices are set up. All four retries are gone.

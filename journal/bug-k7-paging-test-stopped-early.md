@@ -2,6 +2,8 @@
 
 **Showed.** `make paging` failed now and then on a starved machine, and said only that a move had failed.
 
+**Found by** the audit of known issues, in the review of 1d217ea, from what was already written down. Who first saw it is not recorded.
+
 **Cause.** The test stopped at a failed move, before it checked the pages. The failures that were traced were timeouts, with the workers waiting for swap.
 
 **Fix.** It checks every page first, and then still fails if the move did.

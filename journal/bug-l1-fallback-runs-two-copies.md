@@ -2,6 +2,8 @@
 
 **Showed.** The reply to Finish was lost. The destination's libvirt had resumed the guest, and the source's resumed it too. With a block device or a local disk no lock stopped either, and decant said `completed`.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** libvirt resumed either end by itself, and the agents only watched.
 
 **Fix.** The domain arrives paused. The destination's agent records that the guest may run, and then resumes it; without that record it can vouch that the guest never ran, so a failed move needs no operator.

@@ -2,6 +2,8 @@
 
 **Showed.** A restarted agent undefined a domain that `virsh migrate` had brought meanwhile. A `virsh edit` during precopy was dropped. A cancelled move overwrote the destination's own definition. And a libvirtd that froze in the define kept the definition of a move that failed.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea; also by the reviewer of the proxy.
+
 **Cause.** The destination defined the domain at Prepare, kept no copy of what it replaced, and later undefined by UUID, whoever had written the definition. The source compared its definition only at the start, and a define takes no job.
 
 **Fix.** The destination defines between Finish and Resume, as libvirt's own migration does, so a move that fails any earlier has nothing to undo. It records what it replaces first, and puts that back if the guest never runs.

@@ -2,6 +2,8 @@
 
 **Showed.** A domain that went by libvirt's own migration no longer started with its host. Either way of moving it lost its checkpoints, which ended a chain of incremental backups.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** libvirt's migration carries neither, and the engine's offer had only autostart.
 
 **Fix.** The source's offer has both, for the engine and for libvirt's own migration. The destination restores them, durably, once the guest runs there.

@@ -2,6 +2,8 @@
 
 **Showed.** The source lost power as soon as it was drained. At its boot the definition and its autostart link were back, and a second copy started.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Neither decant nor libvirt synced the directories from which they were removed.
 
 **Fix.** `vmm/src/libvirt/definition.rs` syncs after each change. The link goes just before the pause, and not before precopy: a source that lost power in precopy would otherwise come back without its autostart. The destination syncs its definition before it says that the guest runs.

@@ -2,6 +2,8 @@
 
 **Showed.** A domain started on a drained host just as libvirtd hung. `host drain` exited with 0 for 40 s.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** The agent doubted its list only when a call had failed, which takes 40 s. A start that is under way sends no event.
 
 **Fix.** Each report checks libvirt's pid files against the list, which needs no libvirtd. And a cheap call is made every second, on a connection of its own: a host whose libvirtd has not answered for 3 s is not empty.

@@ -2,6 +2,8 @@
 
 **Showed.** The destination ran a clone with another name and the same UUID. libvirt refused the migration, and `vm migrate` said `completed`.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** The destination took any running domain of that UUID for the arrival, and the controller preferred its `completed` to the source's `stayed`.
 
 **Fix.** A destination refuses a UUID that is active there, and follows only a QEMU of the domain's name that was started to load a guest. The controller says `completed` only if neither host contradicts it,

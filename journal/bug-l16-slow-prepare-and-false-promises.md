@@ -2,6 +2,8 @@
 
 **Showed.** A destination that needed 45 s to start QEMU took no domain, by either way. Dry runs gave the engine domains on which it failed at every try, so the fallback was never used; and one with a snapshot, which libvirt refuses.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Every call to libvirtd had 40 s, and the fallback counted Prepare as a stall. Only the destination checked the layout of the RAM, and a layout that the survey did not know counted as a passing error.
 
 **Fix.** Prepare has 90 s and 1 s for each GiB, in both ways, and the controller waits as much longer. The survey gives the fallback NUMA on an old machine type and any layout that it does not know, and says that a domain with snapshots cannot move.

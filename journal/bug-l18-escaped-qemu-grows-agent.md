@@ -2,6 +2,8 @@
 
 **Showed.** `escaped-qemu-grows-agent.sh`: QEMU mapped a sparse memfd of 1 GiB called `/libc.so`, and the agent read all of it into locked memory.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Injection searched the whole of the first mapping of that name. The source also copied ROMs and video memory of whatever size QEMU's monitor gave.
 
 **Fix.** Injection reads at most 8 MiB. A domain whose small blocks come to over 320 MiB is refused, in the survey and again where they are tracked.

@@ -2,6 +2,8 @@
 
 **Showed.** The source's libvirtd died while it waited for Finish, or just after it had ended its QEMU. The host was `drained` with the definition and its autostart link, and its reboot started a second copy.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Only libvirt removed them, as its last step. The agent discarded a held copy, or saw QEMU gone, and did nothing more.
 
 **Fix.** The source turns autostart off, durably, before Perform, and on again if the VM stays. The entry stays `leaving` until the definition is gone and its directory synced.

@@ -2,6 +2,8 @@
 
 **Showed.** The independent check killed a destination's libvirtd during set-up. About once in 15, that host then kept the domain as `paused (starting up)`. The guest ran on at its source, but could not come to that host again, and the host could not be drained.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** libvirt saves the status of a domain that it taints before it knows QEMU's pid, and it taints each of the engine's for its `LD_PRELOAD`. If it dies then, QEMU never starts, and the next libvirtd loads the status but recovers no domain that has no pid.
 The job of the migration stays too, so that even `virsh destroy` times out.
 

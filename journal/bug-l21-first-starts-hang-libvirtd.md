@@ -3,6 +3,8 @@
 **Showed.** In the domains' soak, with virtlockd. A drain sent three domains within 150 ms to a host that had booted 4 s before. One Prepare never returned, and its move stayed after 90 s.
 From then on `virsh list` hung there, and the host could not be drained. No guest was harmed. libvirtd answered as soon as its child for that QEMU was killed.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** libvirt's. Between its fork and its exec that child calls virtlockd. If libvirtd has never called another daemon, the child must first register the types for that, under GLib's type lock.
 Another thread had that lock at the fork, as is likeliest in the first starts, so the child waited for ever. By default libvirtd has called virtlogd by then. So this needs both `lock_manager` and `stdio_handler = "file"`, as the lab has them.
 

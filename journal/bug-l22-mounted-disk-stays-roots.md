@@ -2,6 +2,8 @@
 
 **Showed.** In 4 of 99 moves of `decant-lab libvirt faults --seed 897301`, the disk belonged to root after libvirtd had been killed. Every move in the lab logged `cannot check who owns a disk`.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** The agent gives a disk back to QEMU's user when libvirt has taken it. Since af37a92 it reads the disk's real path from `/proc`, which adds ` (deleted)` for a file that has been mounted and then unlinked, as the lab's disks are. No file has that path. Ordinary files were not affected.
 
 **Fix.** That word is taken off, unless some file does have that path. The inode is compared as before.

@@ -2,6 +2,8 @@
 
 **Showed.** `hostile-source.sh splice`: an offer with two `<memoryBacking>` and a comment made the destination's libvirt run a script as root. With `panic`, the agent aborted.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** The destination vetted the source's text, and then cut ranges out of it. Two ranges overlapped, so the cut took the start of the comment, or half a character. Nobody vetted the result.
 
 **Fix.** No text is edited any more. `libvirt/src/writer.rs` writes XML afresh from the parsed tree, with only elements, attributes and escaped text, and the destination vets what it has written (`vmm/src/libvirt/offer.rs`).

@@ -2,6 +2,8 @@
 
 **Showed.** `hostile-source.sh`: a link or a qcow2 data file gave QEMU the destination's `/etc/shadow`; `<x:name>` replaced another domain's definition; an `<interface>` with no type got user networking.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Vetting compared the text of paths, read no header, ignored namespaces, and passed an attribute that was absent.
 
 **Fix.** Vetting lists each element's attributes, refuses foreign namespaces outside `<metadata>`, requires each attribute that picks a kind, and goes down backing chains. It also refuses a `/` in a name:

@@ -2,6 +2,8 @@
 
 **Showed.** With libvirt's default cache mode and a full file server, the move completed, and a write that the guest had completed was gone.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Neither `stop` nor `xen-save-devices-state` reports the result of its flush.
 
 **Fix.** After Suspend, QEMU is asked for a `blockdev-snapshot` of each writable disk onto an overlay that does not exist. It flushes first and reports a failure; any answer but the missing overlay fails the move. An `fdatasync` by the agent was ruled out: the kernel reports a lost write-back once, so the drain's next attempt would have succeeded. QEMU remembers. decant's own QEMUs and the fallback use QEMU's migration, which checks already.

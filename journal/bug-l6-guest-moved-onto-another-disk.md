@@ -2,6 +2,8 @@
 
 **Showed.** A move completed, and the guest read other data: the destination had its own base image, an old copy under a missing mount, or a file that was never shared. Domains and decant's own QEMUs alike.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea; also by the reviewer of the host's side.
+
 **Cause.** Only paths were compared. libvirt's XML for a migration also leaves out the backing files that it found in headers, so vetting never saw those.
 
 **Fix.** A move has a new first step: the source marks every image that its QEMU has open, and the destination must find the marks ([docs/disks.md](../docs/disks.md)). A marker beside the file is the proof, since `st_dev` differs between NFS clients, a copy can have its original's inode number, and many mounts share no locks. A domain with an image outside the shared storage is unmovable by either engine, in the dry run and the doctor too. The proxy fails such a call, and does not leave it to libvirt.

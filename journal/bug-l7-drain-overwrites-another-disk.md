@@ -2,6 +2,8 @@
 
 **Showed.** The destination had a shut-off domain with its disk at the same local path. libvirt mirrored the moving disk into it.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** The fallback asked for the copy, and nothing looked at the place.
 
 **Fix.** The destination refuses a place that another domain names, by any path, or that holds data which this domain did not leave there. It makes a missing file itself. Claims are kept on disk, so that a retry works and a rollout can bring a domain back. A claim lapses if the file changes after the domain has gone ([docs/disks.md](../docs/disks.md#disks-that-are-copied)).

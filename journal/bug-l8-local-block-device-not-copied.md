@@ -2,6 +2,8 @@
 
 **Showed.** The drain completed, and the guest ran on the destination's empty volume.
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea.
+
 **Cause.** Only `<source file>` was listed for copying, and libvirt takes any block device for shared.
 
 **Fix.** One plan covers files, devices and pools' volumes, by the path as it is written. Each image is copied, or is proven to be shared (L6), or bars the move.

@@ -2,6 +2,8 @@
 
 **Showed.** With the source's agent down, `virsh resume` ran the old copy, even with a locked disk once the destination's copy had died. libvirtd also resumed it by itself, if it was killed as it handled the agent's death (K10).
 
+**Found by** the reviewer of libvirt's domains, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** The only guard was libvirt's job, which ends with the agent's connection.
 
 **Fix.** A bar inside QEMU (`vmm/src/libvirt/bar.rs`). `cont` activates every block node, so QEMU gets two that each need sole use of one child, and of which one is inactive. The first design shared a locked qcow2 file.

@@ -2,6 +2,8 @@
 
 **Showed.** It listed one name 1,024 times, or twice with two sizes; invented moves and answered no cancel; made lists too long to read; had a running VM called `failed`; and had an honest host blamed for refusing its VMs. By K38, it could also hide a VM behind its own copy, pass the store off as old to each leader, and rule out all hosts of another release.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Each was a thing that validation did not bound, or one host's word that was taken for two.
 
 **Fix.** A name that is listed twice rejects the report, and UUIDs are no longer parsed. One host has 32 repairs under way at most. Lists cut one host's settings, and the details of moves that only one host reports. A lost move dooms a copy only with some sign of it from that copy's host. Refusals slow their source's moves, and reject no report.

@@ -2,6 +2,8 @@
 
 **Showed.** A host was removed while its hook ran, and came back open and due.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** `remove_host` did not look at the rollout.
 
 **Fix.** A host that is being patched cannot be removed, and a removed host leaves the rollout's list.

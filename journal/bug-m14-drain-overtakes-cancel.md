@@ -2,6 +2,8 @@
 
 **Showed.** The lab's `moves_later_when_the_drain_is_repeated_after_a_cancel` failed once, at a load of 135. Its output was not kept, so the cause is from the code.
 
+**Found by** a test of the lab. Who ran it is not recorded.
+
 **Cause.** A cancel is answered before the move has ended. The repeated drain cleared the VM's backoff, and then the cancel's outcome arrived and set it.
 
 **Fix.** The controller notes which moves an operator has cancelled. If the drain is asked for after that, their ends set no backoff. The operator's last word counts: a further cancel sets it after all, and so does a cancel of a move that the planner was redirecting. A cancel is noted before the source is told, since the move's end can overtake the answer.

@@ -3,6 +3,8 @@
 **Showed.** The outsider's `all`, seed 2327552. An operator rebooted a drained host, uncordoned it and began a rollout, all within 2 s. The host was handed over at once, and its hook ended.
 A quarter of a second after the handover it was sent three VMs, and then the hook's reboot came. They were still in precopy; any that had been committed would have died.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** The controller's call for that host's next report had not yet failed, so the handover rested on a report from before the first reboot, and recorded that boot id. The next report had another, which is all that the rollout waits for.
 
 **Fix.** A handover is recorded only on a report that was asked for once the host was found drained. When the store has it, the host is asked again, and only then is the hook started or `patching` shown.

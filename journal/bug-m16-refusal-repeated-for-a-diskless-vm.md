@@ -2,6 +2,8 @@
 
 **Showed.** In `host/upgrade-soak.sh` from c4d8218, a VM with no disk was refused with "the source has disks that nothing has proven to be shared". It ran on.
 
+**Found by** the soak of upgrades. Who ran it is not recorded.
+
 **Cause.** By reading: a new source refuses an old destination in the handshake, if no controller has had the disks proven ([L6](bug-l6-guest-moved-onto-another-disk.md)).
 A controller takes any refusal in the handshake for one between the hosts, and gives its words for every VM on that way.
 

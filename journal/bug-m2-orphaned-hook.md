@@ -2,6 +2,8 @@
 
 **Showed.** etcd paused for 6 s. The controller led again, but neither waited for its hook nor killed it. The host timed out and was uncordoned, and the hook rebooted it with a VM on it. With `--no-reboot`, a hook that ended well was not heard.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** The timeout, the kill and the exit status were in a task of the term.
 
 **Fix.** The hook runs under `timeout`, which needs no controller. The handover also stores `unfinished_hook`, which only a seen exit, a new boot ID or `rollout done` clears. A kill does not, since the command may live on at the far end of `ssh`. Until then the host cannot be uncordoned, put in a rollout, or removed while it answers.

@@ -2,6 +2,8 @@
 
 **Showed.** Two hosts each ran a domain `web`, with different UUIDs. `vm list` showed one, and `vm destroy web` killed both.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea; also by the reviewer of libvirt's domains.
+
 **Cause.** libvirt keeps names unique only within a host. The controller's views, requests, registry and reservations went by name.
 
 **Fix.** `state/names.rs` tells VMs apart by name and UUID. Each is listed and registered, so each can be `failed` by itself. A request whose name means two VMs is refused, and `NAME@HOST` chooses; `--if-failed` means the dead one. The planner reserves for a copy, not for a name.

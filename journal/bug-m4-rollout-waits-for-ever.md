@@ -2,6 +2,8 @@
 
 **Showed.** A host stayed `draining`, and kept its place under `--max-unavailable`: when one VM's moves all failed, when its libvirtd was down, or when the moves that made room for it could not start.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Only a host that the planner called blocked for 30 s went back to waiting. A retry, an empty host, and a reservation that waited for room all counted as progress.
 
 **Fix.** A host also goes back when its moves have only failed for 30 s, or a VM has been on its way for ten minutes with nothing sent. It then waits a minute, doubled each time, so that any number of them leave time for the rest. An agent that is busy for 10 s blocks an empty host's drain, and keeps a host from being taken out. A reservation is progress only if its room is there, or on its way.

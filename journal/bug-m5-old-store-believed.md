@@ -2,6 +2,8 @@
 
 **Showed.** A host was called drained, and the store was put back. The first term ended before it heard an agent. The second noticed nothing, and sent the host a VM.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Agents were compared with the last term and count of saves, which each new term overwrote. Terms are used again after a restore, so a table of them would not do either.
 
 **Fix.** Each term starts at a random revision, and the store keeps the gaps between its terms (`store/lineage.rs`). An agent that remembers a position in a gap was told of a save that this store lacks, however much later it is heard. Agents of earlier releases serve as witnesses unchanged. What has been allowed for is now in the store too, and no longer in a controller's memory, where it hid a later restore.

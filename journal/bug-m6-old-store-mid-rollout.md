@@ -2,6 +2,8 @@
 
 **Showed.** The copy had a host as `draining`; in truth its hook was running. `rollout resume` started a second, and `rollout abort` opened the host.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Hosts that the rollout had out were left out of the cordons that follow an old store.
 
 **Fix.** Every empty host is cordoned. One that the copy has as waiting or draining becomes `failed`, with that reason, so this rollout runs no hook for it.

@@ -2,6 +2,8 @@
 
 **Showed.** The store's file came back empty. The first host that was added proved it. Yet that host, which had been called drained, was open, and `vm start` booted a second copy on it.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** Hosts that were added in this term were neither checked nor cordoned, and nothing remembered that others were missing. An agent also forgot the store's position when it restarted.
 
 **Fix.** Every agent is checked, against [the gaps](bug-m5-old-store-believed.md), which tell a lost store even in its first term. The witness is saved. Until `decant host confirm`, each empty host is cordoned as it is added, and no VM is booted or resolved. An agent keeps the position in `state_dir/term`. That is a tmpfs, and a patch night reboots every witness, so a thread also writes it to a disk (`--term-file`). No request waits for that.

@@ -2,6 +2,8 @@
 
 **Showed.** A held copy served the pages of a guest in postcopy. The drain was `blocked` and advised `vm resolve`, and `--discard` killed the guest.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Other copies were looked for only before a resume, and every held copy was a blocker.
 
 **Fix.** A discard is refused while the move's destination has an `incoming` or `postcopy` copy, last had one, or has never been heard. If that host answers, the held copy counts as leaving, and the drain waits.

@@ -2,6 +2,8 @@
 
 **Showed.** A request to `/v2/incoming-granted` whose body never ended kept the agent `busy`.
 
+**Found by** the reviewer of the controller, in the review of 1d217ea.
+
 **Cause.** Every request but a read was counted, from anybody, and that route read its body before it checked the caller.
 
 **Fix.** Only a controller's commands are counted. The count exists to order them against fencing tokens, and a host's request has none. The route reads no body but a host's.

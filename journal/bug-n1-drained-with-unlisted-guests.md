@@ -2,6 +2,8 @@
 
 **Showed.** On a host whose `agent.toml` had no `[vmm.libvirt]`, the README's commands all succeeded, and `host drain` said "it may be rebooted" with a domain running.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** `enroll` skipped a host that had any configuration. The agent and the doctor looked only at the VMMs in it.
 
 **Fix.** The agent looks for guests that it does not list (`agent/src/strangers.rs`): libvirt's pid files, and other processes that have a KVM VM open or are a QEMU, in any network namespace. Only an agent that is not in the first process's network namespace, as in the lab, keeps to its own. It then reports itself busy, which no release of the controller takes for empty, and says why in `unlisted`.

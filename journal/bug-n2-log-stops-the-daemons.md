@@ -2,6 +2,8 @@
 
 **Showed.** With its log's disk full, the source's agent aborted at every start, and a guest in postcopy died. With its log's reader stopped, the destination's agent answered nobody.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** Each thread wrote its own lines, and the logging library reports a failed write with `eprintln!`, which panics.
 
 **Fix.** One thread writes, from a queue of 4 MiB (`decant/src/logs/queue.rs`). Lines that do not fit, or cannot be written, are counted, and the count is logged once the log works.

@@ -2,6 +2,8 @@
 
 **Showed.** `make try-package` failed with "could not map the guest's memory: Operation not permitted", and then waited 15 minutes for a reboot.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** The agent goes on when `mlockall` is refused, but failed if `munlock` of a guest's RAM was. systemd-nspawn's filter refuses both.
 
 **Fix.** RAM is unlocked only if the lock was taken. `packaging/try` stops at a drain that fails.

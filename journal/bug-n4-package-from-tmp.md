@@ -2,6 +2,8 @@
 
 **Showed.** The user `nobody` left `/tmp/decant_x.deb` on a host, and the first step ran its `postinst` as root.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** The step installed `/tmp/decant_*.deb`.
 
 **Fix.** The package goes to root's home.

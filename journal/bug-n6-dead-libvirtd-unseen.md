@@ -2,6 +2,8 @@
 
 **Showed.** With a host's libvirtd stopped for 50 s, the fleet's doctor passed it, dry runs promised its moves, and no metric showed it. A stall of libvirt's own migration was not counted.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** The agent told of a dead libvirtd only by being busy, which nothing but a drain looked at. Only the engine counted stalls.
 
 **Fix.** After 10 s of silence the report says so in `unlisted` ([N1](bug-n1-drained-with-unlisted-guests.md)). The host is then `blocked` in the overview and in `decant_host_unhealthy`, and fails the doctor and a dry run. The fallback counts its stalls.

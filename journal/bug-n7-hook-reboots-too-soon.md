@@ -2,6 +2,8 @@
 
 **Showed.** 14 of 60 hosts were patched and rebooted, and then "failed, and left cordoned".
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** The hook ended in a reboot, which often ended the `ssh` session before its exit code was sent.
 
 **Fix.** The hook has systemd reboot the host 5 s later. The controller keeps the host closed until it has a new boot ID, as before.

@@ -2,6 +2,8 @@
 
 **Showed.** It aborted if standard error was closed, and exited with 0 if its result could not be written. `decant certs rotate` made an authority in `rotate/`. An interrupted `certs renew` could not be repeated. The doctor passed a frozen agent. Any user could take the store's lock.
 
+**Found by** a newcomer who followed the documents, in the review of 1d217ea.
+
 **Cause.** In turn: `eprintln!`; every error of a write was ignored; the old form took any word for a directory; files were written in place, and each holder's key was loaded; the doctor only connected; the store had mode 0644.
 
 **Fix.** Messages ignore errors, and a result ignores only a closed pipe. The old form needs a flag, a slash or an existing directory. Files are replaced by `rename`, and only a holder's certificate is read. The doctor waits for the daemon to hang up. The store has mode 0600, in a directory of 0700.

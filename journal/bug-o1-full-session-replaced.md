@@ -2,6 +2,8 @@
 
 **Showed.** Large packets passed on one old stream and on no new connection. With 64 streams decant closed that stream after 2 s, and the guest was killed with both hosts alive.
 
+**Found by** the outsider's check, in the review of 1d217ea.
+
 **Cause.** Failed replacements piled up on the destination, since their FINs and `Retire`s were stuck too. At 130 it refused the next with the word for a session that it has lost.
 The source opened a new session, which closes every old connection. The simulator had at most 16 streams, and excused whatever a new session closed.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A move was ordered while a destroy waited for a slow agent. The guest died, and the command exited with 3.
 
+**Found by** the outsider's check, in the review of 1d217ea.
+
 **Cause.** Nothing marked the VM as being destroyed, and a copy that was left gave the same error as a refusal that does nothing.
 
 **Fix.** A VM that is being destroyed neither moves nor boots. Whatever copy is left is killed once more, and if one still stays, the error says that the VM may be dead or alive, with exit code 4.

@@ -2,6 +2,8 @@
 
 **Showed.** Once its hosts had rebooted or forgotten it, a new leader knew no such migration.
 
+**Found by** the outsider's check, in the review of 1d217ea.
+
 **Cause.** The outcome was in the store, but without the VM's name, and only moves that an agent reported were shown.
 
 **Fix.** An outcome is stored with a summary of its move, and shown from that. The oldest are dropped first.

@@ -2,6 +2,8 @@
 
 **Showed.** The guest gave up a DIMM and ran on. Its agent killed it when the last page had come, or at once if it was restarted.
 
+**Found by** the reviewer of domains under a controller, in the review of 1d217ea.
+
 **Cause.** QEMU had unmapped the region. Unregistering it failed, and so did opening it again.
 
 **Fix.** A region that is no longer mapped needs no unregistering. A new agent gives the pages of such a region to a file that nobody maps.

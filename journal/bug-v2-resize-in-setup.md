@@ -2,6 +2,8 @@
 
 **Showed.** After `virsh blockresize` while the destination prepared, a SCSI disk kept its old size there.
 
+**Found by** the reviewer of domains under a controller, in the review of 1d217ea.
+
 **Cause.** The destination's QEMU reads the size as it starts. The source's job opens later, and its check for changes compared only XML, which holds no size.
 
 **Fix.** The source notes each disk's images and size when it marks them (L6), and compares both once its job is open. A difference fails the move. The proxy and the fallback have their job before the destination prepares.

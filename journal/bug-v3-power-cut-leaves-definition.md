@@ -2,6 +2,8 @@
 
 **Showed.** The destination lost power in precopy. The VM stayed, and the destination kept a definition of it for good.
 
+**Found by** the reviewer of domains under a controller, in the review of 1d217ea.
+
 **Cause.** It defined the domain at Prepare, and the record that said to undo that was in tmpfs.
 
 **Fix.** It defines only after the commit ([L10](bug-l10-definition-lost.md)). Until then the definition waits in tmpfs too.

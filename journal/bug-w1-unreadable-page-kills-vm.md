@@ -2,6 +2,8 @@
 
 **Showed.** A page of anonymous RAM could not be read, as after a memory error. The move failed in its first round with "the VMM has exited", and decant then killed that VMM.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea.
+
 **Cause.** Any failed `process_vm_readv` was called an exit. Nobody asked whether the process lived.
 
 **Fix.** A failed read has an error of its own, with its place and its errno, and the VM stays. It is an exit only if the kernel says so: by the pidfd, a pending `SIGKILL`, or `ESRCH`.

@@ -2,6 +2,8 @@
 
 **Showed.** In `pages/soak.sh` with regions, an agent that was killed in postcopy came back and killed its guest: "could not open a file of guest memory: No such file or directory".
 
+**Found by** the pages' soak, as it was run for the fix of [W6](bug-w6-freed-page-arrives-stale.md).
+
 **Cause.** A region's file is opened through `/proc/PID/map_files`, by the addresses of its area. The kernel had split or joined that area since it was listed.
 
 **Fix.** The areas are listed again until the file opens, and the name is looked up only once. For [V1](bug-v1-dimm-unplugged-in-postcopy.md), a region counts as unplugged only if nothing of its file is left at its addresses, and never because it failed to open.

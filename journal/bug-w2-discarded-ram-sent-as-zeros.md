@@ -2,6 +2,8 @@
 
 **Showed.** With `discard='yes'`, QEMU punches out its RAM as it exits. In postcopy the agent went on serving the file. The move was `completed`, and the guest ran on zeros.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea.
+
 **Cause.** A hole in a shared file was always believed.
 
 **Fix.** Between the pause and the saving of the device state, the source notes each file's `st_blocks`; afterwards it clears the file's mtime. The note is an extended attribute, so a new agent has it too.

@@ -2,6 +2,8 @@
 
 **Showed.** A worker copied the page through its mapping, and the agent died of `SIGBUS`, at every attempt.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea.
+
 **Cause.** The handler knew only `BUS_ADRERR`. A poisoned page gives `BUS_MCEERR_AR`.
 
 **Fix.** It handles that too, and ignores `BUS_MCEERR_AO`, which is only a warning. The VM stays, and the error names a memory error among its causes.

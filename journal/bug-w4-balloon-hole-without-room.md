@@ -2,6 +2,8 @@
 
 **Showed.** In postcopy the balloon freed a page that was still owed. The tmpfs or the pool of huge pages was full for a second when its copy came, and the VM was `lost`.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** The stage took a chunk for allocated for good. Its store raised `SIGBUS`, which counts as damage.
 
 **Fix.** A guest with regions is written by `process_vm_writev` on the agent's own mapping. That can fail, works on hugetlbfs, and takes no lock on the inode. A page's version rises only after its write,

@@ -2,6 +2,8 @@
 
 **Showed.** With the pool empty, one read of a freed private page stopped every page, and the VM was lost with the MTU for a cause. Shared huge pages with a hole could not even be opened.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea.
+
 **Cause.** Reading a freed private page allocates one, and one failed read was final. Mapping a shared file reserved a page for each hole.
 
 **Fix.** The agent maps with `MAP_NORESERVE`. A private huge page that cannot be read, and has no entry or only a marker, is zeros.

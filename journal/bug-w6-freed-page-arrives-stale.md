@@ -2,6 +2,8 @@
 
 **Showed.** The guest freed a page that had been sent, and read zeros there. After the move it read the old contents. It held for shared RAM, and also for private huge pages.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** A punch leaves a clean page's write-protection behind as a marker, so no scan of the guest's page tables sees it.
 
 **Fix.** `memory/src/discards.rs`. On a tmpfs the agent maps each page before it is read, in a mapping that it never touches. A punch unmaps it there, and such a page is dirty.

@@ -2,6 +2,8 @@
 
 **Showed.** With every other page a hole, a guest of over 258 GiB ended its agent at each attempt.
 
+**Found by** the reviewer of the page path, in the review of 1d217ea.
+
 **Cause.** `Allocate` listed every extent, and a frame that was too long was an assertion.
 
 **Fix.** It lists merged chunks, at most 100,000 stretches. A frame that is too long fails its connection.

@@ -3,6 +3,8 @@
 **Showed.** From the code; no machine with VMX was at hand. The CPU writes an inner guest's virtual-APIC page and posted interrupts past all page tables, so a stale copy could be kept.
 Also, a destination checked neither its own QEMU's version, nor whether its libvirt added vhost-net or AppArmor (`untested-destination.sh`).
 
+**Found by** the reviewer of the page path, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** Vetting admits any `<cpu>`, and must: the host's model allows nesting nearly everywhere. Only the source was inspected.
 
 **Fix.** The source asks for KVM's count of entries into inner guests (`nested_run`), and whether a vCPU is inside one (`guest_mode`): every 10 s at rest, when the move begins, and in the pause. A guest that has ever entered one goes by libvirt, which uses KVM's own log.

@@ -2,6 +2,8 @@
 
 **Showed.** With the source's QEMU or either host lost in postcopy, the Migrate call never returned, and the destination's copy waited for its pages for ever, holding the disk's lock. The open job also made the proxy refuse to resume or move the domain's next QEMU. K16 is the same bug.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** The agent gave the proxy's moves no postcopy timeout, on purpose: a call that fails while the guest runs on at the destination makes Nova record the wrong host.
 
 **Fix.** They have one, `proxy_timeout_s`, of 120 s by default. The source's is 10 s longer than the destination's, so by the time that the call fails, a guest that lacked pages is dead. The source does not count while its own agent is down.

@@ -2,6 +2,8 @@
 
 **Showed.** `paused-in-queue.py`: a guest of 32 MiB stayed paused for over 60 s, behind a move that did not converge.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** The engine never learnt of the pause.
 
 **Fix.** In the queue and in precopy it asks the VMM ten times a second, and a domain answers from libvirtd's status file, so a suspend at any socket counts. Such a move leaves the queue, and ranks above all whose guests run.

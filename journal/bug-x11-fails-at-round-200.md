@@ -2,6 +2,8 @@
 
 **Showed.** `last-round.py`: a small, busy guest failed after 28 s, and an idle one of 768 GiB failed although it was paused.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** A supervised move spent its rounds as fast as it could. Its forecast also counted the last scan against the caller's limit, and no round shortens that.
 
 **Fix.** The scan is left out of a caller's limit. After 100 rounds precopy rests, with tracking on and the link free (`policy/ration.rs`). It gets an eighth of the rounds that are left whenever a limit changes,

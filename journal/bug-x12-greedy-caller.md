@@ -2,6 +2,8 @@
 
 **Showed.** `greedy-caller.py`: one connection that libvirtd had not authenticated made the proxy hold 1,207 MiB, and 300 idle ones made 600 threads.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** The proxy kept each whole call until its probe was answered, read on meanwhile, and accepted every connection.
 
 **Fix.** `proxy/src/limits.rs`. A connection is not read while five of its calls wait for their probes. A call that libvirtd has allowed no longer counts, so polls do not wait behind migrations.

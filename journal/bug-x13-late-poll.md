@@ -2,6 +2,8 @@
 
 **Showed.** `late-poll.py`: Nova's poll came 3 s after a failure in postcopy, and got libvirt's own view of the domain.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** The proxy waited 1 s for a last poll, and then forgot the job.
 
 **Fix.** A job that has ended stays in its caller's session until that has polled it, or orders the domain's next move. It no longer keeps the domain busy, and the wait is gone.

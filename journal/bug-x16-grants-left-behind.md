@@ -2,6 +2,8 @@
 
 **Showed.** `proxy/soak.py 110203 420` ended with two `decant-grant-ID` definitions left after 144 moves. They harm no guest.
 
+**Found by** [the independent check](independent-check.md).
+
 **Cause.** A source withdraws its grant once. If it dies first, or the destination's libvirtd is away just then, nobody does. Which of these happened was not traced.
 
 **Fix.** Each agent lists its host's grants every 30 minutes, and removes those that the last list had too.

@@ -2,6 +2,8 @@
 
 **Showed.** Under the proxy, the destination died between the commit and its resume. The source had every page, and the guest had never run elsewhere. Neither `virsh` nor a controller could resume it. K17 is the same bug.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** With no timeout ([X1](bug-x1-lost-host-never-reported.md)) the copy never became `held`. And only a controller could resolve a held copy, which such hosts do not have.
 
 **Fix.** The copy is held after the timeout. `decant vm resolve NAME --resume|--discard --local` resolves it through the agent's socket for the proxy, which only root can open, and is in the audit trail.

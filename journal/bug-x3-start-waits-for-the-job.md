@@ -2,6 +2,8 @@
 
 **Showed.** A client called `virDomainCreate` during a move with `--undefinesource`. Both calls succeeded, and the domain ran on both hosts.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** Confirm ended QEMU and the job, which woke the waiter. The undefine was a later call.
 
 **Fix.** Confirm has `UNDEFINE_SOURCE`, so libvirt removes the definition within the job. `kill` no longer confirms, since it does not know whether the VM has moved or is lost; `conclude` does.

@@ -2,6 +2,8 @@
 
 **Showed.** Through the proxy, 10 to 18 of 60 moves of a domain that the engine refuses failed with "another migration job is already running for domain". At libvirtd's own socket none did.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** The agent opens a job in libvirt before it decides. It declined by closing that connection, and libvirtd ends the job only when it notices. The proxy passed the caller's Perform on at once, and libvirt does not wait for another migration's job.
 
 **Fix.** The job is a guard (`vmm/src/libvirt/job.rs`). Dropped before the pause, it ends itself with a cancelled Confirm, and waits for the reply. So every exit is covered. From the pause on it is disarmed, since that Confirm resumes the guest.

@@ -2,6 +2,8 @@
 
 **Showed.** `wrong-host.py`: the call failed, the guest ran on the destination, and Nova recorded the source.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea; also by the audit of known issues.
+
 **Cause.** The proxy hung up on its caller when libvirtd did, though it was alive and the move went on.
 
 **Fix.** When libvirtd goes, the proxy cancels the caller's moves. If it is too late for one, it keeps the connection: it answers keepalives and polls, fails other calls, sends Migrate's reply, waits for one more poll, and then closes.

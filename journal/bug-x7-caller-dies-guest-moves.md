@@ -2,6 +2,8 @@
 
 **Showed.** `hang-up.py`: a caller had two moves, of which the first was still being set up. The second completed 10 s after the caller's death.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** The proxy cancelled the jobs one after another, and waited for each to begin.
 
 **Fix.** It cancels at once each job that has begun. Any other is marked, and cancels itself when it begins.

@@ -2,6 +2,8 @@
 
 **Showed.** The source's agent died after the commit, and its paused QEMU ended before the agent was back. The call said that the guest was "kept paused here", Nova recorded the source, and the source kept its definition.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** A committed source that restarted with no guest went straight to "in doubt". It told the destination so, and ignored the answer.
 
 **Fix.** It first asks (`engine/src/source/orphan.rs`). It says that no more pages will come, until the destination has ended or the postcopy timeout is over. "Completed" and "lost" are then its own outcome, and anything else leaves it in doubt, as before.

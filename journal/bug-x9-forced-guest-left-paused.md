@@ -2,6 +2,8 @@
 
 **Showed.** After `virsh suspend` or Nova's force-complete, a move that failed in precopy left the guest paused on the source.
 
+**Found by** the reviewer of the proxy, in the review of 1d217ea.
+
 **Cause.** A source that had not reached its own pause only closed the job's connection, and libvirt then resumes nothing.
 
 **Fix.** The job is cancelled ([X4](bug-x4-declined-job-in-the-way.md)), which resumes it. If the job was lost with libvirtd or the agent, a guest that is still `paused (migrating)` is resumed under a new one. Other pauses are left alone.

@@ -3,6 +3,8 @@
 **Showed.** Two threads that connected to the stream port and reset gave the agent 10,000 threads in 6 s. Moves failed, a guest in postcopy was killed
 because its source could not get back in, and with a limit on threads the next move aborted the agent (`checks/findings/wire/y1-*.sh`).
 
+**Found by** the reviewer of the wire, in the review of 1d217ea.
+
 **Cause.** Each connection gets a thread. Eviction closed a connection and stopped counting it, but its thread stayed until it had run. And each thread first read
 the five files of the certificate directory under one lock, which was slower than the accept loop. True peers, and the host's own dials, queued at that lock too.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A destination that acknowledged one batch on each urgent connection, and then called it stalled, gave its source 27 more threads a second until it aborted.
 
+**Found by** the reviewer of the wire, in the review of 1d217ea.
+
 **Cause.** Only the destination bounded a session. The source never closed an urgent connection that had once delivered, since that may be the last that works.
 
 **Fix.** The source keeps at most 130 too. For each new one beyond that it closes the least useful: one on probation, or else the stalled or urgent one that delivered longest ago.

@@ -2,6 +2,8 @@
 
 **Showed.** A source kept 64 MiB on each of 16 streams. One `Finals` took 2.3 GiB of a source. Threads held 512 MiB after their move had failed.
 
+**Found by** the reviewer of the wire, in the review of 1d217ea.
+
 **Cause.** `MoveControl` lifted a connection's limit for good, and buffers never shrank. Lists were decoded whatever their length. A session's first message was timed byte by byte.
 
 **Fix.** A destination reads one message of over 1 MiB at a time for each move, and frees it afterwards. Only the control connection can take that turn from another, which is then closed.

@@ -2,6 +2,8 @@
 
 **Showed.** A greeting that listed 64 regions with long names was over 16 KiB, and the agent ended at each attempt.
 
+**Found by** the reviewer of the wire, in the review of 1d217ea.
+
 **Cause.** A frame that was too long was an assertion.
 
 **Fix.** The survey of domains leaves such a guest to libvirt, and the engine refuses it. Any frame that is too long fails its connection.

@@ -3,6 +3,8 @@
 **Showed.** From the code, then with `clone` refused by a seccomp filter, and under a real `RLIMIT_NPROC`. An abort fails every precopy of the host, and its postcopies wait for the next agent.
 The controller aborted likewise at its next write to the store, and the proxy cut off a caller who might be waiting for a committed move.
 
+**Found by** the reviewer of the wire, in the review of 1d217ea, as a part of [Y1](bug-y1-stranger-piles-up-threads.md).
+
 **Cause.** `std::thread::spawn` and tokio's `spawn_blocking` panic if no thread starts, and any panic aborts a daemon.
 
 **Fix.** The crate `threads` starts them, and Clippy refuses those two calls in a daemon.
