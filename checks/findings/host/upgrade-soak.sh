@@ -2,6 +2,8 @@
 # usage: [ROLLBACK=1] [VMS="small linux"] upgrade-soak.sh OLD_BINARY ROUNDS SEED
 # In each round an old fleet boots its VMs and moves them about. Then one daemon after another is replaced by the new one, at a
 # drawn step of a move. With ROLLBACK they are then put back likewise. Every VM must live, check its pages, and still be movable.
+# ROLLBACK also tests the way back; the gain was not measured. It is off because it lengthens each
+# round. Turn it on after changing a record or a store. No journal entry is about it.
 LIMIT=$(($2 * 240)); . "$(dirname "$0")/lib.sh"
 OLD=$(realpath "$1"); RANDOM=$3; pick() { local all=("$@"); REPLY=${all[RANDOM % $#]}; }
 mkdir "$W/mirror"; cc -O2 -w -pthread "$HERE/src/mirror.c" -o "$W/vcpu-mirror" || setup_failed "no guest"

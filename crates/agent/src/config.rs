@@ -37,21 +37,42 @@ pub struct Config {
     pub state_dir: PathBuf,
     /// The host's certificate directory.
     pub certs: Option<PathBuf>,
+    // Saves CPU but hardly any time: at 9462d87 a hot guest at 25 Gbit/s took 2.39 CPU-s a GiB
+    // against 2.78, and 3.08 s against 3.10 (docs/results.md). Off because whoever reaches the
+    // ports could read guests' memory and give any order. Turn it on only in a lab. See
+    // journal/cpu.md for what TLS costs.
     #[serde(default)]
     plaintext: bool,
     /// A cap on the total rate of outgoing migrations.
+    // Leaves the rest of the link to other traffic; what that traffic gains was not measured. Off
+    // because a cap lengthens every drain. Set it where migrations share a link with guests or
+    // storage. No journal entry is about it; journal/compression.md has runs under a cap.
     pub bandwidth: Option<Bandwidth>,
     /// How zero pages are sent.
+    // `literal` is off by default: see `ZeroPages` in crates/protocol/src/handshake.rs.
     #[serde(default)]
     pub zero_pages: ZeroPages,
     /// `false` forbids compression, to and from this host.
+    // `false` keeps frames' lengths from telling what pages hold (docs/security.md); no such attack
+    // was measured. Not the default because real memory at 10 Gbit/s then took 1.019 of the wire
+    // limit (one run) against 0.598 (docs/results.md). Set it if someone can both feed a guest data
+    // and watch its moves. See journal/compression.md for what is given up.
     pub compression: Option<bool>,
     /// The CPUs that migrations may use. An empty list allows all.
+    // Keeps migrations off the vCPUs' cores; what guests gain was not measured. Off because the
+    // layout is each host's own, and fewer cores compress less. Set it where vCPUs are pinned. See
+    // journal/compression.md.
     #[serde(default)]
     pub cpus: Vec<usize>,
     /// The cgroup limits on each VMM's memory, tasks and CPU.
+    // Keeps one VMM from using up the host; the gain was not measured. Off here because the agent
+    // writes to no cgroup that it was not given. Turn it on wherever the agent launches VMMs, as
+    // the package's example does. See journal/neighbours.md.
     pub cgroup: Option<Cgroups>,
     /// Guests that the agent does not list, and that a reboot may stop: the names of domains or processes.
+    // Lets a host be drained while these still run; the gain was not measured. Empty because the
+    // reboot would then stop them. List only guests that may die. See
+    // journal/bug-n1-drained-with-unlisted-guests.md.
     #[serde(default)]
     pub ignored_guests: Vec<String>,
     /// The VMMs that the agent may use.
@@ -67,8 +88,14 @@ pub struct Config {
 #[derive(Debug, Default, Deserialize)]
 pub struct Vmms {
     /// With this, the agent finds and moves libvirt's domains.
+    // Lets running domains be drained with no restart; `inject` has the figures. Off because it
+    // needs libvirtd, and a choice of `inject` or `fallback_uri`. Turn it on wherever libvirt runs
+    // guests, or they block the drain. See journal/libvirt.md.
     pub libvirt: Option<Libvirt>,
     /// The VMMs that the agent may launch itself.
+    // Lets `vm start` boot VMs here; the gain was not measured. Empty because each table lets the
+    // API start a program, and one of `kind = "process"` runs as root. Add one if decant is to boot
+    // this host's VMs. See journal/qemu-sandbox.md for QEMU; no entry is about `process`.
     #[serde(flatten)]
     pub launchers: BTreeMap<String, Launcher>,
 }

@@ -60,6 +60,7 @@ pub enum Drain {
 #[serde(default, deny_unknown_fields)]
 pub struct StartDrain {
     /// Replaces each leaving VM's own goal for its brownout; 0 is no limit.
+    // For 0, which is off by default, see `Parameters` in crates/api/src/migration.rs.
     pub max_brownout_ms: Option<u64>,
 }
 

@@ -44,13 +44,21 @@ pub enum Postcopy {
     #[default]
     Auto,
     /// Switch over after one round of precopy, whatever is left.
+    // Bounds precopy to one round; the gain was not measured. Off because the guest then waits on
+    // all that is left, whatever its brownout goal. Choose it to test postcopy. No journal entry is
+    // about it; journal/switchover.md weighs an early switchover.
     Force,
     /// Send every page before the guest resumes. A guest that writes too fast for that is
     /// throttled, and stays if that is not enough.
+    // A guest that has resumed no longer needs its source or the link; how many VMs that saves was
+    // not measured. Off because a fast writer is slowed: `overrun-never` did 0.47 of its work in
+    // its worst second (docs/results.md). Choose it for a VM that had better be slowed, or stay,
+    // than be lost. See journal/throttling.md.
     Never,
 }
 
 /// A migration's parameters.
+// The switches that are off by default are explained at `Postcopy`, and in `default` below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Parameters {
@@ -89,9 +97,20 @@ impl Default for Parameters {
             postcopy: Postcopy::Auto,
             max_downtime_ms: 50,
             max_throttle_percent: Self::MAX_THROTTLE_PERCENT,
+            // No limit (0) shortens a move: at 2c42afb `hot` took 1.097 and 1.118 of the wire
+            // limit, against a median of 1.187 (docs/results.md). Off because a busy guest loses
+            // more work: in an earlier test 0.33 to 0.35 s, against 0.04 to 0.06 with a late
+            // switchover. Choose it when the drain's time matters more. See journal/switchover.md
+            // and journal/brownout-goal.md.
             max_brownout_ms: 100,
+            // For ever (`None`) outlasts a cut of any length; the gain was not measured. Off
+            // because a guest whose source is lost then hangs, and is never reported. Choose it
+            // only for a move that someone watches. See journal/bug-x1-lost-host-never-reported.md.
             postcopy_timeout_ms: Some(30_000),
             streams: 16,
+            // Leaves the rest of the link to other traffic; what that gains was not measured. Off
+            // because the move is then longer, and a busy guest converges less. Set it for a move
+            // that is in no hurry, on a shared link. No journal entry is about it.
             bandwidth: None,
         }
     }

@@ -20,6 +20,7 @@ pub struct StartRollout {
 
 /// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has
 /// failed.
+// The switches that are off by default are explained in `default`, below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
@@ -50,13 +51,26 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
+            // Bounds how many hosts a bad patch takes out at once; the gain was not measured. Off
+            // because hosts out at once set the night's pace. Set it if more capacity must stay in
+            // service. No journal entry is about it; journal/planning-the-night.md has that pace.
             max_unavailable: None,
+            // Keeps most of each rack in service; the gain was not measured. Off because it needs
+            // each host's `--rack`, and can lengthen the night. Set it if a rack must not go out at
+            // once. No journal entry discusses it.
             max_unavailable_per_rack: None,
             moves_per_host: None,
             max_failures: None,
             patch_timeout_ms: 30 * 60_000,
+            // `false` (`--no-reboot`) takes a host back with no reboot; the time saved was not
+            // measured. Off because the reboot is the evidence of a patch whose hook nobody saw
+            // end. Use it for a patch that needs none. See journal/bug-m2-orphaned-hook.md.
             reboot: true,
+            // Lets the web page and the alerts say that a rollout is late; the gain was not
+            // measured. Off because only the operator knows the window. Set it whenever there is
+            // one. No journal entry discusses it.
             window_ms: None,
+            // For 0, which is off by default, see `Parameters` in crates/api/src/migration.rs.
             max_brownout_ms: None,
         }
     }

@@ -16,6 +16,9 @@ pub struct VmSpec {
     /// One of the VMMs that hosts name in their configuration.
     pub vmm: String,
     /// VMs of one anti-affinity group are never placed on the same host.
+    // Keeps one host's loss from taking two replicas; the gain was not measured. Off because only
+    // the owner knows which VMs those are, and a group narrows where a drain may put them. Set it
+    // on the replicas of one service. No journal entry discusses it.
     #[serde(default, alias = "group")]
     pub anti_affinity_group: Option<String>,
     /// Settings for that VMM.

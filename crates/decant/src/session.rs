@@ -28,6 +28,7 @@ pub struct SessionArgs {
     #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
     /// Do without TLS, for a controller that was told to
+    // Off by default: see the controller's `plaintext` in crates/fleet/src/controller/config.rs.
     #[arg(long, global = true, env = "DECANT_PLAINTEXT", value_parser = FalseyValueParser::new())]
     plaintext: bool,
     /// Print the result as JSON
@@ -77,9 +78,14 @@ pub struct Wait {
     #[arg(long, overrides_with = "no_wait")]
     wait: bool,
     /// Return once the work has been accepted
+    // Lets a script order several moves at once; the gain was not measured. Off because exit code 0
+    // then no longer says that a host may be rebooted. Use it if something else checks the outcome.
+    // No journal entry is about it.
     #[arg(long, conflicts_with = "timeout")]
     pub no_wait: bool,
     /// Stop waiting after this long, such as 10m; the work goes on
+    // Keeps a script from waiting for ever; the gain was not measured. Off because no one limit
+    // fits every drain. Set it when nobody watches. No journal entry discusses it.
     #[arg(long, value_name = "TIME", value_parser = units::parse_time)]
     timeout: Option<Duration>,
 }

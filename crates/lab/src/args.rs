@@ -26,12 +26,19 @@ pub enum Command {
         #[arg(long, default_value_t = 0)]
         seed: i64,
         /// Keep no reserve of warm memory, even where free memory goes back to a hypervisor
+        // Saves the reserve's memory; wire ratios were 1.10 to 1.13 cold, and 1.11 to 1.13 warm.
+        // Off because memory that has lain free can be slow to touch. Use it when memory is short.
+        // See journal/lab-links.md.
         #[arg(long)]
         cold: bool,
         /// Drain with the `decant` command, and show its progress bars
+        // Shows what an operator sees. Gain not measured. Off because it is for people, not
+        // scripts. Use it for a demonstration. No journal entry.
         #[arg(long, conflicts_with = "json")]
         show_cli: bool,
         /// Run nothing, and print the `drain_s` that the model of `night` expects
+        // Checks the model, which overstated hot guests by 24 to 42%. Off because nothing runs. Use
+        // it after changing the model or the engine. See journal/planning-the-night.md.
         #[arg(long)]
         predict: bool,
         #[command(flatten)]
@@ -155,6 +162,8 @@ pub enum Command {
         #[arg(long, default_value = "20")]
         max_violations: NonZeroU64,
         /// Print all that happens in each run, to standard error
+        // Explains a violation. Gain not measured. Off because it prints every packet. Use it to
+        // replay one seed, as journal/independent-check.md does.
         #[arg(long)]
         trace: bool,
         /// Print the summary as one JSON object
@@ -215,6 +224,8 @@ pub enum Soak {
         #[arg(long, default_value_t = 150)]
         seconds: u32,
         /// Give the guests pages that compress
+        // Brings the codecs under test. Gain not measured. Off so that the default soak stays as it
+        // was. Use it after changing a codec. See journal/independent-check.md.
         #[arg(long)]
         compressible: bool,
         /// Print the report as one JSON object
@@ -265,6 +276,9 @@ pub enum Libvirt {
         #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..=100))]
         count: u8,
         /// The suite of Debian that a host has once it is patched
+        // Tests moves to a newer QEMU. Gain not measured. Off because it unpacks another suite. Use
+        // it before a patch night changes QEMU. No journal entry on the flag; see
+        // journal/newer-qemu.md.
         #[arg(long, value_name = "SUITE")]
         upgrade: Option<String>,
         /// Print the report as one JSON object
@@ -298,6 +312,8 @@ pub enum Libvirt {
         #[command(flatten)]
         domains: Domains,
         /// Start no agent, to start and add them by hand
+        // Lets the set-up be tried by hand. Gain not measured. Off because nothing moves without
+        // agents. Use it to follow docs/libvirt.md. No journal entry.
         #[arg(long)]
         no_agents: bool,
         #[command(flatten)]
@@ -384,6 +400,8 @@ impl Command {
 #[derive(Args)]
 pub struct Subject {
     /// Use plain TCP in place of mutual TLS
+    // Shows what TLS costs: `quiet` took 1.89 CPU-s a GiB against 2.22 on the Xeon. Off because
+    // fleets use TLS. Use it to compare with a mover that has none. See journal/cpu.md.
     #[arg(long)]
     pub plaintext: bool,
     /// The program to test [default: the `decant` beside this one]
@@ -396,15 +414,25 @@ pub struct Testbed {
     #[command(flatten)]
     subject: Subject,
     /// Put no limit on the links' rates
+    // Shows the engine's own limit: `make bench`'s quiet guest took 1.03 s with none, and 2.99 at
+    // 25 Gbit/s (docs/results.md). Off because real links have a rate. Use it to find what the CPUs
+    // allow. No journal entry.
     #[arg(long)]
     unthrottled: bool,
     /// Forbid the agents to compress
+    // Shows what compression gains: see `compression` in crates/agent/src/config.rs. Off because
+    // agents compress by default. Use it after changing a codec. See journal/compression.md.
     #[arg(long)]
     no_compression: bool,
     /// Leave receive packet steering off, so that the links reorder packets
+    // Keeps the receive path in the CPU figures; by how much was not measured. Off because
+    // reordering then had 3 to 4% of a drain's bytes resent. Use it to compare with figures from
+    // before RPS. See journal/fair-comparisons.md.
     #[arg(long)]
     no_rps: bool,
     /// Give each host in turn the QEMU of a suite of Debian, such as `trixie,trixie-backports`
+    // Tests other QEMUs with no install. Gain not measured. Off because a suite takes 260 MB and
+    // half a minute. Use it for a new QEMU. See journal/newer-qemu.md.
     #[arg(long, value_name = "SUITES", value_delimiter = ',')]
     debian: Vec<String>,
     /// Keep the daemons' logs in this directory

@@ -26,6 +26,9 @@ pub enum ZeroPages {
     #[default]
     Markers,
     /// Like any other page.
+    // No gain was measured. Off because it sends every zero page, and hosts that differ refuse each
+    // other. Turn it on to test that refusal, as the lab does. No journal entry is about it;
+    // journal/truncated-ram.md has a bug that it had.
     Literal,
 }
 

@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 /// The environment variable that an armed build reads.
+// Unset by default: see the feature `armed` in this crate's Cargo.toml.
 pub const VARIABLE: &str = "DECANT_SABOTAGE";
 
 /// Whether this is such a build.

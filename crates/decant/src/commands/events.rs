@@ -21,6 +21,9 @@ const RETRY: Duration = Duration::from_millis(500);
 )]
 pub struct Args {
     /// Go on as events come, from whichever controller leads
+    // Shows events as they come; the gain was not measured. Off because the command then never
+    // ends. Use it to watch a rollout. No journal entry is about the flag;
+    // journal/watching-the-fleet.md has the events.
     #[arg(long, short)]
     follow: bool,
 }

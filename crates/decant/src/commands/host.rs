@@ -58,12 +58,19 @@ pub enum Command {
         /// The host
         name: String,
         /// Wait on while the drain is blocked, instead of exiting with code 3
+        // Outlasts a block that clears by itself; the gain was not measured. Off because a block
+        // may need an operator, and a script would then hang. Use it, with `--timeout`, when room
+        // is about to come free. No journal entry discusses it.
         #[arg(long, alias = "patient", conflicts_with = "no_wait")]
         wait_blocked: bool,
         /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
+        // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
         #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
         max_brownout: Option<u64>,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
+        // Finds what would block the drain before any VM moves; the gain was not measured. Off
+        // because it drains nothing. Use it ahead of the maintenance window. See
+        // journal/bug-l16-slow-prepare-and-false-promises.md.
         #[arg(long, conflicts_with_all = ["wait_blocked", "wait", "no_wait", "timeout"])]
         dry_run: bool,
         #[command(flatten)]

@@ -39,9 +39,11 @@ pub struct Start {
     /// The hosts to patch; by default all
     hosts: Vec<String>,
     /// Hosts out of service at once; by default as many as spare capacity allows
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, alias = "max-out", value_name = "N")]
     max_unavailable: Option<usize>,
     /// Hosts of one rack out of service at once
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, alias = "max-out-per-rack", value_name = "N")]
     max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once [default: 4, or up to 12 on slow paths]
@@ -54,15 +56,21 @@ pub struct Start {
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     patch_timeout: Option<u64>,
     /// How long it is meant to take, such as 6h, for the web page and alerts; nothing stops at its end
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     window: Option<u64>,
     /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
+    // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
     max_brownout: Option<u64>,
     /// The patch needs no reboot, so do not wait for one
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long)]
     no_reboot: bool,
     /// Show the plan and how long it should take, and change nothing
+    // Forecasts the night; the gain was not measured. Off because it patches nothing. Use it to
+    // choose the limits beforehand. No journal entry is about the flag;
+    // journal/planning-the-night.md has the planner that it runs.
     #[arg(long)]
     dry_run: bool,
     /// For a dry run: what a host's link gives to migrations

@@ -28,6 +28,8 @@ pub enum Command {
         /// The VM; NAME@HOST if several have its name
         name: String,
         /// Go on printing, wherever the VM moves
+        // Shows output as it comes; the gain was not measured. Off because the command then does
+        // not end. Use it to watch a guest through a move. No journal entry discusses it.
         #[arg(long, short, conflicts_with = "json")]
         follow: bool,
     },
@@ -44,6 +46,7 @@ pub enum Command {
         #[arg(long, value_name = "HOST")]
         to: Option<String>,
         /// Show where it would go, and change nothing; exit code 3 if it has nowhere to
+        // Off by default, as for `host drain`: see host.rs.
         #[arg(long, conflicts_with_all = ["wait", "no_wait", "timeout"])]
         dry_run: bool,
         #[command(flatten)]
@@ -60,6 +63,9 @@ pub enum Command {
         /// The VM; NAME@HOST if several have its name
         name: String,
         /// Act only if it is dead, as a script should; exit code 3 if it lives, 4 if that is unknown
+        // Never kills a guest that runs; a script that acted on a false `failed` once did. The gain
+        // was not measured. Off because it then cannot destroy a live VM. Use it in every script
+        // that clears dead VMs away. See journal/final-answers.md.
         #[arg(long)]
         if_failed: bool,
     },
@@ -79,6 +85,9 @@ pub enum Command {
         #[arg(long, group = "resolution")]
         discard: bool,
         /// Ask this host's agent and no controller, on a host that has `proxy_socket`. FILE is that agent's configuration
+        // Resolves a held copy with no controller; the gain was not measured. Off because it needs
+        // root, on a host that has `proxy_socket`. Use it on such a host. See
+        // journal/bug-x2-held-copy-needs-controller.md.
         #[arg(long, value_name = "FILE", num_args = 0..=1, require_equals = true, default_missing_value = crate::doctor::AGENT_CONFIG)]
         local: Option<PathBuf>,
     },
@@ -101,6 +110,7 @@ pub struct Start {
     #[arg(long)]
     host: Option<String>,
     /// Keep it on another host than any other VM of this anti-affinity group
+    // Off by default: see `VmSpec` in crates/api/src/vm.rs.
     #[arg(long, alias = "group", value_name = "NAME")]
     anti_affinity_group: Option<String>,
     #[command(flatten)]
@@ -111,6 +121,7 @@ pub struct Start {
 #[derive(clap::Args)]
 pub struct ParameterArgs {
     /// Whether the guest may resume before all its pages have arrived [a new VM's: auto]
+    // `force` and `never` are off by default: see `Postcopy` in crates/api/src/migration.rs.
     #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
     postcopy: Option<Postcopy>,
     /// With `--postcopy never`, the longest downtime to aim for. In any mode, a paused guest
@@ -121,15 +132,18 @@ pub struct ParameterArgs {
     #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
     max_throttle: Option<u8>,
     /// The longest that the guest should wait on pages after the pause, or `none` for the shortest move [a new VM's: 100ms]
+    // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
     max_brownout: Option<u64>,
     /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
+    // `forever` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
     postcopy_timeout: Option<PostcopyTimeout>,
     /// How many parallel connections carry its pages [a new VM's: 16]
     #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     streams: Option<u8>,
     /// A bandwidth limit on its precopy, such as 10gbit; it is lifted at the pause
+    // Off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     bandwidth: Option<u64>,
 }

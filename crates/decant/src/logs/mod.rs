@@ -25,6 +25,8 @@ impl Drop for Log {
 pub fn start() -> Result<Log, Error> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let audit = format!("{}=info", decant_http::AUDIT).parse().expect("it is a directive");
+    // `DECANT_LOG=debug` says more; the gain was not measured. Off because it buries what an
+    // operator needs. Set it while tracing a fault. No journal entry discusses it.
     let filter = filter.with_env_var("DECANT_LOG").from_env_lossy().add_directive(audit);
     let queue = Queue::start(stderr())?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone());

@@ -18,8 +18,14 @@ pub struct Config {
     /// The embedded store's file.
     pub store: Option<PathBuf>,
     /// Instead of `store`, the etcd that this controller shares with others.
+    // Lets another controller take over: in 4.3 to 4.6 s, in five takeovers. Off because it needs
+    // an etcd cluster, and migrations outlive a controller anyway. Turn it on if a rollout must go
+    // on when the controller's machine is lost. See journal/fencing.md.
     pub etcd: Option<EtcdConfig>,
     /// The program, with its arguments, that patches and reboots the host named in `DECANT_HOST`.
+    // Lets a rollout run with nobody saying `rollout done`; the time saved was not measured. Off
+    // because each site patches in its own way. Set it once a script can patch a host and end with
+    // its reboot. See journal/fencing.md.
     #[serde(default)]
     pub patch_hook: Vec<String>,
     /// Where the hook's runs are recorded. It is no key of the file, since older controllers would
@@ -29,6 +35,9 @@ pub struct Config {
     /// A certificate directory for the controller.
     pub certs: Option<PathBuf>,
     /// Does without TLS, so that whoever reaches the API may do anything.
+    // Spares making certificates; no gain was measured for the API. Off because anyone who reaches
+    // it could destroy any VM. Turn it on only in a lab whose agents have it too. No journal entry
+    // discusses it.
     #[serde(default)]
     pub plaintext: bool,
 }

@@ -38,6 +38,9 @@ pub struct Selection {
     #[arg(long, value_name = "TEXT")]
     mover: Vec<String>,
     /// Have QEMU's destination allocate its RAM as it starts, so that `start s` shows both
+    // Gives the old measure, which left QEMU's allocation out. Off because QEMU was slower so: 0.40
+    // and 0.58 s, against 0.33 and 0.40. Use it to compare with old figures. See
+    // journal/fair-comparisons.md.
     #[arg(long)]
     prealloc: bool,
     /// The dump that the guest of the `real` cases holds

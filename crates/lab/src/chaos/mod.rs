@@ -32,9 +32,14 @@ pub struct Recipe {
     #[arg(long)]
     pub seed: u64,
     /// Give every run, not one in five, a VM that has to be throttled, and faults that strike meanwhile
+    // Tests the throttle in five times as many runs; bugs found for it were not counted. Off
+    // because it crowds out the other kinds of run. Use it after changing the throttle. See
+    // journal/chaos.md.
     #[arg(long)]
     pub throttled: bool,
     /// Give every run, not one in five, a long postcopy and faults of the network alone
+    // Tests failover in five times as many runs; bugs found for it were not counted. Off because no
+    // run then has a crash. Use it after changing the connections. See journal/chaos.md.
     #[arg(long, conflicts_with = "throttled")]
     pub network: bool,
 }

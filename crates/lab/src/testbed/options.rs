@@ -14,10 +14,13 @@ pub enum Store {
     #[default]
     Embedded,
     /// Three controllers, on three members of etcd.
+    // Tests takeovers. Gain not measured. Off because it needs etcd, and six daemons for one. Use
+    // it in tests of the store or the lead. No journal entry on it; see journal/fencing.md.
     Etcd,
 }
 
 /// How to build a testbed.
+// The switches that have a flag are explained in ../args.rs.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The `decant` under test.

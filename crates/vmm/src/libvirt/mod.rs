@@ -76,6 +76,7 @@ const VHOST_NET: &str = "/dev/vhost-net";
 const VHOST_NET_UNTESTED: &str = "vhost-net is untested with decant's engine";
 
 /// The `[vmm.libvirt]` table of an agent's configuration.
+// The switches that are off by default are explained in `default`, below.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Libvirt {
@@ -111,17 +112,44 @@ pub struct Libvirt {
 impl Default for Libvirt {
     fn default() -> Self {
         Self {
+            // Lets the engine move domains: at 6c82805 a hot one of 8 GiB took 3.90 s, against
+            // virsh's 4.57 to 4.91 (docs/results.md). Off because it uses `ptrace` on a customer's
+            // running QEMU. Turn it on if the host's policy allows that (docs/security.md). See
+            // journal/injection.md.
             inject: false,
+            // Lets domains with shared disks move; the gain was not measured. Empty because a peer
+            // may name files there. List the storage that all hosts mount. See
+            // journal/bug-l4-source-gets-any-file.md.
             directories: Vec::new(),
+            // Lets a disk move that no marker or lock proves to be shared; the gain was not
+            // measured. Empty because a stale replica would pass too. List only what every host
+            // mounts from one server. See journal/bug-l6-guest-moved-onto-another-disk.md.
             vouched_directories: Vec::new(),
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
             emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
+            // A narrower list keeps a hostile source's domain off other networks; the gain was not
+            // measured. Off because no default can tell the guests' bridges from others. Set it if
+            // the host has a bridge that guests must not join. See
+            // journal/bug-k38-another-vms-disk-or-tap.md.
             interfaces: vec!["*".into()],
+            // Moves the domains that the engine refuses, which are most real ones; its pause was
+            // not timed (docs/results.md). Off because each libvirtd must then reach the others
+            // with no password. Set it if a dry run shows such domains. No journal entry is about
+            // the setting; journal/bug-l1-fallback-runs-two-copies.md has that migration's risks.
             fallback_uri: None,
             fallback_migrate_uri: "tcp://{address}".into(),
+            // Spares QEMU its certificates and the load of TLS, which was not measured. Off because
+            // guests' memory and disks can then be read on the wire. Turn it on only if nobody else
+            // can watch that network. See journal/bug-k39-fallback-in-the-clear.md.
             fallback_plaintext: false,
+            // Lets domains with local disks move; the gain was not measured. Empty because a peer's
+            // move then writes there. List them, with `fallback_uri`, if such domains must be
+            // drained. See journal/bug-l8-local-block-device-not-copied.md.
             local_directories: Vec::new(),
+            // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
+            // (docs/openstack-lab.md). Off because no controller can then order this host's moves.
+            // Set it where a cloud keeps its own record of where VMs are. See journal/proxy.md.
             proxy_socket: None,
             // Generous, since it also ends a guest whose source's agent is only slow to come back.
             proxy_timeout_s: NonZeroU32::new(120).expect("it is not zero"),

@@ -16,18 +16,31 @@ pub struct Installation {
     /// Further arguments for every VM, each an option and perhaps a value: `"-no-reboot"`.
     pub args: Vec<String>,
     /// The further arguments that a VM may ask for. A final `*` stands for any ending.
+    // Lets a VM ask for what its settings cannot say; the gain was not measured. Empty because an
+    // argument can change what QEMU opens or emulates. List each one that a VM needs and that you
+    // have checked. No journal entry discusses it.
     pub allowed_args: Vec<String>,
     /// Where a VM's kernel, initrd and disks may be.
+    // Lets VMs have a kernel or disks; the gain was not measured. Empty because whoever boots a VM
+    // may name any file there. List the VMs' shared storage. See journal/qemu-sandbox.md.
     pub directories: Vec<PathBuf>,
     /// Those of them that the operator knows to be shared, where nothing can prove it.
+    // Off by default, as for domains: see `Libvirt` in crates/vmm/src/libvirt/mod.rs.
     pub vouched_directories: Vec<PathBuf>,
     /// The bridges that a VM may join.
+    // Gives VMs a network; the gain was not measured. Empty because any VM may join what is listed.
+    // List the guests' bridges that every host has. No journal entry discusses it.
     pub bridges: Vec<String>,
     /// Directories besides `/usr` that every QEMU may read, for a QEMU that is installed elsewhere.
+    // Lets a QEMU outside `/usr` run; the gain was not measured. Empty because a guest that takes
+    // QEMU over can read it all. List only that QEMU's own files, if you have one. No journal entry
+    // is about it; journal/qemu-sandbox.md has the sandbox.
     pub readable: Vec<PathBuf>,
     /// Each QEMU's user and group id is this plus its pid, so the next 4,194,304 must be unused.
     pub first_uid: u32,
     /// Gives disks to a version that is not tested yet. Only the tests of new versions set this.
+    // Lets the tests judge a new QEMU; there is no gain to measure. Off because a version that
+    // breaks the wait for disk reads would corrupt pages silently. See journal/newer-qemu.md.
     #[serde(skip)]
     pub is_on_trial: bool,
 }
@@ -90,6 +103,8 @@ impl Default for Description {
 #[serde(rename_all = "lowercase")]
 pub enum Accel {
     Kvm,
+    // Runs a guest with no KVM; no gain was measured. Off because emulation is slow. Choose it for
+    // tests on a machine without `/dev/kvm`. No journal entry is about it.
     Tcg,
 }
 
@@ -135,6 +150,9 @@ pub enum Cache {
     #[default]
     None,
     /// Through the host's page cache.
+    // Lets the host cache the disk; the gain was not measured. Off because that cache counts
+    // towards the VMM's memory limit. Choose it where the storage has no direct I/O. See
+    // journal/bug-h1-memory-limit-kills-nfs-writer.md.
     Writeback,
 }
 
@@ -145,6 +163,9 @@ pub enum Aio {
     #[default]
     Threads,
     /// Linux AIO. QEMU refuses it without direct I/O.
+    // With 32 reads at a time it did 84,000 to 96,000 a second, against 32,000 to 65,000. Off
+    // because a move must then drain the disks, and a hung request freezes the guest. Choose it if
+    // a guest on fast storage needs that speed. See journal/guests-disks.md.
     Native,
 }
 

@@ -43,9 +43,12 @@ pub struct Machine {
     #[arg(long, default_value_t = 3)]
     reboot_s: u32,
     /// End at the first reboot, as a machine does that never comes back
+    // Tests a host that a patch kills. Gain not measured. Off because the fleet loses that host.
+    // Use it on one host of a patch night. No journal entry is about it.
     #[arg(long, alias = "doomed")]
     never_return: bool,
     /// Allow QEMU, with the guests that `make -C guests` built in this directory
+    // Off by default: see `images` in run.rs.
     #[arg(long, value_name = "DIRECTORY")]
     images: Option<PathBuf>,
     #[command(flatten)]

@@ -47,13 +47,19 @@ pub struct Plan {
     #[arg(long, default_value_t = 0)]
     seconds: u32,
     /// Start no rollout, and leave the moves to another program for `--seconds`
+    // Lets another program choose the moves. Gain not measured. Off because nothing moves by itself
+    // then. Use it with such a program. No journal entry.
     #[arg(long)]
     no_rollouts: bool,
     /// Reboot lost VMs, and slow handovers down. Poll each VM every 5 s, and at this percentage of
     /// the polls migrate or stop it
+    // Adds races with operators. Gain not measured. Off because it adds up to 0.6 s to a pause
+    // (docs/multi-host.md). Use it to hunt bugs, not to time moves. No journal entry is about it.
     #[arg(long, alias = "restless", value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
     churn: Option<u8>,
     /// Also run Linux on QEMU, from the hosts' `--images`
+    // Tests a real kernel too. Gain not measured. Off because each host needs QEMU and the images.
+    // Use it after changing QEMU's adapter. No journal entry.
     #[arg(long, requires = "churn", value_name = "DIRECTORY")]
     images: Option<PathBuf>,
     /// How long a host waits for a silent peer after the commit
