@@ -11,3 +11,5 @@ and 21.6 s after its end large packets were dropped for 30 s. The timeout was 30
 each further outage can begin in the backoff of the one before, and a guest that gets no page must be ended in a stated time. A kernel that caps its backoff, or a longer postcopy timeout, avoids this case.
 
 **Test.** `known_issue_c20_two_outages_that_backoff_joins_are_survived`, which is expected to fail.
+
+**A tester** found the two outages in that seed's trace, and the test's seed broke no promise once the backoff was capped, so it fails for its stated reason. Its clock and its draws are simulated, and 40 runs printed the same.

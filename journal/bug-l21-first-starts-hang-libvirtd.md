@@ -25,3 +25,6 @@ With no lock manager no call is made. With virtlockd dead, or the agent's proxy 
 
 **Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, or while it is down: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
 Leave `stdio_handler` at its default, which the same test by hand showed to be safe. If libvirtd does hang, kill its child that has one thread and is still named `rpc-libvirtd`.
+
+**A tester.** With virtlockd frozen, libvirtd answered through three restarts of the agent. An arrival then held it up, as a `virsh start` does, and stayed; after the thaw both hosts moved domains again.
+One gap: a call that fails, since virtlockd is dead or frozen as the agent connects, is not made again, so later arrivals can still meet the hang (`libvirt/late-virtlockd.sh dead` and `frozen`).

@@ -65,3 +65,6 @@ Four VMs moved at once, four times, with backing chains, links, shared read-only
 L6's cases and three short upgrade soaks passed. Block devices and NFS were only read.
 
 **Second reader, of that mend.** It was only read, and no fault was found.
+
+**A tester, of the held files,** who played the controller. After 310 s, or a restart of the agent, the same file was taken and a copy mounted in its place was refused.
+But the destination then goes by locks alone, though every party is new: after a restart it took a copy that a third host seemed to write (`host/l6-proof-forgotten.sh`).

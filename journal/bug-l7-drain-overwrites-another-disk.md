@@ -41,3 +41,5 @@ The 5 s were also granted after a QEMU that had ended already, and no longer are
 A zeroed device is no qcow2 image, so there the way on is to define the domain, or to make a new image on it.
 
 **Second reader, of the older time.** L7's cases passed, and no new fault was found. From the code, an equal time keeps the claim, so neither coarse timestamps nor a disk that the guest never wrote are refused.
+
+**A tester** copied another image over the file that a domain had just left, while that host's agent was frozen, with a time of the day before, of then, and of the next day. Each was refused and kept, and an untouched file was taken.

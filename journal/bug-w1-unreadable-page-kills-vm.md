@@ -22,3 +22,6 @@ The gap opens at the last look, just before the pause, and not at the commit: a 
 That is now closed, by the check at the commit. `w1_a_memory_error_in_the_pause_…` fails without it. It shows the engine a `/proc/meminfo` of its own: a test that really poisoned a page there died of its own `SIGBUS`, since it is also the VMM.
 
 **Second reader, of that check.** It was only read. It refuses at the one point at which the guard's marker can, which the model check covers, and only an agent's first commit after its own pause.
+
+**A tester,** with real agents and a `/proc/meminfo` whose figure rose in the pause: a domain that wrote its disk stayed and ran on each time, also with a page made unreadable there, with postcopy asked for late, or with its agent killed.
+Of 80 moves of one of decant's own QEMUs under a figure that kept rising, 22 were refused, none of them with postcopy forbidden, and one copy ran after each. No real page was poisoned.

@@ -15,3 +15,6 @@ Of such messages it decodes only the device state. A source takes no more than t
 
 **Second reader.** Each of the fix's six parts was taken out by itself. Three had no test that failed: the two deadlines (`y3_…` in `engine/src/source/tests.rs`), and the message that is not decoded (`a_large_message_that_is_no_device_state_…`). Now each has.
 A device state is held twice while it is decoded: four of 64 MiB in a row took 128 MiB, and left nothing. When 32 connections kept taking the turn from each other the peak was 278 MiB, since one that is closed frees its message only when its thread next runs.
+
+**A tester** checked the change to `device_states_take_twice_…`. Its sizes and its limit are as they were, and it now measures once all has been read, so it is stricter. A run is repeated only if it was late and within that limit.
+It passed 30 times of 30, and failed with a destination that hung up, kept each state (385 MiB), or held it a third time (193 MiB).
