@@ -12,7 +12,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use decant_libvirt::files::LOG_DIRECTORY;
@@ -20,7 +20,7 @@ use decant_libvirt::{Connection, Domain};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::resolved::read_header;
 use super::{Libvirt, Purpose, STATUS_DIR};
@@ -132,14 +132,23 @@ impl<'a> Places<'a> {
         if !is_own(&load()?) {
             self.check_blank(file, path, format)?;
         }
-        let (_lock, claims) = (LOCK.lock(), load()?);
+        let (lock, claims) = (LOCK.lock(), load()?);
         match owner(&claims) {
             Some(other) if !is_own(&claims) => {
-                refuse(format!("it is kept for the domain {other}; if that is gone, remove it"))
+                return refuse(format!(
+                    "it is kept for the domain {other}; if that is gone, remove it"
+                ));
             }
-            _ if purpose == Purpose::DryRun => Ok(()),
-            _ => record(claims, (path, &stat, now), domain),
+            _ if purpose == Purpose::DryRun => return Ok(()),
+            _ => record(claims, (path, &stat, now), domain)?,
         }
+        drop(lock);
+        if format == "qcow2" && has_bitmaps(&read_header(self.0, file)?) {
+            let removed = remove_bitmaps(&alone(path, format, &stat));
+            // That write must not pass for someone else's.
+            self.claim(path, domain).and(removed)?;
+        }
+        Ok(())
     }
 
     /// The domains that name the place, as they run or as they are defined.
@@ -197,14 +206,9 @@ impl<'a> Places<'a> {
         if format == "qcow2" && header.get(79).is_some_and(|features| features & 1 << 2 != 0) {
             return Err(io::Error::other(format!("it has an external data file; {REMEDY}")));
         }
-        let driver = if self.0.stat(file)?.is_device() { "host_device" } else { "file" };
-        let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
-        if format == "qcow2" {
-            image["backing"] = json!(null);
-        }
+        let image = alone(path, format, &self.0.stat(file)?);
         // The longer of two images is compared with zeros.
-        let nothing = json!({ "driver": "null-co", "size": 0 });
-        let [image, nothing] = [image, nothing].map(|it| format!("json:{it}"));
+        let nothing = format!("json:{}", json!({ "driver": "null-co", "size": 0 }));
         match qemu_img(&["compare", "-q", &image, &nothing])? {
             (Some(0), _) if !has_snapshots => Ok(()),
             (Some(0 | 1), _) => Err(io::Error::other(format!("it holds other data; {REMEDY}"))),
@@ -319,11 +323,45 @@ fn create(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
     }
 }
 
+/// Names an image to `qemu-img`, without its backing files.
+fn alone(path: &Path, format: &str, stat: &Stat) -> String {
+    let driver = if stat.is_device() { "host_device" } else { "file" };
+    let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
+    if format == "qcow2" {
+        image["backing"] = json!(null);
+    }
+    format!("json:{image}")
+}
+
+/// Whether a qcow2 header has the feature bit for bitmaps, and not that for a data file, whose name
+/// `qemu-img` would follow as root.
+fn has_bitmaps(header: &[u8]) -> bool {
+    let has = |byte: usize, bit: u8| header.get(byte).is_some_and(|it| it & 1 << bit != 0);
+    header.starts_with(b"QFI\xfb\0\0\0\x03") && has(95, 0) && !has(79, 2)
+}
+
+/// The copy brings the disk's bitmaps, and QEMU fails the migration at its end if it has one of them already.
+fn remove_bitmaps(image: &str) -> io::Result<()> {
+    let run = |arguments: &[&str]| {
+        let Output { status, stdout, stderr } = run_qemu_img(arguments)?;
+        let words = String::from_utf8_lossy(&stderr);
+        let failed = format!("its old bitmaps cannot be removed: {}", words.trim());
+        status.success().then_some(stdout).ok_or(io::Error::other(failed))
+    };
+    let info: Value = serde_json::from_slice(&run(&["info", "--output=json", image])?)?;
+    let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
+    let mut names = bitmaps.filter_map(|it| it["name"].as_str());
+    names.try_for_each(|name| run(&["bitmap", "--remove", "--", image, name]).map(drop))
+}
+
+fn run_qemu_img(arguments: &[&str]) -> io::Result<Output> {
+    let mut command = Command::new("timeout");
+    command.args([READ_TIMEOUT, "qemu-img"]).args(arguments).stdin(Stdio::null()).output()
+}
+
 /// Gives its exit code, and its complaints.
 fn qemu_img(arguments: &[&str]) -> io::Result<(Option<i32>, String)> {
-    let mut command = Command::new("timeout");
-    command.args([READ_TIMEOUT, "qemu-img"]).args(arguments).stdin(Stdio::null());
-    let output = command.output()?;
+    let output = run_qemu_img(arguments)?;
     Ok((output.status.code(), String::from_utf8_lossy(&output.stderr).trim().into()))
 }
 

@@ -1,0 +1,14 @@
+# L29. A domain with a checkpoint could not return to the local disk that it had left
+
+**Showed.** A domain with a local qcow2 disk and a checkpoint had been restarted, so its bitmap was in the file. It left, and each move back failed at its end with "Bitmap with the same name already exists on destination". The guest stayed.
+
+**Found by** a tester of libvirt's clients.
+
+**Cause.** The destination took the domain's own old file as it was. The copy replaces the data, but not the bitmaps.
+
+**Fix.** Once it has claimed a qcow2 place, the destination removes its bitmaps with `qemu-img`, and claims it again with its new time. It does not make the file anew, which would not do for a device or a pool's volume, and would ignore QEMU's locks.
+A dry run removes nothing. The proxy's caller prepares its own files.
+
+**Cost.** A run of `qemu-img` for each bitmap, and one to list them. An old copy loses its bitmaps even if the move then fails.
+
+**Test.** `checks/findings/libvirt/return-with-bitmap.sh`, which failed before.
