@@ -342,6 +342,41 @@ fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
     assert!(matches!(fallback_with(copying, Some(given_up)).2[..], [Repair::Cancel(_)]));
 }
 
+#[test]
+fn l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is() {
+    use FailureKind::{Cancelled, GuestExited};
+    for (is_operators, told) in
+        [(false, (Phase::Failed, GuestExited)), (true, (Phase::Cancelled, Cancelled))]
+    {
+        let engine = Some(MigrationEngine::Libvirt);
+        let mut script = with_a_domain(engine);
+        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+        let attempt = outgoing.attempt.clone();
+        let says = |script: &mut Script, host, state: Option<VmState>, phase, kind: Option<_>| {
+            let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
+            let failure = kind.map(|kind| Failure {
+                kind,
+                vm_outcome: VmOutcome::Stayed,
+                message: "why".into(),
+            });
+            let view = Migration { phase, failure, ..attempt.unstarted(Default::default()) };
+            let vms = state.map(copy).into_iter().collect();
+            script.fleet.handle_report(Report { vms, ..script.report(host, None, Some(view)) });
+        };
+        says(&mut script, "a", Some(VmState::Leaving), Phase::Active, None);
+        script.fleet.finished(&Order::Move(outgoing.into()), None);
+        if is_operators {
+            script.fleet.note_cancel(attempt.id);
+        }
+        says(&mut script, "b", None, Phase::Failed, Some(GuestExited));
+        let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
+        assert_eq!(script.step(), [cancel]);
+        says(&mut script, "a", Some(VmState::Running), Phase::Cancelled, Some(Cancelled));
+        let Migration { phase, failure, .. } = script.fleet.migration(attempt.id).unwrap();
+        assert_eq!((phase, failure.unwrap().kind), told);
+    }
+}
+
 /// `a` and `b` each run a `web`, with these UUIDs.
 fn two_webs(uuids: [&str; 2]) -> Script {
     let mut script = Script::without_the_vm();

@@ -39,6 +39,8 @@ pub(super) struct MoveRecord {
     pub redirected: bool,
     /// An operator has asked to cancel the move. It may take a while to end.
     pub is_cancelled: bool,
+    /// The controller cancels the move only because its destination has given up.
+    pub is_abandoned: bool,
     /// Its source's drain was asked for after that, which overrules the cancel's backoff.
     pub is_drain_repeated: bool,
     /// The move has not measured its path's rate, and is expected to soon.
@@ -315,8 +317,11 @@ impl MoveRecord {
         // own failures. A cancel there only follows from what happened at the source.
         let knows_more =
             |it: &Failure| matches!(it.kind, FailureKind::Host | FailureKind::GuestExited);
-        let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)
-            && destination.as_ref().is_some_and(knows_more);
+        let overruled = match source.as_ref().map(|it| it.kind) {
+            Some(FailureKind::PeerLost) => destination.as_ref().is_some_and(knows_more),
+            Some(FailureKind::Cancelled) => self.is_abandoned && destination.is_some(),
+            _ => false,
+        };
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
         if self.redirected && cause.kind == FailureKind::Cancelled {
             let message = "the controller cancelled it, to send the VM down a faster path".into();
@@ -490,6 +495,7 @@ impl MoveRecords {
                 was_settled_earlier: settled.is_some(),
                 planned: false,
                 redirected: false,
+                is_abandoned: false,
                 is_cancelled: false,
                 is_drain_repeated: false,
                 is_probing: false,

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::{FailureKind, prepare_timeout};
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
+use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::definition::{self, Stamp};
@@ -229,7 +230,13 @@ impl Receiver {
             (Stage::Resuming, _) => (FailureKind::GuestExited, "the arrived domain ended".into()),
             (_, Some(cause)) => cause,
             (Stage::Expecting, None) => (FailureKind::PeerLost, "no domain came".into()),
-            _ => (FailureKind::GuestExited, "the arriving domain ended before it ran".into()),
+            _ => {
+                let log = format!("{LOG_DIRECTORY}/{}.log", self.fallback.domain.name);
+                (
+                    FailureKind::GuestExited,
+                    format!("the arriving domain ended before it ran; see {log}"),
+                )
+            }
         }
     }
 }

@@ -1,0 +1,13 @@
+# L30. A failure at the destination was told as "cancelled by an operator"
+
+**Showed.** In [L29](bug-l29-old-bitmap-bars-return.md), five times in five. The move was `cancelled`, with nothing to do, and the true cause was only in QEMU's log.
+
+**Found by** a tester of libvirt's clients.
+
+**Cause.** When the destination of libvirt's own migration gives up, the controller cancels the source. That came before libvirt's error, and the controller preferred the source's cause.
+
+**Fix.** The controller notes that it cancels for that reason alone, and then tells the destination's cause, which now names the domain's log. After an operator's cancel the destination's QEMU ends too, and that is still told as a cancel.
+
+**Cost.** None. The note is not stored, so a leader that takes over between that cancel and the source's report tells the source's cause. The source's own report and metrics still count a cancel.
+
+**Test.** `l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is`, which failed before.
