@@ -19,12 +19,15 @@ One Prepare at a time was not built. Other threads register types too, and the f
 By hand, 600 calls, three at a time, left both daemons with the descriptors and leases that they had, and the guest running. The first 300 s of the soak that showed it, seed 2551853, then passed; the race is too rare for that to prove much.
 
 **Second reader.** One fault, mended. With virtlockd frozen, the agent hung up on its call after 10 s, and libvirtd then answered nobody: its main loop waited for that call's lock.
-The agent now first makes the call to virtlockd itself, which logs one more line, and leaves libvirtd alone if that times out (`frozen-virtlockd.sh`, which failed before). Such a libvirtd goes without the call until the agent next connects.
+The agent now first makes the call to virtlockd itself, which logs one more line, and leaves libvirtd alone if that times out (`frozen-virtlockd.sh`, which failed before).
 A virtlockd that freezes between the two calls still holds libvirtd up until it goes on.
 With no lock manager no call is made. With virtlockd dead, or the agent's proxy on, the domains were listed within a second. The guest ran on, and a live virtlockd kept its leases. That mend was only read by another.
 
-**Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, or while it is down: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
+**A call that failed** was not repeated, so a libvirtd whose virtlockd was dead or frozen as the agent connected stayed open to the hang, even for decant's own arrivals. A tester of the latest fixes found that.
+Each arrival now makes the call unless the last one succeeded. Under sanlock, with no virtlockd, that is one more failed call for each arrival. `late-virtlockd.sh dead` failed before.
+
+**Still open.** Starts that the agent does not order, if they come before it has listed that libvirtd's domains, while it is down, or between a failed call and the next arrival: `first-starts.sh no-agent`. That includes moves that the proxy leaves to libvirt. Only libvirt can close that.
 Leave `stdio_handler` at its default, which the same test by hand showed to be safe. If libvirtd does hang, kill its child that has one thread and is still named `rpc-libvirtd`.
 
 **A tester.** With virtlockd frozen, libvirtd answered through three restarts of the agent. An arrival then held it up, as a `virsh start` does, and stayed; after the thaw both hosts moved domains again.
-One gap: a call that fails, since virtlockd is dead or frozen as the agent connects, is not made again, so later arrivals can still meet the hang (`libvirt/late-virtlockd.sh dead` and `frozen`).
+One gap, mended above: a call that failed was not made again (`libvirt/late-virtlockd.sh dead` and `frozen`).

@@ -56,6 +56,8 @@ pub struct Agent {
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
     scanned_us: Mutex<Option<u64>>,
+    /// Whether the last [`Libvirt::prime`](decant_vmm::libvirt::Libvirt::prime) succeeded.
+    is_primed: AtomicBool,
     vm_locks: VmLocks,
     strangers: Strangers,
     is_stopping: AtomicBool,
@@ -98,6 +100,7 @@ impl Agent {
             leftovers: Default::default(),
             engines,
             scanned_us: Default::default(),
+            is_primed: false.into(),
             vm_locks,
             memory_stats,
             totals,

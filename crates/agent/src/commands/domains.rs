@@ -1,5 +1,6 @@
 //! The commands, as they are for libvirt's domains.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -81,9 +82,18 @@ impl Agent {
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
         if is_new {
-            prime(libvirt);
+            self.prime(libvirt);
         }
         baseline.reconcile(&mut self.fresh_host(), &found)
+    }
+
+    /// A failure is no reason to refuse a domain: the hang is rare, and sanlock has no virtlockd.
+    fn prime(&self, libvirt: &Libvirt) {
+        let outcome = libvirt.prime();
+        self.is_primed.store(outcome.is_ok(), Ordering::Relaxed);
+        if let Err(error) = outcome {
+            tracing::info!(%error, "libvirtd has not reached virtlockd");
+        }
     }
 
     fn settle_arrivals(&self) {
@@ -209,8 +219,8 @@ impl Agent {
         definition::check_no_managed_save(&domain)
             .map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
         // Otherwise the survey has seen to it.
-        if !self.host.lock().knows_domains() {
-            prime(self.libvirt()?);
+        if !self.host.lock().knows_domains() || !self.is_primed.load(Ordering::Relaxed) {
+            self.prime(self.libvirt()?);
         }
         let mut host = self.fresh_host();
         let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
@@ -370,11 +380,4 @@ fn unoffered() -> Problem {
 
 fn no_libvirt() -> Problem {
     Problem::new(ProblemKind::Invalid, "this host's agent has no `[vmm.libvirt]` table")
-}
-
-/// A failure is no reason to refuse a domain: the hang is rare, and sanlock has no virtlockd.
-fn prime(libvirt: &Libvirt) {
-    if let Err(error) = libvirt.prime() {
-        tracing::info!(%error, "libvirtd has not reached virtlockd");
-    }
 }
