@@ -157,6 +157,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
+- [L27](bug-l27-fallback-overwrites-other-files.md). libvirt's own migration overwrote another domain's UEFI variables or NVDIMM.
+- [L28](bug-l28-fallback-corrupts-shared-nvdimm.md). libvirt's own migration wrote old pages into a running guest's NVDIMM.
+- [L29](bug-l29-old-bitmap-bars-return.md). A domain with a checkpoint could not return to the local disk that it had left.
+- [L30](bug-l30-failure-told-as-a-cancel.md). A failure at the destination was told as "cancelled by an operator".
+- [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

@@ -292,6 +292,10 @@ pub struct Needs {
     /// See [`FallbackOffer::images_with_bitmaps`].
     #[schema(value_type = Vec<String>)]
     pub images_with_bitmaps: Vec<std::path::PathBuf>,
+    /// See [`FallbackOffer::overwritten_files`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub overwritten_files: Vec<std::path::PathBuf>,
 }
 
 /// The answer of a destination that would take a VM.
@@ -331,6 +335,10 @@ pub struct FallbackOffer {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub images_with_bitmaps: Vec<std::path::PathBuf>,
+    /// The files other than disks that it would overwrite, such as its UEFI variables.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub overwritten_files: Vec<std::path::PathBuf>,
     /// The qcow2 files whose locks do not reach from one host to the other. The destination tells
     /// the controller, which adds them to the source's offer.
     #[serde(default)]
@@ -373,6 +381,10 @@ pub struct GrantedDisks {
     /// Has the destination watch this migration, so that it can say if the guest never ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub watch: Option<MigrationId>,
+    /// See [`FallbackOffer::overwritten_files`]. If another domain has one, that is the only finding.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub overwritten_files: Vec<std::path::PathBuf>,
 }
 
 /// What a destination must still do for such a domain, once libvirt has brought it.

@@ -65,13 +65,16 @@ impl Connection {
         Ok(Decoder::new(&reply).array(Domain::decode)?)
     }
 
-    /// Each domain of another name, whether it has a QEMU, and its XML with all that libvirt has
+    /// Each domain that `is_other`, whether it has a QEMU, and its XML with all that libvirt has
     /// found out or chosen, such as backing files and taps.
-    pub fn other_domains(&mut self, this: &Domain) -> Result<Vec<(Domain, bool, String)>, Error> {
+    pub fn other_domains(
+        &mut self,
+        is_other: impl Fn(&Domain) -> bool,
+    ) -> Result<Vec<(Domain, bool, String)>, Error> {
         let (active, mut others) = (self.active_domains()?, Vec::new());
         for other in self.all_domains()? {
             match self.call(GET_XML_DESC, other.encode().u32(0)) {
-                _ if other.name == this.name => {}
+                _ if !is_other(&other) => {}
                 Err(error) if error.is_no_domain() => {}
                 reply => {
                     let is_active = active.contains(&other);

@@ -112,6 +112,41 @@ impl DomainXml<'_> {
         files
     }
 
+    /// The files that QEMU maps as a device's memory, such as an NVDIMM's. A migration takes that for
+    /// RAM, so its destination writes each page to the file as it comes.
+    pub fn mapped_files(&self) -> Vec<PathBuf> {
+        let named = self.all("devices/memory/source/path").chain(self.all("devices/pstore/path"));
+        // libvirt migrates no other role.
+        let masters = self.all("devices/shmem").filter(|it| it.attribute("role") == Some("master"));
+        let shared =
+            masters.filter_map(|it| Some(Path::new("/dev/shm").join(it.attribute("name")?)));
+        named.map(|it| text_of(it).into()).chain(shared).collect()
+    }
+
+    /// The files other than disks that a migration's destination overwrites: those that are mapped,
+    /// flash, a TPM's state, and what character devices write to. The XML need not have passed vetting.
+    pub fn overwritten_files(&self) -> Vec<PathBuf> {
+        let is_written = |it: &Node<'_, '_>| {
+            it.attribute("type") == Some("pflash") && it.attribute("readonly") != Some("yes")
+        };
+        let flash = self.all("os/nvram").chain(self.all("os/loader").filter(is_written));
+        let nvram = self.all("os/nvram/source");
+        let nvram = nvram.filter_map(|it| it.attribute("file").or(it.attribute("dev")));
+        let tpm = self.all("devices/tpm/backend/source").filter_map(|it| it.attribute("path"));
+        let output = self.all("devices").flat_map(|it| it.descendants()).filter_map(|it| {
+            match (it.tag_name().name(), it.parent()?.attribute("type")) {
+                ("log", _) => it.attribute("file"),
+                ("source", Some("file")) => it.attribute("path"),
+                _ => None,
+            }
+        });
+        // Any number of domains may write to `/dev/null`.
+        let output = output.filter(|it| !it.starts_with("/dev/"));
+        let named = nvram.chain(tpm).chain(output).map(PathBuf::from);
+        let files = flash.map(|it| text_of(it).into()).chain(named).chain(self.mapped_files());
+        files.filter(|it: &PathBuf| it.is_absolute()).collect()
+    }
+
     /// The XML with each disk's backing chain written out to its end, so that libvirt reads no
     /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended.
     pub fn with_closed_chains<'a>(&self, backing_of: impl Fn(&Path) -> &'a [NamedFile]) -> String {

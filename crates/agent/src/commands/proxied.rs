@@ -20,7 +20,9 @@ use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State};
 use decant_trust::{Identity, Principal};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose};
+use decant_vmm::libvirt::{
+    ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose, overwritten_files,
+};
 
 use super::Agent;
 use super::disks::refusal;
@@ -197,6 +199,16 @@ impl Agent {
                 }
             }
         };
+        let is_other = |it: &decant_libvirt::Domain| it.uuid.to_string() != request.uuid;
+        let mut files = request.overwritten_files.clone();
+        // A host with no grant learns nothing of other paths.
+        if let Some(domain) = arriving.as_ref().filter(|_| !files.is_empty()) {
+            files = overwritten_files(&mut connection, domain).map_err(internal)?;
+        }
+        if let Err(why) = libvirt.check_unowned(&files, is_other).map_err(internal)? {
+            let difference = Some(why);
+            return Ok(vec![Finding { difference, may_miss_growth: false, is_unlocked: false }]);
+        }
         if let Some(id) = request.watch {
             let uuid = request.uuid.parse().map_err(invalid)?;
             witness::watch(libvirt, (id, uuid), arriving.is_some()).map_err(internal)?;

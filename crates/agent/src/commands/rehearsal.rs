@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use decant_api::agent::{Consent, Needs, Rehearsal};
 use decant_api::{LIBVIRT, MigrationEngine, Problem, VmSpec};
-use decant_vmm::libvirt::{Arrival, Departure, Purpose, check_for_bitmaps, definition};
+use decant_vmm::libvirt::{
+    Arrival, Departure, Purpose, check_for_bitmaps, definition, overwritten_files,
+};
 
 use super::Agent;
 use super::disks::refusal;
@@ -18,6 +20,7 @@ impl Agent {
             images: Vec::new(),
             offer: None,
             images_with_bitmaps: Vec::new(),
+            overwritten_files: Vec::new(),
         };
         if !vm.may_have_disks() {
             return Ok(needs);
@@ -27,6 +30,8 @@ impl Agent {
         if let Some(plan) = plan {
             let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
             let bitmaps = libvirt.connect().and_then(|mut it| plan.with_bitmaps(&mut it, &domain));
+            let files = libvirt.connect().and_then(|mut it| overwritten_files(&mut it, &domain));
+            needs.overwritten_files = files.map_err(internal)?;
             if vm.engine() == Some(MigrationEngine::Decant) {
                 needs.offer = Some(Departure::offer(libvirt, &domain).map_err(internal)?);
                 // The engine does not ask for them.
@@ -40,7 +45,7 @@ impl Agent {
     }
 
     pub fn rehearse_incoming(&self, needs: &Needs) -> Result<Consent, Problem> {
-        let Needs { vm, images, offer, images_with_bitmaps } = needs;
+        let Needs { vm, images, offer, images_with_bitmaps, overwritten_files } = needs;
         if vm.vmm != LIBVIRT {
             let settings = decant_vmm::with_backing(&vm.settings, images);
             let vm = VmSpec { settings, ..vm.clone() };
@@ -61,6 +66,8 @@ impl Agent {
         };
         if offer.is_none() || engine_refusal.is_some() {
             check_for_bitmaps(images_with_bitmaps).map_err(internal)?;
+            let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);
+            unowned.map_err(internal)?.map_err(internal)?;
         }
         Ok(Consent { engine_refusal })
     }

@@ -63,7 +63,8 @@ impl Accepted {
         if parsed.memory_mib().ok() != Some(memory_mib) {
             return Err("its memory has changed in size".into());
         }
-        let others = libvirt.connect().and_then(|mut it| it.other_domains(domain));
+        let others =
+            libvirt.connect().and_then(|mut it| it.other_domains(|it| it.name != domain.name));
         let wanted = Wanted { taps: parsed.taps().collect(), files: [&files, &defined] };
         for (other, is_active, xml) in others.map_err(|error| error.to_string())? {
             // One that cannot be read must not keep every other domain away.

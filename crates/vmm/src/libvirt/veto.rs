@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
-use super::{Libvirt, interrupts, read_status};
+use super::{Libvirt, check_no_mapped_file, interrupts, read_status};
 
 /// Why neither the engine nor libvirt's own migration may move the domain, if so.
 pub fn of_domain(
@@ -14,6 +14,9 @@ pub fn of_domain(
     xml: &str,
 ) -> Result<Option<String>, Error> {
     if let Some(reason) = interrupts::why_not(domain, xml) {
+        return Ok(Some(reason));
+    }
+    if let Err(reason) = check_no_mapped_file(&DomainXml::parse(xml)?) {
         return Ok(Some(reason));
     }
     if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {

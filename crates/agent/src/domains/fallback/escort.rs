@@ -17,7 +17,7 @@ use decant_api::disks::REFUSAL;
 use decant_api::proxy::{Ending, Outcome, Unserved};
 use decant_http::AgentClient;
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
-use decant_libvirt::{Domain, JobStats, State, XmlView, perform_cookie};
+use decant_libvirt::{Domain, DomainXml, JobStats, State, XmlView, perform_cookie};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
 use parking_lot::{Condvar, Mutex};
@@ -258,18 +258,19 @@ impl Escorts {
             Some(uri) => Some(self.peers.virsh.hostname(uri)?),
             None => call.destination.clone(),
         };
-        let examine = |images, watch| {
+        let examine = |images, watch, overwritten_files| {
             let (Some(host), Some(destination)) = (&call.host, &destination) else {
                 return Err(NO_HOST.into());
             };
             let ticket = call.uri.as_ref().map(|_| grant::new_ticket());
-            let request = GrantedDisks { ticket, uuid: call.uuid.clone(), images, watch };
+            let request =
+                GrantedDisks { ticket, uuid: call.uuid.clone(), images, watch, overwritten_files };
             let grant = call.uri.as_deref().zip(request.ticket.as_deref());
             let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
             self.peers.ask(destination, host, grant, ask)
         };
         let disks = (&call.copies, call.destination_xml.as_deref());
-        let proof = self.libvirt.prove_uncopied(&domain, disks, |it| examine(it, None));
+        let proof = self.libvirt.prove_uncopied(&domain, disks, |it| examine(it, None, Vec::new()));
         let (may_miss_growth, unlocked_files) = proof.map_err(|why| format!("{REFUSAL}: {why}"))?;
         let (Some(host), Some(destination)) = (&call.host, &destination) else {
             return Err(NO_HOST.into());
@@ -312,8 +313,18 @@ impl Escorts {
             }
         }
         self.libvirt.check_no_lazy_refcounts(&mut connection, &domain)??;
-        if let Err(error) = examine(Vec::new(), Some(id)) {
-            tracing::warn!(vm = domain.name, error, "if Finish fails, the guest will be held");
+        let xml = connection.xml(&domain, XmlView::Live)?;
+        let arriving = DomainXml::parse(call.destination_xml.as_deref().unwrap_or(&xml))?;
+        self.libvirt.check_mapped_files_differ(&DomainXml::parse(&xml)?, &arriving)?;
+        match examine(Vec::new(), Some(id), arriving.overwritten_files()) {
+            Ok(findings) => {
+                if let Some(why) = findings.into_iter().find_map(|it| it.difference) {
+                    return Err(format!("`{destination}` refuses it: {why}").into());
+                }
+            }
+            Err(error) => {
+                tracing::warn!(vm = domain.name, error, "if Finish fails, the guest will be held")
+            }
         }
         let record = Record {
             id,

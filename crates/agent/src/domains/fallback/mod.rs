@@ -21,6 +21,7 @@ use std::{fs, io};
 
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{MigrationId, Problem, ProblemKind};
+use decant_libvirt::Domain;
 use decant_threads::Reserved;
 use decant_vmm::libvirt::{Libvirt, check_for_bitmaps};
 use parking_lot::Mutex;
@@ -100,6 +101,9 @@ impl Fallbacks {
         attempt: &Attempt,
         offer: &FallbackOffer,
     ) -> Result<Arc<Fallback>, Problem> {
+        let is_other = |it: &Domain| it.name != attempt.vm.name;
+        let unowned = self.libvirt.check_unowned(&offer.overwritten_files, is_other);
+        unowned.map_err(internal)?.map_err(internal)?;
         let mut connection = self.libvirt.connect().map_err(internal)?;
         let before =
             receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?, offer.has_tpm);

@@ -4,7 +4,10 @@ use decant_api::Postcopy;
 use decant_api::agent::{Attempt, FallbackOffer};
 use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, ending};
+use decant_vmm::libvirt::{
+    DiskOwner, DomainQemu, Libvirt, bar, check_no_mapped_file, ending, overwritten_files,
+};
+use serde_json::json;
 
 use super::domain_log;
 use super::status::Fallback;
@@ -18,6 +21,10 @@ type Named = Vec<(&'static str, Parameter)>;
 /// QEMU's default. Without postcopy, decant's own is out of reach for most guests.
 const DEFAULT_DOWNTIME_MS: u64 = 300;
 
+/// QEMU's defaults for auto-converge, in percent.
+const INITIAL_THROTTLE: u8 = 20;
+const MAX_THROTTLE: u8 = 99;
+
 /// What the destination must know beside what libvirt tells it. Nothing here changes.
 pub fn offer(
     libvirt: &Libvirt,
@@ -28,11 +35,13 @@ pub fn offer(
         return Err("it is busy with another job; see `virsh domjobinfo`".into());
     }
     libvirt.check_no_lazy_refcounts(connection, domain)??;
+    check_no_mapped_file(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
     Ok(FallbackOffer {
         is_barred: bar::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
         checkpoints: connection.checkpoints(domain)?,
         has_tpm: ending::has_tpm(connection, domain)?,
+        overwritten_files: overwritten_files(connection, domain)?,
         unlocked_files: Vec::new(),
         images_with_bitmaps: libvirt
             .plan_disks(connection, domain)?
@@ -50,7 +59,12 @@ pub fn perform(
     let (mut connection, domain) = (libvirt.connect()?, &fallback.domain);
     let offer = offer(libvirt, &mut connection, domain)?;
     let (unlocked_files, has_tpm) = (offered.unlocked_files.clone(), offered.has_tpm);
-    if *offered != (FallbackOffer { unlocked_files, has_tpm, ..offer.clone() }) {
+    let mut expected = FallbackOffer { unlocked_files, has_tpm, ..offer.clone() };
+    // An earlier controller drops them.
+    if offered.overwritten_files.is_empty() {
+        expected.overwritten_files.clear();
+    }
+    if *offered != expected {
         return Err("it was changed while its destination was being prepared".into());
     }
     // libvirt sends the definition as it is at the start, and removes whichever is there at the end.
@@ -75,11 +89,42 @@ pub fn perform(
     if offer.is_barred {
         bar::raise(&mut connection, domain)?;
     }
+    let limit = attempt.parameters.max_throttle_percent;
+    if is_below_default(limit) {
+        set_max_throttle(&mut connection, domain, limit)?;
+    }
     if let Some((_, cause)) = fallback.abort_cause() {
         return Err(cause.into());
     }
     connection.set_timeout(None)?;
     Ok(connection.perform(domain, &uri, &parameters, flags | flags::PAUSED)?)
+}
+
+/// With a limit of 0 there is no auto-converge.
+fn is_below_default(limit: u8) -> bool {
+    (1..MAX_THROTTLE).contains(&limit)
+}
+
+/// libvirt has no parameter for it. QEMU's first step ignores the maximum.
+fn set_max_throttle(
+    connection: &mut Connection,
+    domain: &Domain,
+    percent: u8,
+) -> Result<(), decant_libvirt::Error> {
+    let initial = percent.min(INITIAL_THROTTLE);
+    let limits = json!({ "cpu-throttle-initial": initial, "max-cpu-throttle": percent });
+    connection.qmp(domain, "migrate-set-parameters", limits).map(drop)
+}
+
+/// Keeps a failed move's limit from binding the domain's next migration.
+pub fn reset_max_throttle(
+    connection: &mut Connection,
+    fallback: &Fallback,
+) -> Result<(), decant_libvirt::Error> {
+    match is_below_default(fallback.migration().parameters.max_throttle_percent) {
+        true => set_max_throttle(connection, &fallback.domain, MAX_THROTTLE),
+        false => Ok(()),
+    }
 }
 
 /// Applies the attempt's parameters, and gives those that go with Perform, and its flags.

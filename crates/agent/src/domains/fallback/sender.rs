@@ -15,7 +15,7 @@ use super::handover::source::{Action, Seen, Stage, next};
 use super::progress::{Figures, Progress};
 use super::status::{self, Cause, Fallback};
 use super::watcher::{self, Local, Trouble};
-use super::{domain_log, handover::Handover};
+use super::{domain_log, handover::Handover, perform};
 use crate::domains::leftover;
 
 /// How long a later agent gives libvirtd to take up a Perform that the last one sent as it died.
@@ -156,6 +156,7 @@ impl Sender {
                 DiskOwner::restore_all(&notes.disk_owners);
                 self.run(local, seen)?;
                 interrupts::repeat(&mut local.connection, domain)?;
+                _ = perform::reset_max_throttle(&mut local.connection, &self.fallback);
             }
             Action::End { undefines } => {
                 local.end_copy(undefines && definition::lock_unchanged(domain, notes.stamp)?)?
