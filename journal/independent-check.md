@@ -807,6 +807,51 @@ That breaks promises 7, 21 and 31, which were broken already, so no verdict chan
 `crawl` held, but one seed does not close C19. Its judge noted three moves that sent under 3 MB/s, for up to 12.9 s, while all their bulk streams were slowed; they completed.
 Not run: the fleet's and the upgrades' soaks, `disks --etcd`, the lab's soaks, `make paging`, and the judge's self-test.
 
+## At be1b397
+
+A tester who wrote none of the product repeated the check on fresh seeds, at a load of 86 to 402 on 32 shared cores. The builds were release builds, but for the pages' soak.
+**No run showed a wrong page or a second copy. Three of 46 failed: one lost a VM to a new bug, one met V3, and one was the judge's mistake.** Reading the records found three more bugs.
+None was repeated to get a pass, and no judge was changed. The outsider's self-test gave 47 of 47.
+
+| check | seeds | result |
+| --- | --- | --- |
+| Outsider, every profile, 100 s each. With the next two rows: 38 runs, 4,966 moves and 1,646 faults | `all` 2102460, 4169223, 6530302; `calm` 5572627; `crawl` 5084343; `disks` 5284972, 7604018; `disks --etcd` 7916036; `drains` 1377722, 5534532; `flows` 3698468, 9312215; `hosts` 3585135, 5747571, 7251026; `mixed` 1626557; `narrow` 3475025, 6835057, 7190227; `never` 3540707; `races` 3104538; `races-faults` 6148789, 8499789; `rollouts` 5610785, 9983268; `short` 3215308, 3283855, 6138689; `silences` 5169685, 8287511, 9571474; `storm` 2466877, 4108812; `trickle` 5995544 | Held; but see (d) and (e) |
+| | `flows` 6111695; `storm` 9757781 | **Failed** (a); **failed** (b) |
+| With dry runs throughout; the second with `--moves-per-host 1` and no other moves | `races-faults` 5509541; `rollouts` 9429142 | Held |
+| Domains, 420 s, with `POWER_CUTS WRITES`, and `LONG_FAULTS`; or `OTHER_STORAGE` | 6656821; 8970562 | Held, but see (f); **failed** (c) |
+| `proxy/soak.py`, 360 s; `proxy/soak-lost.py`, 200 s | 7537533; 2274903 | Held |
+| `pages/soak.sh`, 240 s, with regions | 7028953 | Held: 93 guests, no wrong page |
+| `fleet/soak-status.sh` and `soak-rollouts.sh`, 200 s each; `host/upgrade-soak.sh`, two rounds from 1d217ea | 4373041; 6678378; 29096 | Held |
+
+- **(a) A VM was lost to two silences, of 8.8 and 5.1 s, with a timeout of 10 s.** In the 5.7 s between them the destination's agent was down. It had also restarted in the first, and [K25](bug-k25-restarts-renew-the-timeout.md)'s fix
+  adds up the lives of such agents, however long the gaps. `outsider/two-cuts-add-up.py` showed it 3 times in 3, and not without that restart.
+- **(b)** A `STALL` of 3.2 s, in a move that had already stayed: its guest ran again after 1 s. The controller was down, so the judge did not learn of the end for another 5.7 s.
+- **(c)** [V3](bug-v3-power-cut-leaves-definition.md), which is known: the destination lost power in libvirt's Finish, and kept its definition, without autostart.
+- **(d) A move's end gave two events,** three times: a new leader first heard of it from a host that had not ended it. `outsider/end-told-twice.py` showed it 3 times in 3.
+- **(e) A move stayed in its pause though one connection worked,** in `narrow` 3475025, which the judge only notes. Probably its load waited for a page, which takes about as long as the 1.5 s that [C11](bug-c11-control-fails-in-pause.md) allows.
+  `outsider/one-left-in-the-pause.py` depends on chance: 4 of 48 moves stayed, at a load of 380.
+- **(f) libvirt's own migration goes on to a host whose agent has died,** and the guest is then paused until that is back. That happened six times; the soak does not time pauses.
+  `libvirt/fallback-destination-agent-dies.sh` showed it 3 times in 3, with 16 s in which a cancel would have kept the guest running.
+
+**Beyond the judge.** A script, which was not kept, held the outsider's records and logs against more promises:
+
+| promise | looked at | result |
+| --- | --- | --- |
+| 7 | 22 deaths in postcopy with both hosts alive: each needs one unbroken silence of the whole timeout | Only (a) had none. |
+| 10, 33 | 42 lost guests were gone when reported; three whose source lost power were killed in time | Held: at most 2.21 s after the timeout |
+| 23, 28 | 27 silences showed `stalled_s`; 147 moves that lost their destination stayed in time | Held. Four took longer: both agents were frozen, the VMM was slow, or the checker held it. |
+| 40, 45 | The throttle's peak in every move; one move at a time from each host, in 63 | Held |
+| 53, 89 | In 2,988 moves and 248 cancels, none came of a refused command or a dry run | Held |
+| 84 | 4,730 commands that succeeded, by count, and each incoming guest, are in the audit trail | Held |
+| 96 | One event for each of 4,966 ends | (d). Others gave none near a change of leader, or two after the store was put back; those that were read are [E10](bug-e10-end-without-an-event.md). |
+
+After a cut just as the guest resumed, 37 downtimes were over a second longer than the guest's own, since the source counts until it hears of the resume. That is how the figure is defined.
+
+**The excused deaths.** Of the outsider's 267, 231 were of a guest whose own host or VMM was killed, or that was destroyed, and 21 are in the first row above. The other 15 were read: ten lost their other host to a power cut,
+three the destination's VMM just after the commit, and two its records. The domains' three `lost` moves each had a power cut of the source.
+
+Promise 9 is now broken, by (a); the others that these break were broken already. Not run: the lab's soaks, the simulator, `make paging`, and any fix that followed. No run tried promise 47, and only one lacked a quorum for over 5 s.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
