@@ -336,6 +336,8 @@ impl Agent {
         if attempt.vm.vmm == LIBVIRT {
             return self.outgoing_domain(outgoing, None);
         }
+        // Again, now that the destination has opened them.
+        self.check_not_swapped(&attempt.vm)?;
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
         let guest = host.guest(name).ok_or_else(|| RequestError::NotRunning(name.clone()))?;

@@ -20,6 +20,9 @@ pub struct Image {
     pub volume: Option<Volume>,
     /// Set for a backing file that the VM's settings do not list.
     pub unlisted: Option<Unlisted>,
+    /// Whether only a domain's definition names it, so that no QEMU has it open.
+    #[serde(default)]
+    pub only_defined: bool,
     /// What the destination must find there.
     pub expected: Expected,
 }

@@ -1,5 +1,6 @@
 //! The files and devices behind a domain's disks.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use roxmltree::{Document, Node};
@@ -32,6 +33,10 @@ pub struct Disk {
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
     pub below: Vec<Source>,
+    /// The addresses among its sources that lead to another server on each host, such as a socket's.
+    pub local_servers: Vec<String>,
+    /// Its sources, by the numbers that libvirt gives them in a running domain, and never gives again.
+    pub numbered: Vec<(u32, Source)>,
     /// Its own image's external data file.
     data_file: Option<Source>,
 }
@@ -61,7 +66,13 @@ impl Disk {
         // A `<mirror>` is not the disk yet, and an NVRAM's `<source>` is elsewhere.
         let chains = children(disk, "source").chain(children(disk, "backingStore"));
         let sources = chains.flat_map(|it| it.descendants()).filter(|it| it.has_tag_name("source"));
+        let numbered = |source: Node<'_, '_>| {
+            let index = source.attribute("index").or(source.parent()?.attribute("index"))?;
+            index.parse().ok().zip(Source::read(source))
+        };
         Self {
+            local_servers: sources.clone().filter_map(local_server).collect(),
+            numbered: sources.clone().filter_map(numbered).collect(),
             target: attribute("target", "dev").unwrap_or_default().into(),
             format: attribute("driver", "type").unwrap_or("raw").into(),
             is_writable: children(disk, "readonly").next().is_none(),
@@ -135,9 +146,44 @@ impl Connection {
     }
 }
 
+/// The address in a `<source>` that is no file, if each host would find something of its own there.
+fn local_server(source: Node<'_, '_>) -> Option<String> {
+    match source.parent()?.attribute("type") {
+        Some("vhostuser") => return source.attribute("path").map(String::from),
+        Some("dir") => return source.attribute("dir").map(String::from),
+        Some("nvme") => return Some("nvme".into()),
+        _ => {}
+    }
+    // Any host's daemon of these only tells where in its cluster a volume is.
+    if matches!(source.attribute("protocol")?, "gluster" | "sheepdog") {
+        return None;
+    }
+    let address = |host: Node<'_, '_>| match (host.attribute("socket"), host.attribute("name")) {
+        (Some(socket), _) => Some(socket.to_owned()),
+        (None, Some(name)) if is_loopback(name) => Some(match host.attribute("port") {
+            Some(port) => format!("{name}:{port}"),
+            None => name.into(),
+        }),
+        _ => None,
+    };
+    // One monitor of Ceph's that all hosts reach names the cluster.
+    children(source, "host").map(address).collect::<Option<Vec<_>>>()?.into_iter().next()
+}
+
+fn is_loopback(host: &str) -> bool {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>().map(|it| it.to_canonical()) {
+        Ok(address) => address.is_loopback() || address.is_unspecified(),
+        Err(_) => {
+            const NAMES: [&str; 5] =
+                ["localhost", "localhost4", "localhost6", "ip6-localhost", "ip6-loopback"];
+            host.to_ascii_lowercase().split('.').any(|label| NAMES.contains(&label))
+        }
+    }
+}
+
 fn children<'a, 'input>(
     node: Node<'a, 'input>,
     name: &'static str,
-) -> impl Iterator<Item = Node<'a, 'input>> {
+) -> impl Iterator<Item = Node<'a, 'input>> + Clone {
     node.children().filter(move |it| it.has_tag_name(name))
 }

@@ -95,6 +95,12 @@ impl<'a> DomainXml<'a> {
         })
     }
 
+    /// The host's directories that its guest can mount, or the sockets of the daemons that serve them.
+    pub fn exports(&self) -> impl Iterator<Item = &str> {
+        let sources = self.all("devices/filesystem/source");
+        sources.filter_map(|it| it.attribute("dir").or(it.attribute("socket")))
+    }
+
     /// Whether its guest runs under KVM, and is not emulated.
     pub fn uses_kvm(&self) -> bool {
         self.root().attribute("type") == Some("kvm")

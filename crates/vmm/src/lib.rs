@@ -138,6 +138,12 @@ pub trait Vmm: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// The descriptor by which it has each image open, in the order of [`Kind::images`]. None if it
+    /// cannot tell.
+    fn image_descriptors(&self) -> Result<Vec<std::os::fd::RawFd>, Error> {
+        Ok(Vec::new())
+    }
+
     /// Fails if a pause would last: a disk request hangs, or the disks could not be locked again.
     /// The guest runs on meanwhile.
     fn check_before_pause(&self) -> Result<(), Error> {

@@ -9,8 +9,8 @@ use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain};
 use decant_api::disks::{Image, REFUSAL};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_libvirt::disks::Disk;
-use decant_vmm::disks::{Marks, Proven};
-use decant_vmm::libvirt::{DiskPlan, Libvirt, Purpose};
+use decant_vmm::disks::{Marks, Proven, check_descriptors};
+use decant_vmm::libvirt::{DiskPlan, Libvirt, Purpose, check_not_swapped};
 use parking_lot::Mutex;
 
 use super::Agent;
@@ -83,11 +83,32 @@ impl Agent {
                 .chain(unlisted.into_iter().map(|(path, place)| (path, Some(place))));
             let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
             let mark = |(path, unlisted): (PathBuf, _)| {
-                Ok(Image { expected: marks.add(&path)?, path, volume: None, unlisted })
+                Ok(Image {
+                    expected: marks.add(&path)?,
+                    path,
+                    volume: None,
+                    unlisted,
+                    only_defined: false,
+                })
             };
-            let images = all.map(mark).collect::<Result<_, String>>();
-            (None, marks, images.map_err(refusal)?)
+            let images = all.map(mark).collect::<Result<_, String>>().map_err(refusal)?;
+            self.check_not_swapped(vm)?;
+            (None, marks, images)
         })
+    }
+
+    /// Fails if a path of a VM that decant has launched leads to another of that VM's images.
+    pub(super) fn check_not_swapped(&self, vm: &VmSpec) -> Result<(), Problem> {
+        let host = self.host.lock();
+        let Some(guest) = host.guest(&vm.name) else { return Ok(()) };
+        let paths = host.inventory.entries[&vm.name].kind.images(&vm.settings).map_err(refusal)?;
+        drop(host);
+        if paths.len() < 2 {
+            return Ok(());
+        }
+        let descriptors = guest.vmm.image_descriptors().map_err(internal)?;
+        let images = Vec::from_iter(paths.into_iter().zip(descriptors));
+        check_descriptors(guest.vmm.attachment().pid, &images).map_err(refusal)
     }
 
     pub fn unmark_disks(&self, id: MigrationId) {
@@ -218,7 +239,10 @@ impl Agent {
             now if now != marked => {
                 Err(refusal("they were changed while the destination was being prepared".into()))
             }
-            _ => Ok(()),
+            _ => {
+                let mut connection = libvirt.connect().map_err(internal)?;
+                check_not_swapped(&mut connection, &domain).map_err(refusal)
+            }
         }
     }
 }

@@ -117,6 +117,9 @@ impl Agent {
                 .map_err(refusal)
                 .map_err(StartError::Failed)?;
             let (disks, _marks, mut images) = marked;
+            if !order.persists || order.persistent_xml.is_some() {
+                images.retain(|it| !it.only_defined);
+            }
             disks.redirect(&mut images, &offer.xml).map_err(internal)?;
             let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
             let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;

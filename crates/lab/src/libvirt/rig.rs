@@ -63,6 +63,8 @@ impl Rig {
             inject = true
             directories = [(Libvirtd::shared_directory().display().to_string())]
             local_directories = [LOCAL_DIRECTORY]
+            // Each host's daemon serves the same file of the shared storage.
+            vouched_servers = ["/run/*"]
             fallback_uri = "qemu+tcp://{host}/system"
             fallback_plaintext = true
         };

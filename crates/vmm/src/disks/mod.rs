@@ -4,8 +4,8 @@ mod device;
 pub(crate) mod handover;
 mod proof;
 
-pub use self::proof::{Marks, Proven};
+pub use self::proof::{Marks, Proven, check_descriptors};
 pub(crate) use self::proof::{
-    READ_TIMEOUT, can_grow_on_fuse, find_image, is_unlocked, is_within, place_id, verify,
+    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, find_image, is_unlocked, is_within, place_id, verify,
     verify_unmarked,
 };

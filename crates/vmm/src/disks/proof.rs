@@ -5,6 +5,7 @@
 //! destination looks for it. A lock serves where the source cannot write, and failing that, the
 //! operator's word.
 
+use std::os::fd::RawFd;
 use std::path::{Component, Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
@@ -25,6 +26,9 @@ const QCOW2: &[u8] = b"QFI\xfb";
 const VOUCH: &str = "if both hosts do mount it from one server, list its directory in this host's \
                      `vouched_directories`";
 
+pub(crate) const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
+                                  that name; put that back, or restart the VM";
+
 /// Seconds for reading an image to its end. The controller waits for 120.
 pub(crate) const READ_TIMEOUT: &str = "90";
 
@@ -42,21 +46,44 @@ impl Marks {
 
     /// Marks the image at `path`, and says what a destination should find there.
     pub fn add(&self, path: &Path) -> Result<Expected, String> {
-        self.mark(path).map_err(|error| format!("`{}`: {error}", path.display()))
+        let marked = self.mark(path, |real, image| self.check_open(real, image));
+        marked.map_err(|error| format!("`{}`: {error}", path.display()))
     }
 
-    fn mark(&self, path: &Path) -> io::Result<Expected> {
+    /// As [`Self::add`] or [`Self::hash`], for a file that the VM will open at its next start.
+    /// `None` if that is yet to be made.
+    pub(crate) fn add_unopened(
+        &self,
+        path: &Path,
+        is_compared: bool,
+    ) -> Result<Option<Expected>, String> {
+        let expected = match find_image(&self.storage, path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => Err(error),
+            Ok((file, _)) if is_compared => {
+                sha256(&self.storage, file).map(|sha256| Expected::Identical { sha256 })
+            }
+            Ok(_) => self.mark(path, |_, _| Ok(false)),
+        };
+        expected.map(Some).map_err(|it| format!("in its definition, `{}`: {it}", path.display()))
+    }
+
+    fn mark(
+        &self,
+        path: &Path,
+        check_open: impl Fn(&Path, &Stat) -> io::Result<bool>,
+    ) -> io::Result<Expected> {
         let storage = &self.storage;
         let (file, stat) = find_image(storage, path)?;
         let real = storage.real_path(file)?;
         if stat.is_device() {
             let bytes = storage.size(storage.open(file, OFlags::RDONLY)?)?;
-            self.check_open(&real, &stat)?;
+            check_open(&real, &stat)?;
             return Ok(Expected::Device { id: device::id(stat.rdev)?, bytes });
         }
         let marker = self.put_marker(file, &real, &stat);
         // Only now: making the marker has made an NFS client check the names that it has cached.
-        let is_written = self.check_open(&real, &find_image(storage, path)?.1)?;
+        let is_written = check_open(&real, &find_image(storage, path)?.1)?;
         let can_grow = is_written && head(storage, file)?.starts_with(QCOW2);
         let bytes = (!can_grow).then_some(stat.bytes);
         let lock = || {
@@ -104,7 +131,7 @@ impl Marks {
     }
 
     /// Whether the VM may write to an image, if it has that open.
-    fn find_open(&self, real: &Path, image: &Stat) -> io::Result<Option<bool>> {
+    pub(crate) fn find_open(&self, real: &Path, image: &Stat) -> io::Result<Option<bool>> {
         let (mut files, mut is_open) = (open_files(self.pid)?, false);
         files.sort_by_key(|(_, path)| path != real);
         for (fd, path) in files {
@@ -140,6 +167,22 @@ impl Proven {
             explain(path, marks.find_open(path, image).map(|it| it.is_none().then(|| other.into())))
         })
     }
+}
+
+/// On the source: fails unless each path leads to the file behind that descriptor of the process `pid`.
+/// [`Marks::add`] takes any file that the process has open, and so another of its images.
+pub fn check_descriptors(pid: i32, images: &[(PathBuf, RawFd)]) -> Result<(), String> {
+    if images.is_empty() {
+        return Ok(());
+    }
+    let storage = Storage::spawn().map_err(|error| error.to_string())?;
+    images.iter().try_for_each(|(path, fd)| {
+        let compare = |(_, image): (Handle, Stat)| {
+            let open = storage.find_open(pid, *fd)?.ok_or(io::ErrorKind::NotFound)?;
+            Ok((!storage.cached_stat(open)?.is_same(&image)).then(|| SWAPPED.into()))
+        };
+        explain(path, find_image(&storage, path).and_then(compare))
+    })
 }
 
 /// On the destination: fails unless the image at `path` is the source's. Gives the file that it proved.

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::files::Role;
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 use serde_json::{Value, json};
 
-use super::places::Places;
+use super::opened::check_not_swapped;
+use super::places::{Places, chain_below};
 use super::{Libvirt, find_qemu};
 use crate::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
 use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, is_within, verify};
@@ -32,6 +34,16 @@ struct Located {
     is_compared: bool,
 }
 
+/// A file or device that a domain's definition names, and the running domain does not have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Defined {
+    source: Source,
+    path: PathBuf,
+    is_compared: bool,
+    /// Whether its header may name a backing file that the definition does not.
+    is_open_ended: bool,
+}
+
 /// Why a domain's disks are marked or verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -45,6 +57,8 @@ pub enum Purpose {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskPlan {
     images: Vec<Located>,
+    /// What only its next start would open.
+    defined: Vec<Defined>,
     /// The size of each disk as the guest sees it, by its target, once they have been measured.
     sizes: BTreeMap<String, u64>,
     /// Why the domain cannot be moved safely in any way.
@@ -91,6 +105,47 @@ impl DiskPlan {
         Ok(found.map(|it| it.path.clone()).collect())
     }
 
+    /// Fails if the domain would get its own copy of a local image, by which it sees another
+    /// domain's writes, or that one its.
+    fn check_no_sharer(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Result<(), String>, Error> {
+        if self.images.iter().all(|it| it.copied_as.is_none() && !it.is_compared) {
+            return Ok(Ok(()));
+        }
+        for other in libvirt.active_domains()?.iter().filter(|it| it.uuid != domain.uuid) {
+            let disks = match libvirt.disks(other, false) {
+                Err(error) if error.is_no_domain() => continue,
+                disks => disks?,
+            };
+            if let Some(path) = self.shared_with(&disks, |it| libvirt.path_of(it).ok().flatten()) {
+                return Ok(Err(format!(
+                    "`{}` has {} open too, and one of the two writes to it, so a copy would part \
+                     them; use one in `directories`",
+                    other.name,
+                    path.display()
+                )));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn shared_with(
+        &self,
+        others: &[Disk],
+        mut path_of: impl FnMut(&Source) -> Option<PathBuf>,
+    ) -> Option<PathBuf> {
+        let mut sources = others.iter().flat_map(|disk| disk.sources().map(move |it| (disk, it)));
+        sources.find_map(|(disk, source)| {
+            let is_split =
+                |it: &Located| it.copied_as.is_some() || it.is_compared && disk.writes_to(source);
+            path_of(source)
+                .filter(|path| self.images.iter().any(|it| it.path == *path && is_split(it)))
+        })
+    }
+
     /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
     pub fn redirect(&self, images: &mut [Image], xml: &str) -> Result<(), Error> {
         for disk in Disk::all_in(xml)? {
@@ -109,16 +164,79 @@ impl Libvirt {
     /// Works out what a move would do with a domain's disks. It touches no storage.
     pub fn plan_disks(&self, libvirt: &mut Connection, domain: &Domain) -> Result<DiskPlan, Error> {
         let disks = libvirt.disks(domain, false)?;
-        self.plan(disks, |source| libvirt.path_of(source))
+        let (xml, definition) = (libvirt.xml(domain, XmlView::Live)?, libvirt.definition(domain)?);
+        let mut plan = self.plan(&disks, |source| libvirt.path_of(source))?;
+        plan.refusal = plan.refusal.or(self.check_exports(&DomainXml::parse(&xml)?).err());
+        match definition {
+            Some(xml) => self.plan_definition(plan, &disks, &xml, |source| libvirt.path_of(source)),
+            None => Ok(plan),
+        }
+    }
+
+    /// Adds what the definition names and the `live` disks lack. No migration copies that.
+    fn plan_definition(
+        &self,
+        mut plan: DiskPlan,
+        live: &[Disk],
+        definition: &str,
+        mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
+    ) -> Result<DiskPlan, Error> {
+        let (disks, xml) = (Disk::all_in(definition)?, DomainXml::parse(definition)?);
+        let mut checks = vec![self.check_exports(&xml)];
+        for disk in &disks {
+            let mut servers = disk.local_servers.iter();
+            let is_live = |server| live.iter().any(|it| it.local_servers.contains(server));
+            checks.push(servers.try_for_each(|it| match is_live(it) {
+                true => Ok(()),
+                false => self.check_server(it),
+            }));
+            for source in disk.sources() {
+                let Some(path) = path_of(source)? else { continue };
+                if plan.images.iter().any(|it| it.path == path) {
+                    // As in `plan`, a copy needs no backing file.
+                    match plan.images.iter().any(|it| it.path == path && it.copied_as.is_some()) {
+                        true => break,
+                        false => continue,
+                    }
+                }
+                let is_local = is_within(&path, &self.local_directories);
+                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
+                checks.push(match is_local {
+                    _ if is_compared => Ok(()),
+                    true => Err(format!(
+                        "{} is in `local_directories`, and would be left behind, since the running \
+                         domain does not have it; attach it with `--live`, or detach it with `--config`",
+                        path.display()
+                    )),
+                    false => self.check_shared(&path, is_device(source, &path)),
+                });
+                let is_open_ended = disk.format == "qcow2" && disk.below.is_empty();
+                plan.defined.push(Defined {
+                    source: source.clone(),
+                    path,
+                    is_compared,
+                    is_open_ended,
+                });
+            }
+        }
+        // A kernel, an initrd or firmware.
+        let read = xml.files().into_iter().filter(|it| it.role == Role::Plain && !it.is_written);
+        for path in read.map(|it| it.path).filter(|it| is_within(it, &self.local_directories)) {
+            let source = Source::File(path.clone());
+            plan.defined.push(Defined { source, path, is_compared: true, is_open_ended: false });
+        }
+        let refusal = checks.into_iter().find_map(Result::err);
+        plan.refusal = plan.refusal.or(refusal.map(|why| format!("in its definition, {why}")));
+        Ok(plan)
     }
 
     fn plan(
         &self,
-        disks: Vec<Disk>,
+        disks: &[Disk],
         mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
     ) -> Result<DiskPlan, Error> {
         let mut images = Vec::new();
-        for disk in &disks {
+        for disk in disks {
             for source in disk.sources() {
                 let Some(path) = path_of(source)? else { continue };
                 let is_local = is_within(&path, &self.local_directories);
@@ -147,7 +265,34 @@ impl Libvirt {
                  writes have left this host; restart it with another cache mode"
             )
         }));
-        Ok(DiskPlan { images, sizes: BTreeMap::new(), refusal })
+        let split = disks.iter().find(|it| it.is_shareable && is_copied(it));
+        let refusal = refusal.or(split.map(|Disk { target, .. }| {
+            format!(
+                "its disk {target} is `<shareable/>` and in `local_directories`, so a copy would \
+                 part it from the other domains that have it; use one in `directories`"
+            )
+        }));
+        let mut servers = disks.iter().filter(|it| !is_copied(it)).flat_map(|it| &it.local_servers);
+        let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
+        Ok(DiskPlan { images, defined: Vec::new(), sizes: BTreeMap::new(), refusal })
+    }
+
+    /// Nothing can prove which disk a host's own daemon serves, so only the operator's word will do.
+    pub(super) fn check_server(&self, address: &str) -> Result<(), String> {
+        let fits =
+            |it: &String| it.strip_suffix('*').map_or(it == address, |it| address.starts_with(it));
+        match self.vouched_servers.iter().any(fits) {
+            true => Ok(()),
+            false => Err(format!(
+                "its storage at `{address}` is served by its own host, so another host could serve \
+                 other data there; if all serve the same, list that in `vouched_servers`"
+            )),
+        }
+    }
+
+    pub(super) fn check_exports(&self, xml: &DomainXml<'_>) -> Result<(), String> {
+        let mut unlisted = xml.exports().filter(|it| !is_within(it.as_ref(), &self.directories));
+        unlisted.try_for_each(|it| self.check_server(it))
     }
 
     /// A device needs no listing, since its path says nothing of who else sees it.
@@ -178,6 +323,8 @@ impl Libvirt {
         let mut libvirt = self.connect().map_err(|it| text(&it))?;
         let plan = self.plan_disks(&mut libvirt, domain).map_err(|it| text(&it))?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
+        plan.check_no_sharer(&mut libvirt, domain).map_err(|it| text(&it))??;
+        check_not_swapped(&mut libvirt, domain)?;
         let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
         let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
         // A disk that it has had here and no longer has is no copy that may be overwritten.
@@ -198,11 +345,10 @@ impl Libvirt {
                     Expected::Vacant { format, bytes }
                 }
             };
-            let volume = match source {
-                Source::Volume(pool, name) => Some(Volume { pool, name }),
-                _ => None,
-            };
-            images.push(Image { path, volume, unlisted: None, expected });
+            images.push(image(path, source, expected));
+        }
+        for defined in &plan.defined {
+            images.extend(self.mark_defined(&marks, defined)?);
         }
         // The fallback has no later step at which to look, since QEMU decides when to pause.
         let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
@@ -213,6 +359,28 @@ impl Libvirt {
         is_fit.map_err(|it| text(&it))?;
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
+    }
+
+    /// Marks an image of the definition's, and the backing files that libvirt would find below it.
+    fn mark_defined(&self, marks: &Marks, top: &Defined) -> Result<Vec<Image>, String> {
+        let mut all = vec![(top.source.clone(), top.path.clone(), top.is_compared)];
+        let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
+        for path in chain.transpose().map_err(|it| it.to_string())?.into_iter().flatten() {
+            let source = Source::File(path.clone());
+            let is_device = is_device(&source, &path);
+            let is_compared = is_within(&path, &self.local_directories) && !is_device;
+            if !is_compared {
+                self.check_shared(&path, is_device)
+                    .map_err(|it| format!("in its definition, {it}"))?;
+            }
+            all.push((source, path, is_compared));
+        }
+        let mut images = Vec::new();
+        for (source, path, is_compared) in all {
+            let Some(expected) = marks.add_unopened(&path, is_compared)? else { continue };
+            images.push(Image { only_defined: true, ..image(path, source, expected) });
+        }
+        Ok(images)
     }
 
     /// On the destination: proves the shared images, and then claims places for the others.
@@ -234,6 +402,11 @@ impl Libvirt {
             }
             match expected {
                 Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
+                // No QEMU opens it in this move, so nothing later may expect to find it open.
+                _ if image.only_defined => {
+                    let proof = verify(&storage, &path, expected, &self.vouched_directories);
+                    proof.map_err(|why| format!("in its definition, {why}"))?;
+                }
                 _ => {
                     verify(&storage, &path, expected, &self.vouched_directories)?;
                     // For its refusal of lazy refcounts, which binds the engine too.
@@ -287,6 +460,14 @@ pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
     })
 }
 
+pub(super) fn image(path: PathBuf, source: Source, expected: Expected) -> Image {
+    let volume = match source {
+        Source::Volume(pool, name) => Some(Volume { pool, name }),
+        _ => None,
+    };
+    Image { path, volume, unlisted: None, only_defined: false, expected }
+}
+
 /// An image's path on the destination.
 fn locate(libvirt: &mut Connection, Image { path, volume, .. }: &Image) -> Result<PathBuf, String> {
     let source = match volume.clone() {
@@ -305,19 +486,144 @@ fn is_device(source: &Source, path: &Path) -> bool {
 mod tests {
     use super::*;
 
-    fn plan(disk: &str) -> DiskPlan {
-        let host = Libvirt {
+    fn host() -> Libvirt {
+        Libvirt {
             directories: vec!["/shared".into()],
             local_directories: vec!["/local".into(), "/dev/vg0".into()],
+            vouched_servers: vec!["/run/vouched/*".into(), "127.0.0.1:1".into()],
             ..Libvirt::default()
-        };
-        let xml =
-            format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>");
-        let path_of = |source: &Source| match source {
+        }
+    }
+
+    fn xml(disk: &str) -> String {
+        format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>")
+    }
+
+    fn path_of(source: &Source) -> Result<Option<PathBuf>, Error> {
+        match source {
             Source::File(path) | Source::Device(path) => Ok(Some(path.clone())),
             Source::Volume(pool, name) => Ok(Some(format!("/{pool}/{name}").into())),
+        }
+    }
+
+    fn plan(disk: &str) -> DiskPlan {
+        host().plan(&Disk::all_in(&xml(disk)).unwrap(), path_of).unwrap()
+    }
+
+    fn plan_both(live: &str, definition: &str) -> DiskPlan {
+        let disks = Disk::all_in(&xml(live)).unwrap();
+        host().plan_definition(plan(live), &disks, definition, path_of).unwrap()
+    }
+
+    #[test]
+    fn l23_a_local_disk_that_domains_share_is_not_copied() {
+        for source in ["file='/local/a'", "dev='/dev/vg0/a'", "pool='local' volume='a'"] {
+            let refusal = plan(&format!("<source {source}/><shareable/>")).refusal;
+            assert!(refusal.is_some_and(|it| it.contains("shareable")), "{source}");
+        }
+        for disk in ["<source file='/shared/a'/>", "<source file='/local/a'/><readonly/>"] {
+            assert_eq!(plan(&format!("{disk}<shareable/>")).refusal, None);
+        }
+    }
+
+    #[test]
+    fn l23_a_local_image_is_not_parted_from_its_reader_or_its_writer() {
+        let (writer, reader) =
+            ("<source file='/local/a'/>", "<source file='/local/a'/><readonly/>");
+        let is_parted = |own, other| {
+            let others = Disk::all_in(&xml(other)).unwrap();
+            plan(own).shared_with(&others, |it| path_of(it).unwrap()).is_some()
         };
-        host.plan(Disk::all_in(&xml).unwrap(), path_of).unwrap()
+        assert!(is_parted(writer, reader) && is_parted(reader, writer));
+        assert!(!is_parted(reader, reader) && !is_parted(writer, "<source file='/local/b'/>"));
+    }
+
+    #[test]
+    fn l24_a_disk_that_only_the_definition_has_is_not_left_behind() {
+        for (live, defined) in [
+            ("", "<source file='/local/a'/>"),
+            ("", "<source dev='/dev/vg0/a'/>"),
+            ("", "<source file='/elsewhere/a'/>"),
+            ("", "<source protocol='nbd'><host socket='/run/a'/></source>"),
+            (&over("/local/top", "/local/a"), "<source file='/local/a'/>"),
+        ] {
+            let refusal = plan_both(live, &xml(defined)).refusal;
+            assert!(refusal.is_some_and(|it| it.starts_with("in its definition")), "{defined}");
+        }
+    }
+
+    #[test]
+    fn l24_what_else_only_the_definition_has_is_proven_or_compared() {
+        let chain = over("/local/a", "/elsewhere/base");
+        for (live, definition, compared) in [
+            ("", xml("<source file='/shared/a'/>"), &[false][..]),
+            ("", xml("<source dev='/dev/mapper/lun'/>"), &[false]),
+            ("<readonly/>", xml("<source file='/local/a.iso'/><readonly/>"), &[true]),
+            ("", "<domain><os><kernel>/local/linux</kernel></os></domain>".into(), &[true]),
+            ("", xml("<source protocol='rbd' name='a'/>"), &[]),
+            ("<source file='/local/a'/>", xml("<source pool='local' volume='a'/>"), &[]),
+            (&chain, xml(&chain), &[]),
+        ] {
+            let plan = plan_both(live, &definition);
+            let found = Vec::from_iter(plan.defined.iter().map(|it| it.is_compared));
+            assert_eq!((&*found, plan.refusal), (compared, None), "{definition}");
+        }
+    }
+
+    #[test]
+    fn l24_a_backing_file_that_only_a_header_names_counts_too() {
+        let home = tempfile::tempdir().unwrap();
+        let [top, base] = ["top", "base"].map(|it| home.path().join(it));
+        let header = [b"QFI\xfb\0\0\0\x03", &20u64.to_be_bytes()[..], b"\0\0\0\x04base"].concat();
+        std::fs::write(&top, header).and_then(|()| std::fs::write(&base, "")).unwrap();
+        let source = Source::File(top.clone());
+        let top = Defined { source, path: top, is_compared: false, is_open_ended: true };
+        let marks = Marks::new(std::process::id().cast_signed()).unwrap();
+        assert!(host().mark_defined(&marks, &top).unwrap_err().contains("base is in neither"));
+        let host = Libvirt { local_directories: vec![base], ..host() };
+        let images = host.mark_defined(&marks, &top).unwrap();
+        assert!(matches!(images[1].expected, Expected::Identical { .. }));
+    }
+
+    #[test]
+    fn l25_a_disk_that_its_own_host_serves_needs_the_operators_word() {
+        let at = |protocol, hosts| format!("<source protocol='{protocol}'>{hosts}</source>");
+        let below = |top| {
+            let base = at("nbd", "<host name='::1'/>");
+            format!("<source file='{top}'/><backingStore type='network'>{base}</backingStore>")
+        };
+        for disk in [
+            at("nbd", "<host transport='unix' socket='/run/a'/>"),
+            at("nbd", "<host name='127.0.0.1' port='10809'/>"),
+            at("iscsi", "<host name='localhost.localdomain'/>"),
+            below("/shared/a"),
+        ] {
+            assert!(plan(&disk).refusal.is_some_and(|it| it.contains("vouched_servers")), "{disk}");
+        }
+        let helper =
+            "<reservations managed='no'><source type='unix' path='/run/pr'/></reservations>";
+        for disk in [
+            at("nbd", "<host transport='unix' socket='/run/vouched/a'/>"),
+            at("nbd", "<host name='127.0.0.1' port='1'/>"),
+            at("rbd", "<host name='127.0.0.1'/><host name='10.0.0.2'/>"),
+            at("gluster", "<host name='localhost'/>"),
+            at("iscsi", &format!("<host name='san'/>{helper}")),
+            below("/local/a"),
+        ] {
+            assert_eq!(plan(&disk).refusal, None, "{disk}");
+        }
+        let served = xml("<source type='unix' path='/run/a'/>");
+        let disks = Disk::all_in(&served.replace("<disk>", "<disk type='vhostuser'>")).unwrap();
+        assert!(host().plan(&disks, path_of).unwrap().refusal.is_some());
+    }
+
+    #[test]
+    fn l25_a_directory_that_the_guest_mounts_must_be_shared() {
+        for (directory, moves) in [("/local/a", false), ("/shared/a", true)] {
+            let device = format!("<filesystem><source dir='{directory}'/></filesystem>");
+            let xml = format!("<domain><devices>{device}</devices></domain>");
+            assert_eq!(host().check_exports(&DomainXml::parse(&xml).unwrap()).is_ok(), moves);
+        }
     }
 
     fn over(top: &str, base: &str) -> String {

@@ -25,6 +25,7 @@ mod job;
 mod layout;
 mod nesting;
 mod offer;
+mod opened;
 mod overwritten;
 mod phantom;
 mod places;
@@ -60,10 +61,12 @@ pub use self::disk_owners::DiskOwner;
 pub use self::disks::{DiskPlan, Purpose, check_for_bitmaps};
 pub use self::job::JOB_AGAIN;
 pub(crate) use self::job::job_label;
+pub use self::opened::check_not_swapped;
 pub use self::overwritten::{check_no_mapped_file, overwritten_files};
 pub use self::places::watch_for_end;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
+pub use self::uncopied::Definition;
 use crate::storage::Storage;
 use crate::{Error, Process, Vmm, is_tested_qemu};
 
@@ -88,6 +91,9 @@ pub struct Libvirt {
     pub directories: Vec<PathBuf>,
     /// Those of them that the operator knows to be shared, where nothing can prove it.
     pub vouched_directories: Vec<PathBuf>,
+    /// Sockets and loopback addresses at which, as the operator knows, every host serves the same
+    /// disks. A `*` at the end of one stands for any rest.
+    pub vouched_servers: Vec<String>,
     /// libvirtd's read-write socket.
     pub socket: PathBuf,
     /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
@@ -127,6 +133,7 @@ impl Default for Libvirt {
             // measured. Empty because a stale replica would pass too. List only what every host
             // mounts from one server. See journal/bug-l6-guest-moved-onto-another-disk.md.
             vouched_directories: Vec::new(),
+            vouched_servers: Vec::new(),
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
             emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],

@@ -289,6 +289,18 @@ fn unless_hung<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// The files below a qcow2 image, as the headers have them.
+pub(super) fn chain_below(storage: &Storage, image: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut chain = Vec::<PathBuf>::new();
+    while chain.len() < MAX_CHAIN
+        && let Some(Some(backing)) =
+            unless_hung(backing_of(storage, chain.last().map_or(image, |it| it)))?
+    {
+        chain.push(backing);
+    }
+    Ok(chain)
+}
+
 /// The backing file that an image names if it is qcow2, however odd it is otherwise.
 fn backing_of(storage: &Storage, image: &Path) -> io::Result<Option<PathBuf>> {
     let header = read_header(storage, find_image(storage, image)?.0)?;

@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::layout::{Layout, check_small};
 use super::offer::check_files;
+use super::opened::Recorder;
 use super::{
     Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, interrupts, nesting,
     phantom, read_status, veto,
@@ -68,6 +69,7 @@ pub struct Survey {
     verdicts: BTreeMap<Uuid, Verdict>,
     /// Whether libvirt would migrate each domain that is left to it.
     answers: BTreeMap<Uuid, Answer>,
+    recorder: Recorder,
     /// When a guest may last have been resumed, until a scan has begun [`RESUME_TIME`] after that.
     last_event: Option<Instant>,
 }
@@ -99,6 +101,7 @@ impl Survey {
             connection,
             verdicts: BTreeMap::new(),
             answers: BTreeMap::new(),
+            recorder: Recorder::default(),
             last_event: Some(Instant::now()),
         })
     }
@@ -136,6 +139,7 @@ impl Survey {
         let domains = self.connection.active_domains()?;
         self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
         self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
+        self.recorder.forget_all_but(&domains);
         let (mut found, began) = (Vec::new(), Instant::now());
         for domain in domains.iter().filter(|domain| !skipped(&domain.name)) {
             match self.look_at(domain) {
@@ -178,6 +182,11 @@ impl Survey {
             && activity == Activity::Running
         {
             interrupts::repeat(&mut self.connection, domain)?;
+        }
+        if !matches!(activity, Activity::Starting | Activity::Incoming)
+            && let Err(error) = self.recorder.look_at(&mut self.connection, domain)
+        {
+            tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
         }
         let xml = self.connection.xml(domain, XmlView::Live)?;
         let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));

@@ -6,9 +6,12 @@ use std::path::PathBuf;
 
 use decant_api::disks::{Expected, Finding, Image, Volume};
 use decant_api::proxy::Copies;
-use decant_libvirt::Domain;
 use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::{Domain, DomainXml, XmlView};
 
+use super::disks::image;
+use super::opened::check_not_swapped;
+use super::places::chain_below;
 use super::{Libvirt, find_qemu};
 use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
 use crate::storage::Storage;
@@ -21,6 +24,17 @@ struct Uncopied {
     is_written: bool,
 }
 
+/// What becomes of the source's definition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Definition {
+    /// The destination gets none, or one that the caller has written.
+    Stays,
+    /// The destination gets it.
+    Goes,
+    /// The destination gets it, but answers only for the images of the domain that it has prepared.
+    GoesUnproven,
+}
+
 impl Libvirt {
     /// On the source: has the destination [examine](Self::examine_disks) each image that libvirt will
     /// not copy. Says whether the destination could miss the growth of one, and lists the qcow2 files
@@ -28,12 +42,21 @@ impl Libvirt {
     pub fn prove_uncopied(
         &self,
         domain: &Domain,
-        (copies, destination_xml): (&Copies, Option<&str>),
+        (copies, destination_xml, definition): (&Copies, Option<&str>, Definition),
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<(bool, Vec<PathBuf>), String> {
         let mut libvirt = self.connect().map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         let own = libvirt.disks(domain, false).map_err(text)?;
+        let defined = match definition {
+            Definition::Stays => Vec::new(),
+            _ => libvirt.disks(domain, true).map_err(text)?,
+        };
+        let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
+        self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
+        local_servers(&own, theirs.as_deref(), &defined, copies)
+            .try_for_each(|it| self.check_server(it))?;
+        check_not_swapped(&mut libvirt, domain)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
         let (marks, mut all) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
         for Uncopied { here, there, is_written } in uncopied(&own, theirs.as_deref(), copies)? {
@@ -42,8 +65,41 @@ impl Libvirt {
                 Source::File(path) | Source::Device(path) => (path, None),
                 Source::Volume(pool, name) => (own_path.clone(), Some(Volume { pool, name })),
             };
-            let image = Image { path, volume, unlisted: None, expected: marks.add(&own_path)? };
+            let image = Image {
+                path,
+                volume,
+                unlisted: None,
+                only_defined: false,
+                expected: marks.add(&own_path)?,
+            };
             all.push((image, own_path, is_written));
+        }
+        let live = own.iter().flat_map(Disk::sources).filter_map(|it| libvirt.path_of(it).ok()?);
+        let (live, mut unopened) = (Vec::from_iter(live), Vec::new());
+        for disk in &defined {
+            let mut sources = Vec::from_iter(disk.sources().cloned());
+            if let ([top], "qcow2") = (&*sources, &*disk.format)
+                && let Some(top) = libvirt.path_of(top).map_err(text)?
+                && !live.contains(&top)
+            {
+                let chain = chain_below(&marks.storage, &top).map_err(text)?;
+                sources.extend(chain.into_iter().map(Source::File));
+            }
+            for source in &sources {
+                let path = libvirt.path_of(source).map_err(text)?;
+                let Some(path) = path.filter(|it| !live.contains(it)) else { continue };
+                let Some(expected) = marks.add_unopened(&path, false)? else { continue };
+                let is_written = disk.writes_to(source);
+                if definition == Definition::Goes {
+                    let image = image(path, source.clone(), expected);
+                    unopened.push((Image { only_defined: true, ..image }, is_written));
+                } else if is_written {
+                    return Err(format!(
+                        "only its definition has {}; migrate it with `--p2p`, by TCP, TLS or ssh",
+                        path.display()
+                    ));
+                }
+            }
         }
         let mut examine = |images: Vec<Image>| match images.len() {
             0 => Ok(Vec::new()),
@@ -51,6 +107,18 @@ impl Libvirt {
                 .filter(|it| it.len() == count)
                 .ok_or("the destination did not answer for every image".to_owned()),
         };
+        let findings = examine(unopened.iter().map(|it| it.0.clone()).collect())?;
+        for ((image, is_written), finding) in unopened.into_iter().zip(findings) {
+            let mut difference = finding.difference;
+            if difference.is_some()
+                && !is_written
+                && !matches!(image.expected, Expected::Device { .. })
+                && let Some(expected) = marks.add_unopened(&image.path, true)?
+            {
+                difference = examine(vec![Image { expected, ..image }])?.remove(0).difference;
+            }
+            difference.map_or(Ok(()), |why| Err(format!("in its definition, {why}")))?;
+        }
         let findings = examine(all.iter().map(|it| it.0.clone()).collect())?;
         let (mut may_miss_growth, mut unlocked, mut compared) = (false, Vec::new(), Vec::new());
         for ((image, own_path, is_written), finding) in all.into_iter().zip(findings) {
@@ -119,13 +187,7 @@ fn uncopied(
 ) -> Result<Vec<Uncopied>, String> {
     let mut images = Vec::new();
     for disk in own {
-        let is_copied = match copies {
-            Copies::None => false,
-            Copies::Whole(named) | Copies::Top(named) if named.is_empty() => {
-                disk.is_writable && !disk.is_shareable
-            }
-            Copies::Whole(named) | Copies::Top(named) => named.contains(&disk.target),
-        };
+        let is_copied = is_copied(disk, copies);
         if is_copied && matches!(copies, Copies::Whole(_)) {
             continue;
         }
@@ -148,6 +210,31 @@ fn uncopied(
         }
     }
     Ok(images)
+}
+
+fn is_copied(disk: &Disk, copies: &Copies) -> bool {
+    match copies {
+        Copies::None => false,
+        Copies::Whole(named) | Copies::Top(named) if named.is_empty() => {
+            disk.is_writable && !disk.is_shareable
+        }
+        Copies::Whole(named) | Copies::Top(named) => named.contains(&disk.target),
+    }
+}
+
+/// The addresses at which either host's own daemon would have to serve the same disk as the other's.
+fn local_servers<'a>(
+    own: &'a [Disk],
+    theirs: Option<&'a [Disk]>,
+    defined: &'a [Disk],
+    copies: &'a Copies,
+) -> impl Iterator<Item = &'a String> {
+    let is_copied_whole = move |disk: &Disk| {
+        let mut same = own.iter().filter(|it| it.target == disk.target);
+        matches!(copies, Copies::Whole(_)) && same.any(|it| is_copied(it, copies))
+    };
+    let disks = own.iter().chain(theirs.into_iter().flatten()).chain(defined);
+    disks.filter(move |it| !is_copied_whole(it)).flat_map(|it| &it.local_servers)
 }
 
 fn text(error: impl ToString) -> String {
@@ -191,6 +278,18 @@ mod tests {
         ] {
             assert_eq!(paths(&own, None, &copies), proven, "{copies:?}");
         }
+    }
+
+    #[test]
+    fn l25_a_server_on_either_host_counts_unless_its_disk_is_copied() {
+        let at = |host| disks(&[&format!("<source protocol='nbd'><host name='{host}'/></source>")]);
+        let (near, far) = (at("localhost"), at("san"));
+        let count = |own, theirs, copies| local_servers(own, theirs, &[], copies).count();
+        let whole = Copies::Whole(vec![]);
+        assert_eq!(count(&near, None, &Copies::None), 1);
+        assert_eq!(count(&far, Some(&near), &Copies::None), 1);
+        assert_eq!(count(&far, None, &Copies::None), 0);
+        assert_eq!(count(&near, Some(&near), &whole), 0);
     }
 
     #[test]

@@ -58,7 +58,7 @@ mod tests {
         ]);
         let image = |(path, unlisted)| {
             let expected = Expected::Unmarked { lock: None, inode: None, bytes: None };
-            Image { path, volume: None, unlisted: Some(unlisted), expected }
+            Image { path, volume: None, unlisted: Some(unlisted), only_defined: false, expected }
         };
         let images = Vec::from_iter(unlisted(&drives).into_iter().map(image));
         let settings =

@@ -211,6 +211,20 @@ impl Command {
     }
 }
 
+/// The `fdset` of each disk's image and then of its backing files, by a QEMU's `/proc/PID/cmdline`.
+/// The first release passed none.
+pub fn image_sets(arguments: &str) -> Vec<u64> {
+    let values = arguments.split("\0-blockdev\0").skip(1).filter_map(|it| it.split('\0').next());
+    let mut sets = Vec::new();
+    for disk in values.filter_map(|it| serde_json::from_str::<Value>(it).ok()) {
+        let set = |layer: &Value| {
+            layer["file"]["filename"].as_str()?.strip_prefix("/dev/fdset/")?.parse::<u64>().ok()
+        };
+        sets.extend(std::iter::successors(Some(&disk), |it| it.get("backing")).map_while(set));
+    }
+    sets
+}
+
 fn open_device(path: &str) -> io::Result<File> {
     let opened = File::options().read(true).write(true).open(path);
     opened.map_err(|error| io::Error::other(format!("cannot open {path}: {error}")))

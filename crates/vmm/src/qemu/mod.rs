@@ -375,6 +375,21 @@ impl Vmm for Qemu {
         Ok(backing::unlisted(&drives))
     }
 
+    fn image_descriptors(&self) -> Result<Vec<std::os::fd::RawFd>, Error> {
+        self.talk("list its images", |monitor| {
+            let arguments = fs::read(format!("/proc/{}/cmdline", self.process.pid()))?;
+            // QEMU has given each descriptor a new number.
+            let sets = monitor.call("query-fdsets", json!({}))?;
+            let descriptor = |id| {
+                let set = sets.as_array()?.iter().find(|it| it["fdset-id"] == id)?;
+                set["fds"][0]["fd"].as_i64()?.try_into().ok()
+            };
+            let ids = command::image_sets(&String::from_utf8_lossy(&arguments));
+            let found = ids.into_iter().map(descriptor).collect::<Option<_>>();
+            found.ok_or_else(|| io::Error::other("one has no descriptor"))
+        })
+    }
+
     fn has_untracked_writes(&self) -> bool {
         !matches!(self.disks.get(), Some(Disks::None))
     }

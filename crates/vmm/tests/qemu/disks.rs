@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use decant_api::disks::{Expected, Image};
 use decant_libvirt::DomainXml;
-use decant_vmm::disks::Marks;
+use decant_vmm::disks::{Marks, check_descriptors};
 use decant_vmm::libvirt::DiskOwner;
 use decant_vmm::{Installation, Launcher, Vmm};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
@@ -27,7 +27,10 @@ fn with_disk() -> Guest {
 fn mark(guest: &Guest, source: &dyn Vmm) -> Result<(Marks, Image), String> {
     let marks = Marks::new(source.attachment().pid).unwrap();
     let expected = marks.add(&guest.disk())?;
-    Ok((marks, Image { path: guest.disk(), volume: None, unlisted: None, expected }))
+    Ok((
+        marks,
+        Image { path: guest.disk(), volume: None, unlisted: None, only_defined: false, expected },
+    ))
 }
 
 fn verify(guest: &Guest, image: &Image) -> Result<(), String> {
@@ -100,6 +103,33 @@ fn a_disk_that_was_replaced_under_its_guest_is_refused() {
     fs::copy(guest.disk(), guest.storage().join("copy")).unwrap();
     fs::rename(guest.storage().join("copy"), guest.disk()).unwrap();
     assert!(mark(&guest, &*source).err().unwrap().contains("has been replaced"));
+}
+
+#[test]
+fn l26_two_images_that_have_swapped_names_are_refused() {
+    let (mut guest, home) = (with_disk(), Home::new());
+    let [base, top, spare] = ["base", "top", "spare"].map(|it| guest.storage().join(it));
+    fs::write(&base, vec![0; 1 << 20]).unwrap();
+    let mut create = Command::new("qemu-img");
+    create.args(["create", "-qf", "qcow2", "-F", "raw", "-b"]).args([&base, &top]);
+    assert!(create.status().unwrap().success());
+    let backing = json!([{ "path": base, "format": "raw" }]);
+    let second =
+        json!({ "path": top, "format": "qcow2", "cache": "writeback", "backing": backing });
+    guest.settings["disks"].as_array_mut().unwrap().push(second);
+    let source = guest.launch(&home, false, &[]).unwrap();
+    let paths = decant_vmm::Kind::Qemu.images(&guest.settings).unwrap();
+    let images = Vec::from_iter(paths.into_iter().zip(source.image_descriptors().unwrap()));
+    let check = || check_descriptors(source.attachment().pid, &images);
+    for (one, other) in [(&guest.disk(), &top), (&top, &base)] {
+        let swap = || {
+            [(one, &spare), (other, one), (&spare, other)].map(|it| fs::rename(it.0, it.1).unwrap())
+        };
+        check().unwrap();
+        swap();
+        assert!(check().expect_err("the swap went unseen").contains("has been replaced"));
+        swap();
+    }
 }
 
 /// As on NFS, the two have different device numbers. These also share no locks, and take no marker.

@@ -19,7 +19,7 @@ use decant_http::AgentClient;
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
 use decant_libvirt::{Domain, DomainXml, JobStats, State, XmlView, perform_cookie};
 use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{DomainQemu, Libvirt, bar};
+use decant_vmm::libvirt::{Definition, DomainQemu, Libvirt, bar};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -269,7 +269,13 @@ impl Escorts {
             let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
             self.peers.ask(destination, host, grant, ask)
         };
-        let disks = (&call.copies, call.destination_xml.as_deref());
+        let has_own_xml = call.persistent_xml.is_some() || call.destination_xml.is_some();
+        let definition = match call.uri {
+            _ if !call.persists || has_own_xml => Definition::Stays,
+            Some(_) => Definition::Goes,
+            None => Definition::GoesUnproven,
+        };
+        let disks = (&call.copies, call.destination_xml.as_deref(), definition);
         let proof = self.libvirt.prove_uncopied(&domain, disks, |it| examine(it, None, Vec::new()));
         let (may_miss_growth, unlocked_files) = proof.map_err(|why| format!("{REFUSAL}: {why}"))?;
         let (Some(host), Some(destination)) = (&call.host, &destination) else {

@@ -5,7 +5,7 @@ use decant_api::agent::{Attempt, FallbackOffer};
 use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{
-    DiskOwner, DomainQemu, Libvirt, bar, check_no_mapped_file, ending, overwritten_files,
+    DiskOwner, DiskPlan, DomainQemu, Libvirt, bar, check_no_mapped_file, ending, overwritten_files,
 };
 use serde_json::json;
 
@@ -70,7 +70,11 @@ pub fn perform(
     // libvirt sends the definition as it is at the start, and removes whichever is there at the end.
     definition::lock(domain)?;
     let stamp = Stamp::of(domain)?;
-    let (mut parameters, flags) = set_up(libvirt, &mut connection, domain, attempt)?;
+    let disks = libvirt.plan_disks(&mut connection, domain)?;
+    if let Some(reason) = &disks.refusal {
+        return Err(reason.clone().into());
+    }
+    let (mut parameters, flags) = set_up(libvirt, &mut connection, (domain, &disks), attempt)?;
     parameters.push(("migrate_uri", Parameter::Text(migrate_uri)));
     let owners = DiskOwner::of_all(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
     let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?;
@@ -131,12 +135,11 @@ pub fn reset_max_throttle(
 fn set_up(
     libvirt: &Libvirt,
     connection: &mut Connection,
-    domain: &Domain,
+    (domain, disks): (&Domain, &DiskPlan),
     Attempt { parameters, destination, .. }: &Attempt,
 ) -> Result<(Named, u32), decant_libvirt::Error> {
     let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
     connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
-    let disks = libvirt.plan_disks(connection, domain)?;
     let mut named: Vec<_> = disks.copied().map(|it| ("migrate_disks", it.into())).collect();
     let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
     let flags = flags::LIVE

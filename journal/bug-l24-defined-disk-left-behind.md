@@ -1,0 +1,17 @@
+# L24. A disk that only the definition named was left behind
+
+**Showed.** After `virsh attach-disk --config`, or a `detach-disk` without it, a drain moved the domain and its definition, but not that local disk.
+At its next start the domain opened another customer's file of that path, or the stale copy that it had once left there.
+
+**Found by** a tester of domains as operators use them.
+
+**Cause.** The plan of a move looked only at the running domain's disks. The engine refused that definition, which only sent the domain by the fallback.
+
+**Fix.** What only the definition names is treated as if the running domain had it: proven if it is shared, compared if it is local and only read, and a bar otherwise, since no migration copies it.
+That covers the backing files in its header, and a local kernel or firmware. A listed image that does not exist yet is passed over. The fallback plans once more when it has locked the definition.
+The proxy does the same if the source's definition goes along; one that the caller has written is the caller's affair, as with Nova.
+
+**Cost.** An ISO that was ejected without `--config` now counts as if it were still in the drive. A marked image has a new optional field, `only_defined`.
+A caller of the proxy that is not peer to peer can have no such image proven: it is refused for a writable one, and the others are passed over.
+
+**Test.** `l24_…` in `crates/vmm/src/libvirt/disks.rs`. In `checks/findings`: `libvirt/defined-disk.sh`, `libvirt/defined-shared-disk.sh` and `proxy/defined-disk.py`.
