@@ -89,6 +89,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
 - [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held. *Open.*
 - [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages. *Open.*
+- [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
@@ -105,6 +106,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained. *Open.*
 - [H13](bug-h13-small-things-in-recovery.md). Small things in recovery. *Open.*
 - [H14](bug-h14-standstill-blamed-on-the-disks.md). A standstill of the agent was blamed on the guest's disks.
+- [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty. *Open.*
+- [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
+- [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.

@@ -6,18 +6,18 @@
 
 **Cause.** The time waited was kept only in the agent's memory.
 
-**Fix.** The record has the silence so far, and when that was noted. An agent whose port is open within 2 s of that goes on with it. The lives of restarted agents that never hear the source add up, however long the gaps.
-Hearing anything clears both, and time with no agent never counts. Each agent still gives the source 2.2 s to be heard, unless agents that died younger have together waited 20 s past the timeout.
+**Fix.** The record has the silence so far, and when that was noted. An agent whose port is open within 2 s of that goes on with it. At first the lives of restarted agents also added up over longer gaps, which [lost a VM](bug-c21-silences-add-up.md).
+Hearing anything clears it, and time with no agent never counts. Each agent still gives the source 2.2 s to be heard, unless agents that died younger have together waited 20 s past the timeout.
 
-**Cost.** The record has two new optional keys, `unheard_s` and `silence`. It is saved five times a second during a silence.
+**Cost.** The record has a new optional key, `silence`. It is saved five times a second during a silence.
 
 **Test.** `core/src/destination/machine/tests.rs`: `an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears`, `agents_that_each_live_too_briefly_to_be_sure_end_a_guest_in_the_end`,
 `an_agent_that_is_back_at_once_goes_on_with_the_silence_but_not_with_its_own_absence`; the engine's `k25_` tests. The simulator now keeps this record too.
 
-**Still open.** After an absence of over 2 s, the first restart begins afresh: `known_issue_k25_a_slow_restart_…`. No safe fix is possible. Take a source that is gone, and one that was cut off for less than the timeout, came back
+**Still open.** After an absence of over 2 s, the timeout begins afresh, so agents that keep dying and restart slowly never end the guest: two `known_issue_k25_…`. No safe fix is possible. Take a source that is gone, and one that was cut off for less than the timeout, came back
 while no agent ran, and is then cut off for less than the timeout again. Both agents see exactly the same in either case, so a kill that is on time in the first loses a VM in the second.
 
-**Second reader.** Found a wrong kill: the 2.2 s ran while the new agent was still recovering its other VMs, with its port not yet open. No timeout runs until then now. The engine's `k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_source` shows that, and that the record is saved and read.
+**Second reader.** Found a wrong kill: the 2.2 s ran while the new agent was still recovering its other VMs, with its port not yet open. No timeout runs until then now. The engine's `k25_no_timeout_runs_until_the_new_agents_port_is_open` shows that.
 
 **Second reader of the carried silence.** Hearing the source cleared the record only at the next tick, so an agent that died in between left the old silence to the next, which killed the guest for it (seed 970290138).
 The end of a silence is now saved before a greeting or a ping is answered, or a page placed: the engine's `k25_the_end_of_a_silence_is_saved_before_the_source_is_answered`, and that seed.

@@ -824,7 +824,7 @@ None was repeated to get a pass, and no judge was changed. The outsider's self-t
 | `fleet/soak-status.sh` and `soak-rollouts.sh`, 200 s each; `host/upgrade-soak.sh`, two rounds from 1d217ea | 4373041; 6678378; 29096 | Held |
 
 - **(a) A VM was lost to two silences, of 8.8 and 5.1 s, with a timeout of 10 s.** In the 5.7 s between them the destination's agent was down. It had also restarted in the first, and [K25](bug-k25-restarts-renew-the-timeout.md)'s fix
-  adds up the lives of such agents, however long the gaps. `outsider/two-cuts-add-up.py` showed it 3 times in 3, and not without that restart.
+  adds up the lives of such agents, however long the gaps. `outsider/two-cuts-add-up.py` showed it 3 times in 3, and not without that restart. It is fixed: [C21](bug-c21-silences-add-up.md).
 - **(b)** A `STALL` of 3.2 s, in a move that had already stayed: its guest ran again after 1 s. The controller was down, so the judge did not learn of the end for another 5.7 s.
 - **(c)** [V3](bug-v3-power-cut-leaves-definition.md), which is known: the destination lost power in libvirt's Finish, and kept its definition, without autostart.
 - **(d) A move's end gave two events,** three times: a new leader first heard of it from a host that had not ended it. `outsider/end-told-twice.py` showed it 3 times in 3.

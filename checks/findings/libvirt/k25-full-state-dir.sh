@@ -8,7 +8,7 @@ throttle a 10mbit
 decant vm migrate web --to b --postcopy-timeout 20s --no-wait >/dev/null || fail "no move"; to_postcopy web
 cut() { ip link set to-a nomaster; end "${AGENT[b]}"; }
 cut; start_agent b; sleep 16
-on b grep -q unheard_s -r "$W/b/state/engine" || fail "no silence is saved"
+on b grep -q length_ms -r "$W/b/state/engine" || fail "no silence is saved"
 on b dd if=/dev/zero of="$W/b/state/filler" bs=4k 2>/dev/null; ip link set to-a master lan
 await 10 phase postcopy-active && sleep 2 && runs b web || fail "the first silence was not survived"
 cut; on b rm "$W/b/state/filler"; start_agent b; sleep 10

@@ -150,6 +150,14 @@ impl Config {
         }
     }
 
+    /// Tells this agent from others on the kernel, whatever its directories are. Hosts of one name
+    /// there have each a network namespace, or else a loopback address.
+    pub(crate) fn owner(&self) -> String {
+        let network = std::fs::read_link("/proc/self/ns/net").unwrap_or_default();
+        let address = self.listen.ip().is_loopback().then(|| self.listen.to_string());
+        format!("{} {} {}", self.name, network.display(), address.unwrap_or_default())
+    }
+
     fn parse(text: &str) -> Result<Self, String> {
         let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         if config.certs.is_some() == config.plaintext {

@@ -9,7 +9,7 @@
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
 //! first, so a directory without one is half made or half removed, and recovery deletes it. But while
 //! the file `listed` is there, so should `entry` be: then it has been lost. `listed` holds a copy of
-//! the entry, or nothing.
+//! the entry, or nothing. The RAM file has such a mark too, which stays if `state_dir` is put back.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use decant_vmm::libvirt::BELONGINGS_EXTENSION;
 use decant_vmm::{Process, cgroup, output};
+use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,10 +29,17 @@ use crate::inventory::Entry;
 
 const RECORDS: [&str; 3] = ["vms", "engine", "fallback"];
 
+/// An extended attribute of each RAM file whose copy has an entry. It names the agent.
+const LISTED_BY: &str = "trusted.decant.listed";
+
+/// An extended attribute of `memory_dir`: a copy of the file `boot`.
+const BOOT: &str = "trusted.decant.boot";
+
 #[derive(Debug)]
 pub struct Files {
     state_dir: PathBuf,
     memory_dir: PathBuf,
+    owner: String,
     pub boot: String,
     _locks: [File; 2],
 }
@@ -41,17 +49,19 @@ pub struct Files {
 pub struct VmDir {
     pub path: PathBuf,
     pub ram: PathBuf,
+    owner: String,
 }
 
 impl Files {
     /// Locks both directories against other agents. Records from before a reboot are dropped.
-    pub fn open(state_dir: &Path, memory_dir: &Path) -> Result<Self, Error> {
+    /// `owner` tells this agent from any other on the kernel.
+    pub fn open(state_dir: &Path, memory_dir: &Path, owner: String) -> Result<Self, Error> {
         let _locks = [
             lock(state_dir, "state.lock").map_err(unusable(state_dir))?,
             lock(memory_dir, "memory.lock").map_err(unusable(memory_dir))?,
         ];
-        let boot = load_boot_id(state_dir).map_err(unusable(state_dir))?;
-        Ok(Self { state_dir: state_dir.into(), memory_dir: memory_dir.into(), boot, _locks })
+        let boot = load_boot_id(state_dir, memory_dir).map_err(unusable(state_dir))?;
+        Ok(Self { state_dir: state_dir.into(), memory_dir: memory_dir.into(), owner, boot, _locks })
     }
 
     pub fn engine_records(&self) -> PathBuf {
@@ -86,6 +96,16 @@ impl Files {
         Ok(ids.iter().map(|id| self.vm_dir(id)).collect())
     }
 
+    /// Whether a RAM file is this agent's, wherever it is. An earlier release marked none.
+    pub fn owns(&self, ram: &Path) -> bool {
+        let is_deleted_from_here = || match (ram.metadata(), self.memory_dir.metadata()) {
+            (Ok(ram), Ok(tmpfs)) => ram.nlink() == 0 && ram.dev() == tmpfs.dev(),
+            _ => false,
+        };
+        attribute(ram, LISTED_BY)
+            .map_or_else(is_deleted_from_here, |by| by == self.owner.as_bytes())
+    }
+
     /// What is free on the tmpfs now.
     pub fn free_mib(&self) -> io::Result<u64> {
         let tmpfs = rustix::fs::statvfs(&self.memory_dir)?;
@@ -95,7 +115,7 @@ impl Files {
 
     fn vm_dir(&self, id: &str) -> VmDir {
         let path = self.state_dir.join("vms").join(id);
-        VmDir { path, ram: self.memory_dir.join(format!("{id}.ram")) }
+        VmDir { path, ram: self.memory_dir.join(format!("{id}.ram")), owner: self.owner.clone() }
     }
 }
 
@@ -117,6 +137,7 @@ impl VmDir {
 
     /// Notes that the copy has this entry. A failure only loses a safeguard, and leaves no older entry.
     pub fn mark_listed(&self, entry: &Entry) {
+        _ = setxattr(&self.ram, LISTED_BY, self.owner.as_bytes(), XattrFlags::empty());
         let path = self.path.join("listed");
         match File::create(&path) {
             Ok(mut file) => _ = file.write_all(&serde_json::to_vec(entry).unwrap_or_default()),
@@ -139,11 +160,16 @@ impl VmDir {
 
     /// Whether the copy had an entry that no agent has removed.
     pub fn has_lost_entry(&self) -> bool {
-        self.path.join("listed").exists() && !self.path.join("entry").exists()
+        let was_listed =
+            self.path.join("listed").exists() || attribute(&self.ram, LISTED_BY).is_some();
+        was_listed && !self.path.join("entry").exists()
     }
 
     /// Removes the `entry` file, after which recovery treats the rest as garbage.
     pub fn remove_entry(&self) -> io::Result<()> {
+        if attribute(&self.ram, LISTED_BY).is_some() {
+            unless_absent(removexattr(&self.ram, LISTED_BY).map_err(io::Error::from))?;
+        }
         unless_absent(fs::remove_file(self.path.join("listed")))?;
         unless_absent(fs::remove_file(self.path.join("entry")))
     }
@@ -221,18 +247,34 @@ fn lock(directory: &Path, name: &str) -> io::Result<File> {
 
 /// The boot ID that the agent reports. If the kernel's `boot_id` has changed, the records are
 /// wiped and a new ID is drawn. A lost ID proves no reboot, so it leaves them for recovery to judge.
-fn load_boot_id(state_dir: &Path) -> io::Result<String> {
+/// A controller takes any new ID for a reboot, so a lost one is restored from its copy.
+fn load_boot_id(state_dir: &Path, memory_dir: &Path) -> io::Result<String> {
     let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let path = state_dir.join("boot");
-    match read_unless_damaged::<(String, String)>(&path)? {
-        Some((by, boot)) if by == kernel => return Ok(boot),
-        Some(_) => wipe(state_dir)?,
-        None => {}
+    let save = |boot: String| {
+        RECORDS.iter().try_for_each(|name| create_private(&state_dir.join(name)))?;
+        write(&path, &(&kernel, &boot)).map(|()| boot)
+    };
+    let boot = match read_unless_damaged::<(String, String)>(&path)? {
+        Some((by, boot)) if by == kernel => boot,
+        Some(_) => wipe(state_dir).and_then(|()| save(random_name()))?,
+        None => {
+            let copy = attribute(memory_dir, BOOT).unwrap_or_default();
+            let copy = serde_json::from_slice::<(String, String)>(&copy).ok();
+            save(copy.filter(|(by, _)| *by == kernel).map_or_else(random_name, |(_, boot)| boot))?
+        }
+    };
+    let copy = serde_json::to_vec(&(&kernel, &boot))?;
+    if let Err(error) = setxattr(memory_dir, BOOT, &copy, XattrFlags::empty()) {
+        tracing::warn!(%error, "cannot keep a copy of the boot ID");
     }
-    RECORDS.iter().try_for_each(|name| create_private(&state_dir.join(name)))?;
-    let boot = random_name();
-    write(&path, &(kernel, &boot))?;
     Ok(boot)
+}
+
+fn attribute(file: &Path, name: &str) -> Option<Vec<u8>> {
+    let mut value = [0; 1024];
+    let length = getxattr(file, name, &mut value).ok()?;
+    Some(value[..length].into())
 }
 
 fn wipe(state_dir: &Path) -> io::Result<()> {

@@ -71,7 +71,10 @@ pub enum Error {
         cause: io::Error,
     },
     /// A VM runs of which there is no record, so any report would be false.
-    #[error("process {pid} runs a VM in {ram} that `state_dir` has no record of; end it first")]
+    #[error(
+        "process {pid} runs a VM in {ram} that `state_dir` has no record of; \
+         if the configuration's directories were changed, change them back, or else end it first"
+    )]
     Unrecorded {
         /// The VMM's process ID.
         pid: String,
@@ -151,7 +154,7 @@ pub async fn run(
              give the agent CAP_IPC_LOCK"
         );
     }
-    let files = Files::open(&config.state_dir, &config.memory_dir)?;
+    let files = Files::open(&config.state_dir, &config.memory_dir, config.owner())?;
     let listener = TcpListener::bind(config.listen)
         .await
         .map_err(|cause| Error::Listen { address: config.listen, cause })?;

@@ -3,8 +3,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use decant_engine::{Engine, Guest, LocalState, Move};
@@ -17,12 +18,15 @@ use crate::Error;
 use crate::config::Config;
 use crate::domains::{DomainMove, Fallbacks};
 use crate::epochs::now_ms;
-use crate::files::{Files, VmDir, unusable};
+use crate::files::{Files, VmDir, names_ram_file, unusable};
 use crate::host::{HostState, exited};
 use crate::inventory::{CopyState, Entry, Inventory};
 use crate::moving::Moving;
 
 const RECORD_LOST: &str = "the record of its move was lost";
+
+/// How long a process that maps an unrecorded RAM file is given, in case it has just been killed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reattaches to the VMMs, resumes their migrations and opens the stream port. Copies that are
 /// [`CopyState::Resuming`] are left for the caller to resume.
@@ -43,9 +47,14 @@ pub fn recover(
     host.set_knows_domains(libvirt.is_none());
     let loaded = fallbacks.map(Fallbacks::all).unwrap_or_default();
     let fallback_of = |entry: &Entry| loaded.iter().find(|it| Some(it.id()) == entry.attempt);
+    let mut accounted_for = Vec::new();
     for vm_dir in &vm_dirs {
         vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
-        check_accounted_for(vm_dir, libvirt)?;
+        let has_vmm = Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some();
+        if has_vmm || vm_dir.ram.exists() {
+            check_accounted_for(vm_dir, has_vmm, libvirt)?;
+            accounted_for.push(vm_dir.ram.clone());
+        }
     }
     let mut entries = Vec::new();
     for (vm_dir, entry) in load_entries(vm_dirs)? {
@@ -99,6 +108,8 @@ pub fn recover(
         }
     }
     host.engine.open()?;
+    // This looks at other processes, which no guest in postcopy should wait for.
+    check_none_is_forgotten(&host.files, &accounted_for)?;
     Ok(host)
 }
 
@@ -217,7 +228,11 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
 
 /// If `state_dir` was emptied or rolled back under a running VM, the agent must not report an
 /// empty host, so it refuses to start.
-fn check_accounted_for(vm_dir: &VmDir, libvirt: Option<&Libvirt>) -> Result<(), Error> {
+fn check_accounted_for(
+    vm_dir: &VmDir,
+    has_vmm: bool,
+    libvirt: Option<&Libvirt>,
+) -> Result<(), Error> {
     // Any other domain is found again. This one would be taken for whole, and lacks pages.
     if vm_dir.is_incomplete()
         && (!vm_dir.path.exists() || vm_dir.has_lost_entry())
@@ -226,21 +241,64 @@ fn check_accounted_for(vm_dir: &VmDir, libvirt: Option<&Libvirt>) -> Result<(), 
         let pid = mover.attachment().pid.to_string();
         return Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() });
     }
-    let is_recorded = !vm_dir.has_lost_entry();
-    if is_recorded && Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some() {
+    if has_vmm && !vm_dir.has_lost_entry() {
         return Ok(());
     }
-    match process_mapping(&vm_dir.ram) {
-        Some(pid) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
+    match ram_mappings(|_| true).find(|mapping| mapping.is_of(&vm_dir.ram)) {
+        Some(Mapping { pid, .. }) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
         None => Ok(()),
     }
 }
 
-fn process_mapping(ram: &Path) -> Option<String> {
-    let name = ram.file_name().filter(|_| ram.exists())?.to_str()?;
-    let maps_it = |process: &fs::DirEntry| {
-        fs::read_to_string(process.path().join("maps")).is_ok_and(|maps| maps.contains(name))
-    };
-    let process = fs::read_dir("/proc").ok()?.flatten().find(maps_it)?;
-    Some(process.file_name().to_string_lossy().into())
+/// The same if `memory_dir` was emptied or changed too, so that only the VMM still has the RAM file.
+fn check_none_is_forgotten(files: &Files, accounted_for: &[PathBuf]) -> Result<(), Error> {
+    // A VMM leads a session. Reading every process's map is slow, and waits for any that is stuck.
+    let mappings = ram_mappings(leads_session);
+    let unknown = mappings.filter(|it| !accounted_for.iter().any(|ram| it.is_of(ram)));
+    for Mapping { pid, link, ram } in unknown {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while files.owns(&link) {
+            if Instant::now() > deadline {
+                return Err(Error::Unrecorded { pid, ram: ram.into() });
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+    Ok(())
+}
+
+fn leads_session(process: &Path) -> bool {
+    let stat = fs::read(process.join("stat")).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    let session = stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(3));
+    session.is_some_and(|session| process.ends_with(session))
+}
+
+/// A process's mapping of a RAM file that some agent made.
+struct Mapping {
+    pid: String,
+    /// Leads to the file while it is mapped, even if it is deleted or in another mount namespace.
+    link: PathBuf,
+    /// The file, as the process's map shows it.
+    ram: String,
+}
+
+impl Mapping {
+    fn is_of(&self, ram: &Path) -> bool {
+        ram.file_name().is_some_and(|name| self.ram.contains(&*name.to_string_lossy()))
+    }
+}
+
+fn ram_mappings(is_wanted: fn(&Path) -> bool) -> impl Iterator<Item = Mapping> {
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+    processes.filter(move |it| is_wanted(&it.path())).flat_map(|process| {
+        let mapping = |line: &str| {
+            let link = process.path().join("map_files").join(line.split(' ').next()?);
+            let pid = process.file_name().to_string_lossy().into();
+            Some(Mapping { pid, link, ram: line[line.find('/')?..].into() })
+        };
+        let maps = fs::read(process.path().join("maps")).unwrap_or_default();
+        let maps = String::from_utf8_lossy(&maps);
+        maps.lines().filter(|line| names_ram_file(line)).filter_map(mapping).collect::<Vec<_>>()
+    })
 }

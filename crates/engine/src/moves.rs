@@ -347,10 +347,6 @@ impl Move {
         }
     }
 
-    pub(crate) fn unheard(&self) -> Duration {
-        Duration::from_secs(self.0.state.lock().record.unheard_s.unwrap_or(0))
-    }
-
     /// The silence that was last recorded, and when.
     pub(crate) fn silence(&self) -> Option<(Duration, Instant)> {
         let Silence { length_ms, at_ms } = self.0.state.lock().record.silence?;
@@ -358,15 +354,13 @@ impl Move {
         Some((Duration::from_millis(length_ms), Instant::now().checked_sub(age)?))
     }
 
-    /// Records for how long the source has gone unheard, rounded down, whenever that changes.
+    /// Records for how long the source has been silent, rounded down, whenever that changes.
     /// Says whether the record now has a silence.
-    pub(crate) fn set_unheard(&self, unheard: Duration, silence: Duration) -> bool {
-        let seconds = Some(unheard.as_secs()).filter(|&seconds| seconds > 0);
+    pub(crate) fn set_silence(&self, silence: Duration) -> bool {
         let length_ms = micros(silence) / 1000 / SILENCE_STEP_MS * SILENCE_STEP_MS;
         let mut state = self.0.state.lock();
         let record = &mut state.record;
-        if (record.unheard_s, record.silence.map_or(0, |it| it.length_ms)) != (seconds, length_ms) {
-            record.unheard_s = seconds;
+        if record.silence.map_or(0, |it| it.length_ms) != length_ms {
             record.silence = (length_ms > 0).then(|| Silence { length_ms, at_ms: monotonic_ms() });
             drop(state);
             self.save();

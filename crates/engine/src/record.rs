@@ -35,9 +35,6 @@ pub struct Record {
     pub migration: Migration,
     /// Whether the source has said that it knows the outcome.
     pub acknowledged: bool,
-    /// For how long restarted agents of the destination have run without ever hearing the source.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unheard_s: Option<u64>,
     /// Higher than in any record that this host had when the attempt began. A clock can be set back.
     #[serde(default)]
     pub sequence: u64,
@@ -64,7 +61,6 @@ impl Record {
             regions: Vec::new(),
             migration,
             acknowledged: false,
-            unheard_s: None,
             sequence: 0,
             silence: None,
         }
@@ -77,7 +73,6 @@ impl Record {
             && self.address.is_some() == matches!(step, Step::Source(_))
             && (1..=Parameters::MAX_STREAMS).contains(&self.attempt.parameters.streams)
             && u32::try_from(pages).is_ok()
-            && u32::try_from(self.unheard_s.unwrap_or(0)).is_ok()
     }
 }
 
@@ -131,7 +126,7 @@ impl Files {
         let step = fs::read(self.json.with_extension("step"))?;
         let is_status_stale = step.len() > 1;
         if is_status_stale {
-            (record.unheard_s, record.silence) = (None, None);
+            record.silence = None;
         }
         let step = step.first().and_then(|&byte| Step::from_byte(byte));
         let step = step.filter(|&step| record.is_possible(step));
@@ -203,21 +198,21 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let heard: Record = serde_json::from_str(FROM_C4D8218).unwrap();
         let silence = Some(Silence { length_ms: 8000, at_ms: 1 });
-        let silent = Record { address: None, unheard_s: Some(8), silence, ..heard.clone() };
+        let silent = Record { address: None, silence, ..heard.clone() };
         let step = Step::Destination(decant_protocol::handover::destination::Step::Running);
         let files = create(directory.path(), &silent, step).unwrap();
         let loaded = || {
             let (record, loaded_step, _) = load_all(directory.path()).unwrap().remove(0);
             assert_eq!(loaded_step, step);
-            (record.unheard_s, record.silence.map(|it| it.length_ms))
+            record.silence.map(|it| it.length_ms)
         };
         let draft = files.json.with_extension("draft");
         fs::create_dir(&draft).unwrap();
         files.write_status(&heard).unwrap_err();
-        assert_eq!(loaded(), (None, None));
+        assert_eq!(loaded(), None);
         fs::remove_dir(draft).unwrap();
         files.write_status(&silent).unwrap();
-        assert_eq!(loaded(), (Some(8), Some(8000)));
+        assert_eq!(loaded(), Some(8000));
     }
 
     #[test]

@@ -24,6 +24,9 @@ pub const RECOVERY: Duration = ms(8_000);
 /// Two silences count as one if pages had a way between them for less than this.
 pub const SILENCE_GAP: Duration = ms(3_000);
 
+/// A destination's agent that was down for longer than this must begin the postcopy timeout afresh.
+const QUICK_RESTART: Duration = ms(2_000);
+
 /// A promise that was broken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
@@ -57,6 +60,7 @@ pub struct Checker {
     silence: Option<(Time, Time)>,
     /// The longest since a page last became final.
     longest_silence: Duration,
+    pub destination_died_at: Time,
     can_fail_over: bool,
     /// Whether a side has lost its guest or its records to a fault.
     pub has_lost_data: [bool; 2],
@@ -117,6 +121,12 @@ impl Checker {
         let began = self.silence.filter(|it| now - it.1 < SILENCE_GAP).map_or(now, |it| it.0);
         self.silence = Some((began, now));
         self.longest_silence = self.longest_silence.max(now - began);
+    }
+
+    pub fn on_destination_restart(&mut self, now: Time) {
+        if now - self.destination_died_at > QUICK_RESTART {
+            (self.silence, self.longest_silence) = (None, Duration::ZERO);
+        }
     }
 
     pub fn on_page_placed(&mut self, now: Time) {

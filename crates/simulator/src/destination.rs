@@ -27,7 +27,7 @@ pub struct DestinationHost {
     pub waiting: Option<Page>,
     is_loading: bool,
     /// What the record says of the source's silence.
-    unheard: (Duration, Option<(Duration, Instant)>),
+    silence: Option<(Duration, Instant)>,
     pub is_up: bool,
     /// `None` if the agent knows no attempt.
     pub agent: Option<Agent>,
@@ -48,7 +48,7 @@ impl DestinationHost {
             finals: PageSet::empty(pages),
             waiting: None,
             is_loading: false,
-            unheard: Default::default(),
+            silence: None,
             is_up: true,
             agent: None,
         };
@@ -59,6 +59,7 @@ impl DestinationHost {
 
     pub fn restart(&mut self, env: &mut Environment) {
         (self.is_up, self.is_loading) = (true, false);
+        env.checker.on_destination_restart(env.now);
         let Found::Record(Step::Destination(step), has_guest) = self.host.recover(env) else {
             return;
         };
@@ -71,7 +72,7 @@ impl DestinationHost {
             .then(|| PageVersions::recovered(self.finals.runs(self.finals.bounds())));
         let mut machine =
             Destination::recover(env.scenario.parameters, step, has_guest, failure, env.instant());
-        machine.resume_unheard(self.unheard.0, self.unheard.1);
+        machine.resume_silence(self.silence);
         self.start(env, machine, versions);
     }
 
@@ -123,7 +124,7 @@ impl DestinationHost {
                     }
                 }
                 agent.machine.on_tick(now);
-                self.unheard = (agent.machine.unheard(), Some((agent.machine.silence(), now)));
+                self.silence = Some((agent.machine.silence(), now));
                 if !agent.machine.is_finished() {
                     self.host.wake(env, TICK, Wakeup::Timer);
                 }
@@ -136,7 +137,7 @@ impl DestinationHost {
         }
         let agent = self.agent.as_mut().expect("it is awake");
         if agent.machine.silence().is_zero() {
-            self.unheard = Default::default();
+            self.silence = None;
         }
         let is_full = agent.sockets.len() > MAX_CONNECTIONS;
         for id in agent.machine.take_closed() {

@@ -286,6 +286,7 @@ impl World {
             source.host.on_agent_died(env, records);
         } else {
             (destination.agent, destination.is_up) = (None, false);
+            env.checker.destination_died_at = env.now;
             destination.host.on_agent_died(env, records);
             if env.scenario.is_domain && !destination.host.has_run {
                 destination.host.process = Process::Dead;

@@ -33,6 +33,14 @@ fn no_promise_is_broken_by_the_seeds_that_once_lost_a_vm() {
     }
 }
 
+#[test]
+fn c21_silences_do_not_add_up_across_a_long_absence_of_the_destinations_agent() {
+    for seed in [124_150, 159_117] {
+        let summary = simulate(seed..seed + 1, 1, 1);
+        assert!(summary.ok, "{summary}");
+    }
+}
+
 /// Without failover a session ends 3 s after its urgent connection has stalled. On a slow link that is too
 /// soon for sixteen streams to time out in turn, and for a replacement to be given longer.
 #[test]

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::Command;
 
 use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
+use rustix::fs::{fgetxattr, listxattr, removexattr};
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 
@@ -244,6 +246,133 @@ async fn known_issue_h13_an_agent_starts_though_its_state_dir_is_from_before_a_v
     // The VMM is found there, to be ended with the test.
     fs::create_dir_all(&home).and_then(|()| fs::rename(aside, home)).unwrap();
     assert!(!has_refused, "a VM with no entry stops the whole agent");
+}
+
+/// As if an earlier release had made the file.
+fn remove_attributes(file: &Path) {
+    let mut names = [0; 1024];
+    let length = listxattr(file, &mut names).unwrap();
+    let names = names[..length].split(|&byte| byte == 0);
+    names.filter(|it| it.starts_with(b"trusted.")).for_each(|it| removexattr(file, it).unwrap());
+}
+
+/// Gives the host two new directories. The tmpfs is the same.
+fn change_directories(host: &Host) {
+    let config = fs::read_to_string(host.path("config")).unwrap();
+    let config = config.replace("/state\"", "/state2\"").replace("/memory\"", "/memory/2\"");
+    fs::create_dir(host.path("memory/2")).unwrap();
+    fs::write(host.path("config"), config).unwrap();
+}
+
+/// Whether the agent refuses to start after `harm`, which is given a running VM's directory and RAM file.
+async fn refuses_after(harm: impl Fn(&Host, &Path, &Path)) -> bool {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    host.kill_agent();
+    let vmm = host.vmms().remove(0);
+    harm(&host, &host.home("vm"), &host.files("memory")[0]);
+    let (has_refused, is_alive) = (host.refuses_to_start("Unrecorded").await, vmm.is_alive());
+    vmm.kill();
+    vmm.reap();
+    assert!(is_alive, "recovery killed a running VM");
+    assert_eq!(host.restart().await.vms, []);
+    has_refused
+}
+
+#[tokio::test]
+async fn h15_a_host_whose_directories_were_both_emptied_does_not_pass_for_empty() {
+    for (is_of_earlier_release, is_home_left) in [(false, false), (true, false), (false, true)] {
+        let empty = |_: &Host, home: &Path, ram: &Path| {
+            if is_of_earlier_release {
+                remove_attributes(ram);
+            }
+            fs::remove_dir_all(home).and_then(|()| fs::remove_file(ram)).unwrap();
+            // `rm` cannot remove a QEMU's, which has mount points.
+            if is_home_left {
+                fs::create_dir(home).unwrap();
+            }
+        };
+        assert!(refuses_after(empty).await, "{is_of_earlier_release}, {is_home_left}");
+    }
+}
+
+#[tokio::test]
+async fn h15_a_host_whose_directories_were_both_changed_does_not_pass_for_empty() {
+    assert!(refuses_after(|host, _, _| change_directories(host)).await);
+}
+
+#[tokio::test]
+async fn h15_another_agents_vm_does_not_keep_an_agent_from_starting() {
+    let (([mut host], _certs), ([mut namesake], _others)) =
+        (hosts(["a"]).await, hosts(["a"]).await);
+    namesake.api.start_vm(&spec("vm", 2)).await.unwrap();
+    namesake.kill_agent();
+    fs::remove_file(&namesake.files("memory")[0]).unwrap();
+    assert!(!host.refuses_to_start("Unrecorded").await);
+}
+
+/// Nothing tells that VM from one of another agent, which is down.
+#[tokio::test]
+#[should_panic(expected = "the host passes for empty")]
+async fn known_issue_h15_an_earlier_releases_vm_is_found_though_both_directories_were_changed() {
+    let upgrade = |host: &Host, _: &Path, ram: &Path| {
+        remove_attributes(ram);
+        change_directories(host);
+    };
+    assert!(refuses_after(upgrade).await, "the host passes for empty");
+}
+
+#[tokio::test]
+async fn h16_a_running_vm_whose_directory_is_put_back_to_its_launch_is_not_killed() {
+    let put_back = |_: &Host, home: &Path, _: &Path| {
+        ["entry", "listed"].iter().for_each(|file| fs::remove_file(home.join(file)).unwrap());
+    };
+    assert!(refuses_after(put_back).await);
+}
+
+#[tokio::test]
+async fn h16_a_running_vm_with_a_lost_entry_and_no_ram_file_is_not_killed() {
+    let lose = |_: &Host, home: &Path, ram: &Path| {
+        fs::remove_file(home.join("entry")).and_then(|()| fs::remove_file(ram)).unwrap();
+        fs::write(home.join("listed"), "").unwrap();
+    };
+    assert!(refuses_after(lose).await);
+}
+
+/// Otherwise an agent that died while it removed a copy would keep the next from starting.
+#[tokio::test]
+async fn h16_a_ram_files_mark_goes_with_the_entry() {
+    let ([host], _certs) = hosts(["a"]).await;
+    host.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let ram = ram(&host);
+    let is_marked = || fgetxattr(&ram, "trusted.decant.listed", &mut [0; 1024]).is_ok();
+    assert!(is_marked());
+    // With no descriptor to spare the agent cannot delete the file, which could otherwise come first.
+    let none = Rlimit { current: Some(3), maximum: Some(3) };
+    prlimit(Some(host.agent_pid()), Resource::Nofile, none).unwrap();
+    host.api.destroy_vm("vm").await.unwrap();
+    assert!(!is_marked());
+}
+
+#[tokio::test]
+async fn h17_the_loss_of_the_hosts_records_does_not_pass_for_a_reboot() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    let boot_id = host.api.report().await.unwrap().boot_id;
+    fs::write(host.path("state/boot"), "").unwrap();
+    assert_eq!(host.restart().await.boot_id, boot_id);
+    host.kill_agent();
+    fs::remove_dir_all(host.path("state")).unwrap();
+    fs::remove_file(host.path("memory/memory.lock")).unwrap();
+    assert_eq!(host.restart().await.boot_id, boot_id);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it passes for a reboot")]
+async fn known_issue_h17_a_change_of_both_directories_does_not_pass_for_a_reboot() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    let boot_id = host.api.report().await.unwrap().boot_id;
+    change_directories(&host);
+    assert_eq!(host.restart().await.boot_id, boot_id, "it passes for a reboot");
 }
 
 #[tokio::test]

@@ -198,6 +198,22 @@ impl Host {
         self.report_when(|_| true).await
     }
 
+    /// Restarts the agent, and waits until it reports, or has exited with that `error`.
+    pub async fn refuses_to_start(&mut self, error: &str) -> bool {
+        self.kill_agent();
+        let (output, mut command) = (self.path("output"), self.agent_command());
+        command.stdout(File::create(&output).unwrap());
+        let agent = std::cell::RefCell::new(self.agent.insert(command.spawn().unwrap()));
+        let has_exited = until(async || match self.api.report().await {
+            Ok(_) => Some(false),
+            Err(_) => agent.borrow_mut().try_wait().unwrap().map(|_| true),
+        })
+        .await;
+        let said = fs::read_to_string(output).unwrap();
+        assert!(!has_exited || said.contains(error), "{said}");
+        has_exited
+    }
+
     /// Restarts the agent through `wrapper`, a command that ends by executing its arguments.
     pub async fn restart_under(&mut self, wrapper: &[&str]) {
         self.kill_agent();

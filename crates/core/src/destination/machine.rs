@@ -62,7 +62,7 @@ pub struct Destination {
     probed_at: Instant,
     /// The part of the idle time in which frames were on their way in.
     trickled: Duration,
-    /// For how long earlier agents ran without ever hearing the source, until this one hears it.
+    /// The silence that a restarted agent goes on with, until it hears the source.
     unheard: Option<Duration>,
     /// Until the first tick: the last agent's [`silence`](Self::silence), and when it noted that.
     last_silence: Option<(Duration, Instant)>,
@@ -123,10 +123,11 @@ impl Destination {
         }
     }
 
-    /// Gives a recovered attempt what the last agent had as [`unheard`](Self::unheard), and as
-    /// [`silence`](Self::silence) at some time. Otherwise each restart would begin the timeout afresh.
-    pub fn resume_unheard(&mut self, unheard: Duration, silence: Option<(Duration, Instant)>) {
-        self.unheard = (self.handover.step() == Step::Running).then_some(unheard);
+    /// Gives a recovered attempt what the last agent had as [`silence`](Self::silence), and when.
+    /// Otherwise each restart would begin the timeout afresh. One that is not quick must: the source may
+    /// have come back meanwhile, and been cut off anew.
+    pub fn resume_silence(&mut self, silence: Option<(Duration, Instant)>) {
+        self.unheard = (self.handover.step() == Step::Running).then_some(Duration::ZERO);
         self.last_silence = silence;
     }
 
@@ -325,7 +326,7 @@ impl Destination {
         if let Some((silence, _)) =
             self.last_silence.take().filter(|it| now - it.1 <= QUICK_RESTART)
         {
-            self.unheard = self.unheard.map(|unheard| unheard.max(silence));
+            self.unheard = self.unheard.and(Some(silence));
         }
         let was_heard = take(&mut self.was_heard);
         if was_heard {
@@ -468,8 +469,8 @@ impl Destination {
             && self.session.as_ref().is_none_or(|session| session.connections().next().is_none())
     }
 
-    /// For how long restarted agents, this one included, have run without ever hearing the source.
-    pub fn unheard(&self) -> Duration {
+    /// The silence of a source that this restarted agent has never heard, with what it took over.
+    fn unheard(&self) -> Duration {
         let earlier = self.unheard.filter(|_| !self.was_heard);
         earlier.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
     }

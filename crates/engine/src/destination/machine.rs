@@ -42,8 +42,8 @@ impl Machine {
     /// Saves for the next agent how long the source has been silent.
     pub fn record_silence(&self, this: &Move) {
         let _turn = self.recording.lock();
-        let (unheard, silence) = self.with(|it| (it.unheard(), it.silence()));
-        self.may_have_recorded_silence.store(this.set_unheard(unheard, silence), SeqCst);
+        let silence = self.with(|it| it.silence());
+        self.may_have_recorded_silence.store(this.set_silence(silence), SeqCst);
     }
 
     /// The machine has just heard the source. Were that saved only at the next tick, an agent that died

@@ -74,7 +74,7 @@ pub fn recover(
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
     let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
-    destination.resume_unheard(this.unheard(), this.silence());
+    destination.resume_silence(this.silence());
     if destination.is_finished() {
         this.publish(&destination.status());
         this.save();

@@ -63,12 +63,11 @@ fn a_record_that_parses_but_cannot_be_true_is_ignored() {
         ("/migration/figures/total_bytes", json!(u64::MAX)),
         ("/attempt/goals/streams", json!(0)),
         ("/attempt/id", json!(MigrationId(9))),
-        ("/unheard_s", json!(u64::MAX)),
     ];
     for (number, (key, value)) in damages.into_iter().enumerate() {
         let (mut record, records) =
             (sound.clone(), pair.old.path.with_file_name(number.to_string()));
-        (record["ram"], record["unheard_s"]) = (Value::Null, json!(1));
+        record["ram"] = Value::Null;
         *record.pointer_mut(key).unwrap() = value;
         fs::create_dir(&records).unwrap();
         fs::write(records.join(format!("{id}.json")), record.to_string()).unwrap();

@@ -31,11 +31,11 @@ impl Rig {
 
     /// The next agent starts after `down_ms`.
     fn restart(&mut self, down_ms: u64) {
-        let (parameters, unheard) = (self.destination.parameters, self.destination.unheard());
+        let parameters = self.destination.parameters;
         let silence = (self.destination.silence(), self.now);
         self.now += Duration::from_millis(down_ms);
         self.destination = Destination::recover(parameters, Step::Running, true, None, self.now);
-        self.destination.resume_unheard(unheard, Some(silence));
+        self.destination.resume_silence(Some(silence));
         self.destination.handle(Input::Resumed, self.now);
     }
 
@@ -231,19 +231,31 @@ fn even_a_timeout_of_zero_is_outlived_by_under_3_s() {
     assert!((2.0..3.0).contains(&Rig::new(0).lifetime(|_| {})));
 }
 
+/// How many agents it takes to end the guest, if each lives for 2 s and the next starts after `down_ms`.
+fn brief_lives(down_ms: u64) -> u32 {
+    let rig = Rig::new(30);
+    let (mut dies_at, mut lives) = (rig.now + Duration::from_secs(2), 0);
+    rig.lifetime(|rig| {
+        if rig.now == dies_at {
+            rig.restart(down_ms);
+            (dies_at, lives) = (rig.now + Duration::from_secs(2), lives + 1);
+        }
+    });
+    lives
+}
+
 #[test]
 fn agents_that_each_live_too_briefly_to_be_sure_end_a_guest_in_the_end() {
-    for down_ms in [0, 8000] {
-        let rig = Rig::new(30);
-        let (mut dies_at, mut lives) = (rig.now + Duration::from_secs(2), 0);
-        rig.lifetime(|rig| {
-            if rig.now == dies_at {
-                rig.restart(down_ms);
-                (dies_at, lives) = (rig.now + Duration::from_secs(2), lives + 1);
-            }
-        });
+    for lives in [0, 1900].map(brief_lives) {
         assert!((24..=26).contains(&lives), "{lives}");
     }
+}
+
+/// The source may have been there in each absence.
+#[test]
+#[should_panic(expected = "the guest waits for ever")]
+fn known_issue_k25_agents_that_each_live_briefly_and_restart_slowly_end_a_guest() {
+    brief_lives(8000);
 }
 
 #[test]
@@ -262,6 +274,19 @@ fn an_agent_that_is_back_at_once_goes_on_with_the_silence_but_not_with_its_own_a
 #[should_panic(expected = "the timeout began afresh")]
 fn known_issue_k25_a_slow_restart_forgets_for_how_long_the_source_was_silent() {
     assert!(Rig::new(30).lifetime_with_a_restart(5000) < 38.0, "the timeout began afresh");
+}
+
+/// The path was whole while no agent ran, so each silence was shorter than the timeout.
+#[test]
+fn c21_silences_do_not_add_up_across_a_long_absence_of_the_agent() {
+    let rig = Rig::new(10);
+    let began = rig.now;
+    let lifetime = rig.lifetime(|rig| match (rig.now - began).as_millis() {
+        500 => rig.restart(0),
+        8000 => rig.restart(12_000),
+        _ => {}
+    });
+    assert_eq!(lifetime.round(), 32.0);
 }
 
 #[test]

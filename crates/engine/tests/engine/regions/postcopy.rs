@@ -257,30 +257,45 @@ fn v1_a_new_agent_takes_over_a_guest_that_gave_up_a_dimm_and_leaves_its_successo
 }
 
 #[test]
-fn k25_a_new_agent_goes_on_from_the_time_for_which_the_last_never_heard_the_source() {
+fn k25_no_timeout_runs_until_the_new_agents_port_is_open() {
     helper::play_role();
-    for earlier_s in [None, Some(10_000)] {
-        let mut pair = patient_pair(ANONYMOUS);
-        pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
-        let records = commit_and_kill_the_agent(&pair);
-        let path = records.join(format!("{}.json", pair.attempt.id));
-        let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
-        let mut record = read();
-        record["unheard_s"] = earlier_s.into();
-        fs::write(&path, record.to_string()).unwrap();
+    let pair = patient_pair(ANONYMOUS);
+    let records = commit_and_kill_the_agent(&pair);
+    let path = records.join(format!("{}.json", pair.attempt.id));
+    let mut record: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    *record.pointer_mut("/attempt/goals/grace_ms").unwrap() = 1.into();
+    fs::write(&path, record.to_string()).unwrap();
 
-        let engine = Pair::engine_on(records);
-        let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-        thread::sleep(earlier_s.map_or(Duration::ZERO, |_| Duration::from_secs(3)));
-        assert_eq!(into.migration().failure, None, "no source can be heard until the port opens");
-        engine.open().unwrap();
-        if earlier_s.is_some() {
-            until("the guest is ended", || into.migration().failure.is_some());
-        } else {
-            until("the time is saved", || read()["unheard_s"].as_u64() > Some(0));
-            Source::connect(&pair, engine.port()).finish(&into);
-        }
-    }
+    let engine = Pair::engine_on(records);
+    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(into.migration().failure, None, "no source can be heard until the port opens");
+    engine.open().unwrap();
+    until("the guest is ended", || into.migration().failure.is_some());
+}
+
+/// Earlier builds also saved `unheard_s`, with no date.
+#[test]
+fn c21_a_new_agent_does_not_go_on_with_a_silence_that_was_recorded_long_ago() {
+    helper::play_role();
+    let mut pair = patient_pair(ANONYMOUS);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
+    let records = commit_and_kill_the_agent(&pair);
+    let path = records.join(format!("{}.json", pair.attempt.id));
+    let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
+    let mut record = read();
+    record["unheard_s"] = 10_000.into();
+    record["silence"] = serde_json::json!({ "length_ms": 10_000_000, "at_ms": 1 });
+    fs::write(&path, record.to_string()).unwrap();
+
+    let engine = Pair::engine_on(records);
+    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
+    engine.open().unwrap();
+    until("a new silence is saved", || {
+        assert_eq!(into.migration().failure, None);
+        read()["silence"]["length_ms"].as_u64().is_some_and(|it| it < 1_000_000)
+    });
+    Source::connect(&pair, engine.port()).finish(&into);
 }
 
 #[test]

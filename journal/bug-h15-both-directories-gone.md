@@ -1,0 +1,19 @@
+# H15. With both directories emptied or changed, a host with running VMs passed for empty
+
+**Showed.** Under a running VM, `state_dir` and `memory_dir` were both emptied, or the configuration named two others, and the agent restarted. It started empty.
+The VM was `failed`, the host was `drained`, and a second copy could be booted (`host/h15-records-gone.sh`, `host/h15-both-directories.sh`).
+
+**Found by** a tester of operations and a tester of the core, each on their own.
+
+**Cause.** Recovery looked only for the VMMs of RAM files that were still in `memory_dir`. The search for other guests left out every process that mapped any agent's RAM file.
+
+**Fix.** Each listed RAM file names its agent in an extended attribute: the host's name, its network namespace, and its address if that is on loopback. A starting agent reads that through `/proc/PID/map_files`, which reaches
+a file that is deleted or elsewhere. It refuses to start if such a file is its own and in neither directory. A file with no mark counts if it was deleted from this agent's tmpfs.
+Several agents share a kernel in every test, so another's VMM must never count, even while that agent is down. That rules out asking who holds `memory.lock`.
+
+**Cost.** At each start the agent reads the map of each process that leads a session, as a VMM does, after the stream port has opened. A refusal takes 5 s, in case the process has just been killed.
+
+**Test.** `life::h15_…`. The two that expect a refusal fail without the fix.
+
+**Still open.** The VM is missed if both directories are changed at the first start after an upgrade, or if the host's `name`, network namespace or loopback address changes with them. Nothing then tells it from the VM of another agent that is down:
+`known_issue_h15_…`. Change the directories of an empty host only.
