@@ -195,7 +195,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
 - [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook was taken for the hook's. *Open.*
-- [M16](bug-m16-refusal-repeated-for-a-diskless-vm.md). A refusal for disks was repeated for a VM that has none. *Open.*
+- [M16](bug-m16-refusal-repeated-for-a-diskless-vm.md). A refusal for disks was repeated for a VM that has none.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.

@@ -282,6 +282,14 @@ pub struct Failure {
     pub message: String,
 }
 
+impl Failure {
+    /// Whether the hosts' stream formats differ, which holds for every VM. Any other incompatibility
+    /// is of one VM's RAM. Only the message tells them apart, and every release has these words.
+    pub fn is_of_formats(&self) -> bool {
+        self.kind == FailureKind::Incompatible && self.message.contains("stream formats differ")
+    }
+}
+
 /// The causes that call for different remedies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

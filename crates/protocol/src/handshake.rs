@@ -212,6 +212,13 @@ pub enum Refusal {
     /// The connection's session has ended. Earlier releases also say this at their limit of connections.
     #[error("the destination has no place for this connection in its session")]
     Session,
+    /// The source's own, and never sent: the destination would take this VM on any files of its paths.
+    #[serde(skip)]
+    #[error(
+        "nothing has proven that its disks are shared, and the destination is of an earlier release, \
+         which looks at no disk; upgrade decant there, or on the controllers"
+    )]
+    UnprovenDisks,
 }
 
 impl Hello {

@@ -140,10 +140,7 @@ impl Dialer {
         let theirs = reply?;
         let features = format.agree(&theirs)?;
         if self.has_unproven_disks && !theirs.checks_disks && !self.this.has_begun_handover() {
-            let theirs = "disks that nothing has proven to be shared".into();
-            let ours = "an earlier release, which looks at no disk; upgrade decant there, or on \
-                        the controllers";
-            return Err(Refusal::Format { ours: ours.into(), theirs }.into());
+            return Err(Refusal::UnprovenDisks.into());
         }
         if features.contains(TLS_INTEGRITY) {
             connection.rely_on_tls();

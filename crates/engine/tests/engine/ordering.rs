@@ -102,7 +102,7 @@ fn a_peer_with_another_zero_page_format_is_refused_before_any_page() {
         Fate::Pass
     });
     let failure = pair.stayed(&moves);
-    assert_eq!(failure.kind, FailureKind::Incompatible);
+    assert_eq!((failure.kind, failure.is_of_formats()), (FailureKind::Incompatible, true));
     assert!(failure.message.contains("zero-markers") && failure.message.contains("zero-literal"));
     let kinds = kinds.lock();
     assert!(!kinds.is_empty() && kinds.iter().all(|&kind| kind == Kind::Handshake), "{kinds:?}");

@@ -39,7 +39,9 @@ impl Backoff {
                 (here, SHORT_BACKOFF_MS)
             }
             FailureKind::Incompatible
-                if from != to && self.find_compatibility(from, to).is_none() =>
+                if failure.is_of_formats()
+                    && from != to
+                    && self.find_compatibility(from, to).is_none() =>
             {
                 return self.record_refusal(ended, from, to, failure.message.clone());
             }

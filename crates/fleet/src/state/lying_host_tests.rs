@@ -369,10 +369,37 @@ fn one_hosts_refusal_does_not_rule_out_the_others_of_its_release() {
     script.drain("a");
     let first = script.expect_move();
     let mut view = failed(&first, VmOutcome::Stayed).unwrap();
-    view.failure = view.failure.map(|it| Failure { kind: FailureKind::Incompatible, ..it });
+    let message = "the hosts' stream formats differ".into();
+    view.failure =
+        view.failure.map(|it| Failure { kind: FailureKind::Incompatible, message, ..it });
     of_another_release(&mut script, &first.destination, Some(view.clone()));
     script.says("a", Some((Running, 2)), Some(view));
     assert_ne!(script.expect_move().destination, first.destination);
+}
+
+#[test]
+fn m16_only_a_refusal_of_the_hosts_formats_binds_other_vms() {
+    for (message, binds) in [
+        ("the hosts' stream formats differ: the source has one; the destination has another", true),
+        ("the guest has 1 pages on the source but 2 on the destination", false),
+        ("the guest's RAM is one file on the source but node0 (4 KiB) on the destination", false),
+    ] {
+        let mut script = Script::new();
+        let of_another_release = |script: &mut Script, view| {
+            let report = script.report("b", None, view);
+            script.fleet.handle_report(Report { features: vec!["new".into()], ..report });
+        };
+        of_another_release(&mut script, None);
+        script.drain("a");
+        let mut view = failed(&script.expect_move(), VmOutcome::Stayed).unwrap();
+        let (kind, message) = (FailureKind::Incompatible, message.into());
+        view.failure = view.failure.map(|it| Failure { kind, message, ..it });
+        of_another_release(&mut script, Some(view.clone()));
+        script.says("a", Some((Running, 2)), Some(view));
+        assert!(script.blocker().contains("on the source") != binds);
+        let is_ruled_out = script.fleet.backoff.compatibility.iter().any(|it| it.refusal.is_some());
+        assert_eq!(is_ruled_out, binds);
+    }
 }
 
 #[test]

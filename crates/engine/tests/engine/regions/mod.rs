@@ -167,6 +167,7 @@ fn unlike_regions_are_refused_before_any_page_moves() {
             Fate::Pass
         }));
         assert_eq!((failure.kind, moved.is_raised()), (FailureKind::Incompatible, false));
+        assert!(!failure.is_of_formats(), "{failure:?}");
         assert!(failure.message.contains("node0 (4096 KiB), node1 (2048 KiB)"), "{failure:?}");
     }
 }
