@@ -72,7 +72,13 @@ And with libvirt's reply lost, the agent reported a failure if the destination's
 The three scripts failed with b335acc, and passed nine times, side by side. With the proxy and the destination's libvirtd killed, and an earlier move's `reason=migrated` in the log, an aborted move and a destroyed guest were both reported as failures.
 An agent starts with a damaged `escorted`, and so does that of b335acc. Only read: a `Conclude` that is answered from that list.
 
-**Still open, for an escaped guest.** QEMU writes to the domain's log too. With a forged line there, a destroyed guest and a dead proxy, the caller heard of a success (`known_issue_x6_…`).
+**An escaped guest.** QEMU writes to the domain's log too. With a forged line there, a destroyed guest and a dead proxy, the caller heard of a success (`unheard-success.py forged`).
 That harms only that guest, which Nova takes for moved in any case if it ends in libvirt's own move. Nothing else says why a transient domain has ended, and without the log a real success is reported as a failure.
+But QEMU can only add to the log, and libvirt adds its own line once QEMU is dead. So the log now vouches for a success only if libvirt shows the domain as ended, every end since the move began is a migration's, and the log has been neither rotated nor flooded since.
+That costs an optional field in the escort's record, `log_birth`. And a real success is reported as a failure if its reply is lost, the destination cannot confirm it, and the domain has also been started and stopped on the source since: a guest can forge just that log.
+Only the caller's answer goes by this. What decides a copy's fate still takes the first end, since doubt there could cost an honest guest. `x6_libvirts_own_line_refutes_…` and that script failed before.
+
+**Still open** if libvirt's own line never reaches the log, as when its disk is full (`known_issue_x6_…`). With `stdio_handler = "file"` QEMU has the file itself, and can bring that about.
+The log is then the very same as after a success, so no reading of it can do better.
 
 **Second reader, of dropping the spare.** Saw its test fail without that. By reading, a spare is made only once its move has completed, so no move under way is forgotten.

@@ -2,7 +2,9 @@
 """unheard-success.py CASE: a move that was left to libvirt succeeds, and the proxy dies before it has read that reply.
 
   forgotten    an agent has seen the move through, and has died before it could tell anyone
-  unreachable  the destination's libvirtd is down when the agent asks it"""
+  unreachable  the destination's libvirtd is down when the agent asks it
+  forged       no success: an escaped guest writes libvirt's line for one into the domain's log, and ends"""
+import glob
 from rig import *
 
 def test():
@@ -20,6 +22,16 @@ def test():
     wait(is_held.is_set, 90, "a poll of the move")
     wait(lambda: any(b"\0stand-by\0" in sh(f"cat /proc/{it}/cmdline", check=False).encode() for it in a.processes()), 60, "the stand-by")
     a.signal("proxy", signal.SIGSTOP)
+    if sys.argv[1] == "forged":
+        [log] = glob.glob(f"{a.dir}/var/log/libvirt/qemu/*.log")
+        with open(log, "a") as file:
+            file.write("2000-01-01 00:00:00.000+0000: shutting down, reason=migrated\n")
+        os.kill(int(a.qemu()), signal.SIGKILL)
+        wait(lambda: a.state().startswith("shut") and not b.qemu(), 120, "the guest's end")
+        a.kill("proxy")
+        is_free.set()
+        wait(lambda: nova.said, 90, "the call's end")
+        return ["the guest has ended, and its caller hears of a success"] * (nova.said == "success")
     a.slow(None)
     wait(lambda: a.state() == "undefined", 120, "the move's end")
     if sys.argv[1] == "forgotten":

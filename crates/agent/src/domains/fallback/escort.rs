@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::MigrationId;
 use decant_api::agent::{GrantedArrival, GrantedDisks};
@@ -98,6 +98,8 @@ struct Record {
     stays_paused: bool,
     /// How long libvirt's log of the domain was at the start.
     log_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_birth: Option<SystemTime>,
 }
 
 #[derive(Clone, Default)]
@@ -122,6 +124,8 @@ struct Seen {
     is_prompt: bool,
     /// Whether this copy ended without having run again.
     has_left: bool,
+    /// Whether more shows that than a line which QEMU could have put into the domain's log.
+    has_surely_left: bool,
     has_warned: bool,
     /// Whether libvirt was seen at work on the migration.
     has_begun: bool,
@@ -185,7 +189,7 @@ fn has_moved(
     seen: &Seen,
     (here, action): (Here, Action),
 ) -> bool {
-    let has_left = here == Here::Ended && seen.has_left && status.order.is_none();
+    let has_left = here == Here::Ended && seen.has_surely_left && status.order.is_none();
     action == Action::HandOver || record.uri.is_some() && status.has_succeeded.unwrap_or(has_left)
 }
 
@@ -351,6 +355,7 @@ impl Escorts {
             was_running: connection.state(&domain)? == State::Running,
             stays_paused: call.stays_paused,
             log_bytes: domain_log::length(&domain),
+            log_birth: domain_log::birth(&domain),
         };
         let definition = match &call.persistent_xml {
             _ if call.uri.is_some() || !call.persists => None,
@@ -599,6 +604,9 @@ impl Escorts {
                     Some(from) => domain_log::says_migrated(&domain, from),
                     None => local.state()? == Some(State::ShutOff { has_migrated: true }),
                 };
+                let is_proven = |from| domain_log::proves_migrated(&domain, from, record.log_birth);
+                seen.has_surely_left |=
+                    here == Here::Ended && seen.has_left && record.log_bytes.is_none_or(is_proven);
                 // With no bar, libvirt may have resumed this copy, which then ran on until it ended, or until
                 // a dump or a snapshot left it looking sent.
                 let may_be_stale = !record.is_barred && !seen.has_left;
@@ -655,7 +663,7 @@ impl Escorts {
                 }
             }
             Action::End => {
-                seen.has_left = true;
+                (seen.has_left, seen.has_surely_left) = (true, true);
                 let undefines =
                     undefines && definition::lock_unchanged(&domain, Some(record.stamp))?;
                 let ended = local.end_copy(undefines);
