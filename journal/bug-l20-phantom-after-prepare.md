@@ -42,7 +42,10 @@ A note made after the define would only have moved that gap, and the XML alone p
 A definition is removed only if it has that mark and that inode, has no autostart, and no other QEMU of it runs. It is locked for the last look, and the undefine keeps the TPM's state.
 `cut-short early` fails without the mark's check, and `cut-short defined` without the inode's.
 That costs five more `fsync`s once the guest runs, and an optional field in the record. The mark stays in the definition that libvirt remembers, and so goes along with `virsh migrate --persistent`.
-Still open: a define by hand between the agent's look at the placeholder and its own define is overwritten with the running domain's XML, which then stays (`shared-tpm.sh no-fault by-hand`). libvirt has no conditional define, and the lock would bar the agent's own.
+
+**A define by hand** between the agent's look at the placeholder and its own define was overwritten with the running domain's XML (`shared-tpm.sh no-fault by-hand`, which failed before). libvirt has no conditional define, and the lock would bar the agent's own.
+But such a define is written into the draft that the agent keeps a link to. So if that link has another's text after the agent's define, and the definition is still the agent's, it defines that text again. That costs one read.
+Still open: the link keeps only the first writing, so of two defines by hand in that moment the earlier stays (`by-hand twice`). And an agent that dies between its two defines puts nothing back: the next could not tell its XML from an operator's edit of it.
 
 **Second reader, of the mark and the link.** Two faults, both mended.
 - The agent replaced any draft with its own empty one. With libvirtd's rename delayed by `strace`, an operator's define succeeded and left an empty file. The agent now leaves a draft alone, and does without its own define (`l20_the_draft_of_…`).

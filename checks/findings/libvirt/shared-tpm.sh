@@ -14,6 +14,7 @@
 #   no-fault cut-short autostart|restarted  an operator makes use of the definition that the dead agent has left, so it must stay
 #   no-fault cut-short late     it dies just after its undefine, and must not leave the name locked
 #   no-fault by-hand  an operator defines the domain between the agent's last look at the placeholder and its own define
+#   no-fault by-hand twice  the operator defines it twice in that time, and the later must stay
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 [[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
@@ -25,7 +26,8 @@ declare -A socket=([a]=$W/a/run/libvirt/libvirt-sock [b]=$W/b/run/libvirt/libvir
 if [ "$2" = late ]; then # 151 asks whether a domain is persistent.
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" delay 151 "$W/asked" & socket[b]=$W/slow.sock
 elif [ "$2" = by-hand ]; then # 11 defines: first the placeholder, and then the domain's own XML.
-    printf '%s\n' "11: true" "11: nsenter -t ${INIT[b]} -m -n -u virsh -q define $W/web.xml && touch $W/struck" >"$W/steps"
+    by_hand="nsenter -t ${INIT[b]} -m -n -u virsh -q define"
+    printf '%s\n' "11: true" "11: ${3:+$by_hand $W/draft.xml && }$by_hand $W/web.xml && touch $W/struck" >"$W/steps"
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" steps "$W/steps" &
 elif [[ $3 = defined || $3 = early ]]; then
     [ "$3" = early ] && steps=("11: true" 11) || steps=("11: true" "11: true" 151)
@@ -73,7 +75,7 @@ if [ "$2" = cut-short ]; then
     [ ! -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "a transient domain has become persistent"
     fine "it is still transient"
 elif [ "$2" = by-hand ]; then
-    xml web "" "<title>by hand</title>" >"$W/web.xml"
+    xml web "" "<title>by hand</title>" >"$W/web.xml"; xml web >"$W/draft.xml"
     relay pass; migrate web b; await 60 test -e "$W/struck" || fail "the operator's define"
     await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || fail "b never clears up"
     [ -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "b has removed the definition"

@@ -116,6 +116,12 @@ pub(super) fn is_pinned(domain: &Domain) -> bool {
     is_pin(domain, &xml_file(DEFINITION_DIR, domain))
 }
 
+/// The first writing of the definition since [`pin_next`], if a later one has replaced it.
+pub(super) fn overwritten(domain: &Domain) -> Option<String> {
+    let is_replaced = !is_pinned(domain) && !is_pin(domain, &draft_of(domain));
+    fs::read_to_string(own_file(domain)).ok().filter(|_| is_replaced)
+}
+
 /// Undoes [`pin_next`].
 pub(super) fn unpin(domain: &Domain) -> io::Result<()> {
     if is_pin(domain, &draft_of(domain)) {

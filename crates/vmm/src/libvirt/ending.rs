@@ -179,12 +179,20 @@ fn replace_placeholder(
 ) -> Result<(), Trouble> {
     let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?.identity;
     let xml = marked(&connection.xml(domain, XmlView::Live)?, &qemu);
-    ending.replaced_by = Some(qemu);
+    ending.replaced_by = Some(qemu.clone());
     save(ending)?;
     definition::pin_next(domain)?;
     // Those syncs left time for an operator's define.
     if connection.definition(domain)?.is_some_and(|it| is_placeholder(&it)) {
         connection.define(&xml)?;
+        // No define is conditional. One that came after that look has its text in the pin.
+        if let Some(theirs) = definition::overwritten(domain).filter(|it| !it.contains(&qemu))
+            && connection.definition(domain)?.is_some_and(|it| it.contains(&qemu))
+        {
+            tracing::warn!(vm = domain.name, "putting back a definition that was written by hand");
+            connection.define(&theirs)?;
+            definition::sync()?;
+        }
     }
     Ok(())
 }
