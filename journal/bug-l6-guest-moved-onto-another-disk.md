@@ -35,9 +35,17 @@ With an old source or controller, a third host's lock on the destination's file 
 It costs a few `stat` calls, and a mount stays busy for up to 300 s if the controller goes away between the two steps.
 `host/l6-mount-changes.sh` failed before, and `l6_a_mount_that_changes_between_the_proof_and_the_launch_is_noticed` tests the comparison.
 
-**Still open for a domain** (`libvirt/mount-changes.sh`). The engine has a like comparison for the time of libvirt's Prepare, and a mount from the `prepare` hook was refused. But libvirt sets `auto-read-only`, so a waiting QEMU has its disks open only for reading,
-and opens their paths again as it takes them over. With a file mounted just before the pause, the move completed onto that file. So no comparison before the pause can close this, and it was not extended back to the proof.
-A comparison after the takeover was not tried: it would have to undo a handover in which QEMU has already opened the wrong image for writing.
+**The same for a domain** (`libvirt/mount-changes.sh`). The engine had a like comparison for the time of libvirt's Prepare, and a mount from the `prepare` hook was refused. But libvirt sets `auto-read-only`, so a waiting QEMU has its disks open only for reading,
+and opens their paths again as it takes them over. With a file mounted just before the pause, the move completed onto that file. So no comparison before the pause can close this.
+The destination now holds a domain's proven files too, until the move ends. Just before it resumes the guest, each path must still lead to its file, and QEMU must have that open. The engine checks the second after Prepare as well.
+libvirt 11.3 has QEMU 10 take its disks over in Finish, though the guest stays paused, so the check comes after QEMU's last open: a mount just before the resume does no harm (`mount-changes.sh resume`).
+The engine then kills its QEMU, which has never run, and the source resumes; the reason is in the destination's log. In the fallback libvirt has ended the source's copy by then, so the guest stays paused, and the move's `resume_error` says how to save it and start it on its own disk.
+QEMU may have opened the wrong image for writing by then, but the guest has not touched it.
+That costs a helper process during the move, and in the pause the start of another and a few `stat` calls for each image. A mount stays busy for up to 300 s if the controller goes away after the proof.
+`mount-changes.sh` failed before with no argument, and with `prepare`, `finish` and `fallback`.
+
+**Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`). Nor is anything held for a move that the proxy leaves to libvirt.
+And where QEMU takes its disks over only as it resumes, one call to libvirt lies between the check and the open: by reading, under an older libvirt or QEMU, or in the fallback if an image has grown.
 
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.

@@ -1,21 +1,45 @@
 #!/bin/bash
-# mount-changes.sh: once b has proven the shared disk, and its QEMU has opened that, another file is mounted at the path.
-# QEMU opens the path again when it takes the disk over for writing.
+# mount-changes.sh [CASE]: once b has proven the shared disk, another file is mounted at the path.
+# QEMU opens the path in Prepare, and again when it takes the disk over for writing.
+#   (none)    just before a pauses the guest
+#   prepare   between the proof and Prepare, and the mount is gone again by the pause. The disk is read-only, so QEMU opens it only once
+#   fallback  in libvirt's own migration. The guest must stay paused, and be saved and started as the error says
+#   restarted the same, but b's agent is down from then until Finish
+#   resume    just as b's agent has libvirt resume the guest
+#   finish    just before Finish, and the mount is gone again before the agent's next call
 . "$(dirname "$0")/lib/hosts.sh"
 file=/srv/vms/web.qcow2; other=/var/lib/libvirt/images/other.qcow2
-TABLE="socket = \"$W/relay.sock\"" host a; host b
+TABLE="socket = \"$W/a.sock\"" host a; TABLE="socket = \"$W/b.sock\"" host b
 # As under systemd, a mount reaches QEMU's own namespace.
 on b mount -n --make-shared /srv/vms || fail "mount"
-# Just before a pauses the guest.
-touch "$W/armed"
-python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" run 34 "$W/armed" \
-    "nsenter -t ${INIT[b]} -m mount -n --bind $other $file" &
+on_b="nsenter -t ${INIT[b]} -m"; change="$on_b mount -n --bind $other $file && touch $W/changed"
+touch "$W"/{a,b}.steps
+for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & done
 HOST=b disk $other >/dev/null; chown 64055 "$W/b$other"
-boot a web "$(disk $file)"
-fleet a b; migrate web b
-on b test $file -ef $other || fail "the mount has not changed"
+disk=$(disk $file); [ "$1" != prepare ] || disk=${disk/<target/<readonly/><target}
+boot a web "$disk" "$([[ $1 != fallback && $1 != restarted ]] || echo '<iothreads>1</iothreads>')"
+fleet a b; await 60 listed web || fail "web is not listed"
+# 34 pauses, 28 resumes, 302 is Begin, 305 Perform, 306 Finish, and 212 asks for the state.
+case $1 in
+    "") echo "34: $change" >"$W/a.steps" ;;
+    prepare) printf '%s\n' "302: $change" "34: $on_b umount -nl $file" >"$W/a.steps" ;;
+    fallback) echo "305: $change" >"$W/a.steps" ;;
+    restarted) echo "305: kill -9 ${AGENT[b]}; $change" >"$W/a.steps" ;;
+    finish) printf '%s\n' "306: $change" "212: $on_b umount -nl $file" >"$W/b.steps" ;;
+    resume) echo "28: $change" >"$W/b.steps" ;;
+esac
+if [[ $1 = fallback || $1 = restarted ]]; then
+    decant vm migrate web --to b --no-wait || fail "the order"
+    [ "$1" = fallback ] || { await 120 test -e "$W/changed" && await 120 eval '! v a list | grep web' && start_agent b; } || fail "it has not left"
+    await 120 eval 'runs b web || decant --json migration list | grep -q "has changed since it was proven"' || fail "it has not arrived"
+    runs b web || { on b umount -nl $file && v b managedsave web && v b start web && { runs b web || v b resume web; } && await 120 runs b web; } || bug "it does not run again"
+else
+    migrate web b
+fi
+[ -e "$W/changed" ] || fail "the mount has not changed"
 if ! runs b web; then
-    grep -Eq 'its disks cannot go there|was replaced' "$W/outcome" || fail "it stayed for another reason"
+    grep -Eq 'its disks cannot go there|was replaced' "$W/outcome" "$W/b-agent.log" || fail "it stayed for another reason"
+    await 120 runs a web || bug "the guest runs nowhere"
     fine "it was not moved"
 fi
 for fd in /proc/"$(qemu_pid b web)"/fd/*; do

@@ -32,7 +32,7 @@ pub struct Pending {
     marked: Mutex<BTreeMap<String, Marked>>,
     /// For which attempt each VM's disks were verified, by name. Its settings may have gained backing files.
     completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
-    /// The files that were proven for each attempt, and when, until its VMM is launched. Not a domain's.
+    /// The files that were proven for each attempt, and when, until its VMM is launched.
     proven: Mutex<BTreeMap<MigrationId, (Instant, Proven)>>,
     /// When the disks of each domain that is not announced yet were verified, by its UUID.
     verified: Mutex<BTreeMap<String, Instant>>,
@@ -141,13 +141,17 @@ impl Agent {
         Ok(paths.iter().map(|it| it.to_string_lossy().into()).collect())
     }
 
+    pub(super) fn take_proven(&self, attempt: &Attempt) -> Option<Proven> {
+        self.disks.proven.lock().remove(&attempt.id).map(|it| it.1)
+    }
+
     /// The attempt, with the backing files that were verified for it. If none were, as with a source or
     /// a controller of an earlier release, this host has to make sure of the disks by itself.
     pub(super) fn with_verified_disks(
         &self,
         attempt: &Attempt,
     ) -> Result<(Attempt, Option<Proven>), Problem> {
-        let mut proven = self.disks.proven.lock().remove(&attempt.id).map(|it| it.1);
+        let mut proven = self.take_proven(attempt);
         let completed = self.disks.completed.lock().remove(&attempt.vm.name);
         // A proof counts only while its files are held.
         if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id && proven.is_some()) {
@@ -189,9 +193,7 @@ impl Agent {
         self.disks.verified.lock().extend(vm.domain().map(|it| (it.uuid, Instant::now())));
         match vm.vmm == LIBVIRT {
             _ if images.is_empty() => Ok(None),
-            true => {
-                self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move).map(|()| None)
-            }
+            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move).map(Some),
             false => self.launcher(vm)?.verify_disks(&vm.settings, images).map(Some),
         }
         .map_err(refusal)

@@ -151,13 +151,14 @@ impl Agent {
         if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
+        let proven = self.take_proven(attempt);
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
         self.check_verified(incoming)?;
-        self.verify_images(&attempt.vm, images)?;
+        let proven = self.verify_images(&attempt.vm, images)?.or(proven);
         let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
         self.receive_domain(attempt, size_mib, |file| {
-            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, file);
+            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, proven, file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
@@ -201,9 +202,10 @@ impl Agent {
         if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
             return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
         }
+        let proven = self.take_proven(attempt);
         let (fallbacks, offer) = (self.fallbacks()?, offer.ok_or_else(unoffered)?);
         self.receive_domain(attempt, u64::MAX, |_| {
-            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer)?))
+            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer, proven)?))
         })
     }
 

@@ -29,6 +29,9 @@ const VOUCH: &str = "if both hosts do mount it from one server, list its directo
 pub(crate) const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
                                   that name; put that back, or restart the VM";
 
+const CHANGED: &str =
+    "has changed since it was proven; mount the same storage there, and try again";
+
 /// Seconds for reading an image to its end. The controller waits for 120.
 pub(crate) const READ_TIMEOUT: &str = "90";
 
@@ -159,12 +162,41 @@ pub struct Proven {
 }
 
 impl Proven {
-    /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
-    pub fn check_opened_by(self, pid: i32) -> Result<(), String> {
-        let marks = Marks { storage: self.storage, pid };
-        let other = "has changed since it was proven; mount the same storage there, and try again";
+    /// Holds `images` in a helper of their own, which has none of the proof's locks or scratch files.
+    pub(crate) fn hold(images: Vec<(PathBuf, Stat)>) -> Result<Self, String> {
+        let this = Self { storage: Storage::spawn().map_err(|it| it.to_string())?, images };
+        this.check_paths(&this.storage).map(|()| this)
+    }
+
+    /// Call it just before a domain resumes. Its QEMU opens the paths again to write to them: in Finish
+    /// if libvirt has it take its disks over there, and otherwise as it resumes.
+    pub fn check_for_resume(&self, pid: i32) -> Result<(), String> {
+        if self.images.is_empty() {
+            return Ok(());
+        }
+        // A helper of its own, since that keeps whatever it has found, and so a wrong mount busy.
+        let marks = Marks::new(pid).map_err(|error| error.to_string())?;
+        self.check_paths(&marks.storage).and_then(|()| self.check_open(&marks))
+    }
+
+    fn check_paths(&self, storage: &Storage) -> Result<(), String> {
         self.images.iter().try_for_each(|(path, image)| {
-            explain(path, marks.find_open(path, image).map(|it| it.is_none().then(|| other.into())))
+            let now = storage.find(path).and_then(|it| storage.cached_stat(it));
+            explain(path, now.map(|it| (!it.is_same(image)).then(|| CHANGED.into())))
+        })
+    }
+
+    /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
+    pub fn check_opened_by(&self, pid: i32) -> Result<(), String> {
+        self.check_open(&Marks::new(pid).map_err(|error| error.to_string())?)
+    }
+
+    fn check_open(&self, marks: &Marks) -> Result<(), String> {
+        self.images.iter().try_for_each(|(path, image)| {
+            explain(
+                path,
+                marks.find_open(path, image).map(|it| it.is_none().then(|| CHANGED.into())),
+            )
         })
     }
 }

@@ -15,6 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Offer;
+use decant_api::disks::REFUSAL;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
 use parking_lot::Mutex;
 
@@ -26,6 +27,7 @@ use super::offer::Accepted;
 use super::protection::Protection;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream, taps};
+use crate::disks::Proven;
 use crate::disks::handover::load_with_fresh_sizes;
 use crate::socket::Socket;
 use crate::{Attachment, Error, Process, Throttle, Vmm};
@@ -42,6 +44,8 @@ pub struct Arrival {
     belongings: Belongings,
     /// A later agent loads nothing, and so needs none.
     taps: OnceLock<Vec<String>>,
+    /// Until the move is concluded. A later agent has none.
+    proven: Mutex<Option<Proven>>,
     protection: Arc<Mutex<Protection>>,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
@@ -74,6 +78,7 @@ impl Arrival {
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,
+        proven: Option<Proven>,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let failed = |error: &dyn ToString| Error::failed("be prepared", error.to_string());
@@ -96,6 +101,8 @@ impl Arrival {
         let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         accepted.check_started(libvirt, job, (domain, &process))?;
+        let is_opened = proven.iter().try_for_each(|it| it.check_opened_by(process.pid()));
+        is_opened.map_err(|why| failed(&format!("{REFUSAL}: {why}")))?;
         let live = job.xml(domain, XmlView::Live).map_err(|it| failed(&it))?;
         let live = DomainXml::parse(&live).map_err(|it| failed(&it))?;
         let taps = live.raised_taps().map(String::from).collect();
@@ -124,6 +131,7 @@ impl Arrival {
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
         let this = Self::start(copy, belongings, Some(stream))?;
         this.taps.get_or_init(|| taps);
+        *this.proven.lock() = proven;
         *this.job.lock() = prepared.job.take();
         Ok(this)
     }
@@ -162,6 +170,7 @@ impl Arrival {
             copy,
             belongings,
             taps: OnceLock::new(),
+            proven: None.into(),
             job: None.into(),
             stream: stream.into(),
             refused_since: OnceLock::new(),
@@ -210,6 +219,13 @@ impl Arrival {
         let stamp = Stamp::of(domain)?;
         definition::mark_as_arrived(domain, stamp);
         self.copy.change(|record| Record { stamp: Some(stamp), ..record })
+    }
+
+    /// Fails if QEMU has, or would take over, another file than one that was proven.
+    fn check_disks(&self) -> Result<(), Error> {
+        let pid = self.copy.process()?.pid();
+        let checked = self.proven.lock().iter().try_for_each(|it| it.check_for_resume(pid));
+        checked.map_err(|why| Error::failed("resume", format!("{REFUSAL}: {why}")))
     }
 
     /// The source removes its definition once it has heard that the guest runs, and has every page.
@@ -307,7 +323,9 @@ impl Vmm for Arrival {
             true => self.copy.libvirt.connect().map_err(failed)?,
             false => self.finish(job.take())?,
         };
-        if !was_asked && let Err(error) = self.define(&mut connection) {
+        if !was_asked
+            && let Err(error) = self.define(&mut connection).and_then(|()| self.check_disks())
+        {
             tracing::warn!(vm = domain.name, %error, "giving the VM back to its source");
             self.copy.kill();
             return Err(Error::Exited);
@@ -359,6 +377,7 @@ impl Vmm for Arrival {
 impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
+        self.proven.lock().take();
         if end == End::Runs {
             Protection::end(&self.protection, &self.copy)?;
             let mut connection = self.copy.connect("be handed back")?;

@@ -15,7 +15,7 @@ use super::opened::check_not_swapped;
 use super::places::{Places, chain_below};
 use super::{Libvirt, find_qemu};
 use crate::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
-use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, is_within, verify};
+use crate::disks::{Marks, Proven, can_grow_on_fuse, find_image, is_unlocked, is_within, verify};
 use crate::qemu::await_sleeping_requests;
 use crate::storage::Storage;
 
@@ -389,10 +389,10 @@ impl Libvirt {
         domain: &Domain,
         images: &[Image],
         purpose: Purpose,
-    ) -> Result<(), String> {
+    ) -> Result<Proven, String> {
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
         let mut libvirt = self.connect().map_err(|error| error.to_string())?;
-        let mut copies = Vec::new();
+        let (mut copies, mut proven) = (Vec::new(), Vec::new());
         for image @ Image { expected, .. } in images {
             let path = locate(&mut libvirt, image)?;
             if !matches!(expected, Expected::Vacant { .. } | Expected::Identical { .. }) {
@@ -408,12 +408,14 @@ impl Libvirt {
                     proof.map_err(|why| format!("in its definition, {why}"))?;
                 }
                 _ => {
-                    verify(&storage, &path, expected, &self.vouched_directories)?;
+                    let file = verify(&storage, &path, expected, &self.vouched_directories)?;
                     // For its refusal of lazy refcounts, which binds the engine too.
                     is_unlocked(&storage, &path, expected)?;
+                    proven.push((path, file));
                 }
             }
         }
+        let proven = Proven::hold(proven)?;
         copies.into_iter().try_for_each(|(path, format, bytes)| {
             let reserved = Places::new(&storage).reserve(
                 &mut libvirt,
@@ -423,7 +425,8 @@ impl Libvirt {
                 purpose,
             );
             reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
-        })
+        })?;
+        Ok(proven)
     }
 
     /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2

@@ -67,6 +67,7 @@ pub use self::places::watch_for_end;
 use self::record::{Record, Side};
 pub use self::survey::{Activity, Found, Survey};
 pub use self::uncopied::Definition;
+use crate::disks::Proven;
 use crate::storage::Storage;
 use crate::{Error, Process, Vmm, is_tested_qemu};
 
@@ -322,6 +323,11 @@ impl DomainQemu {
             }
         }
         Ok(())
+    }
+
+    /// See [`Proven::check_for_resume`].
+    pub fn check_disks(&self, proven: &Proven) -> Result<(), String> {
+        proven.check_for_resume(self.process.pid())
     }
 
     /// Ends it before it can write anything more.

@@ -23,6 +23,7 @@ use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{MigrationId, Problem, ProblemKind};
 use decant_libvirt::Domain;
 use decant_threads::Reserved;
+use decant_vmm::disks::Proven;
 use decant_vmm::libvirt::{Libvirt, check_for_bitmaps};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -68,7 +69,7 @@ impl Fallbacks {
                 match fallback.stage() {
                     Stage::Source(_) => sender::spawn(watcher, &this.libvirt, fallback, None),
                     Stage::Destination(_) => {
-                        receiver::spawn(watcher, &this.libvirt, fallback, None)
+                        receiver::spawn(watcher, &this.libvirt, fallback, None, None)
                     }
                 }
             }
@@ -100,6 +101,7 @@ impl Fallbacks {
         &self,
         attempt: &Attempt,
         offer: &FallbackOffer,
+        proven: Option<Proven>,
     ) -> Result<Arc<Fallback>, Problem> {
         let is_other = |it: &Domain| it.name != attempt.vm.name;
         let unowned = self.libvirt.check_unowned(&offer.overwritten_files, is_other);
@@ -120,7 +122,7 @@ impl Fallbacks {
         let stage = Stage::Destination(destination::Stage::Expecting);
         let watcher = Reserved::new("watch-domain").map_err(internal)?;
         let fallback = self.create(attempt, stage, notes)?;
-        receiver::spawn(watcher, &self.libvirt, fallback.clone(), Some(before));
+        receiver::spawn(watcher, &self.libvirt, fallback.clone(), Some(before), proven);
         Ok(fallback)
     }
 

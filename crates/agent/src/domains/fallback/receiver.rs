@@ -8,6 +8,7 @@ use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
+use decant_vmm::disks::Proven;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{
     DiskOwner, DomainQemu, Libvirt, awaits_finish, ending, interrupts, watch_for_end,
@@ -23,6 +24,9 @@ use crate::moving::Moving;
 
 /// How much longer than its source a destination waits for Prepare, and for a cancel after its QEMU.
 const MARGIN: Duration = Duration::from_secs(15);
+
+const OTHER_DISK: &str = "if the guest stays paused then, `virsh managedsave` it and `virsh start` \
+                          it, so that its disks are opened anew";
 
 /// This host's own definition of the domain, before Finish. It may hold passwords, so it is in
 /// no record.
@@ -56,14 +60,21 @@ impl Before {
     }
 }
 
-/// A later agent has no `before`, and so leaves every definition alone.
-pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, before: Option<Before>) {
+/// A later agent has no `before`, and so leaves every definition alone. Nor has it what was `proven`.
+pub fn spawn(
+    thread: Reserved,
+    libvirt: &Libvirt,
+    fallback: Arc<Fallback>,
+    before: Option<Before>,
+    proven: Option<Proven>,
+) {
     let (is_recovered, memory_mib) =
         (before.is_none(), fallback.migration().stats.total_bytes >> 20);
     let deadline = Instant::now() + prepare_timeout(memory_mib) + MARGIN;
     let mut receiver = Receiver {
         fallback: fallback.clone(),
         before,
+        proven,
         finished: None,
         deadline,
         qemu: None,
@@ -75,6 +86,7 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, befor
 struct Receiver {
     fallback: Arc<Fallback>,
     before: Option<Before>,
+    proven: Option<Proven>,
     /// The definition as Finish has left it.
     finished: Option<Stamp>,
     /// When to stop waiting while there is no QEMU.
@@ -202,6 +214,14 @@ impl Receiver {
                             self.fallback.update(|it| it.resume_error = Some(why));
                         },
                     )?;
+                }
+                // libvirt may have ended the source's copy by now, so the guest can only wait.
+                if let Some(proven) = &self.proven {
+                    let qemu = self.qemu.as_ref().ok_or("its QEMU cannot be found")?;
+                    qemu.check_disks(proven).inspect_err(|why| {
+                        let why = format!("{why}; {OTHER_DISK}");
+                        self.fallback.update(|it| it.resume_error = Some(why));
+                    })?;
                 }
                 local.resume(&self.fallback)?;
             }
