@@ -31,3 +31,5 @@ Leave `stdio_handler` at its default, which the same test by hand showed to be s
 
 **A tester.** With virtlockd frozen, libvirtd answered through three restarts of the agent. An arrival then held it up, as a `virsh start` does, and stayed; after the thaw both hosts moved domains again.
 One gap, mended above: a call that failed was not made again (`libvirt/late-virtlockd.sh dead` and `frozen`).
+
+**A tester** of that mend found no fault: `late-virtlockd.sh dead` passed five times, four of them on crowded cores, and `frozen` once. `dead` fails on the earlier program.

@@ -15,3 +15,6 @@ The destination refuses the move if another of its domains names one, as the eng
 Under the proxy a destination whose agent cannot be asked checks nothing, and a caller that is not peer to peer has had libvirt open the logs by then.
 
 **Test.** `l27_no_file_of_another_domain_is_overwritten`, `l27_ordinary_domains_take_nothing_from_each_other`. `checks/findings/libvirt/nvram.sh`, with and without `proxy`, and `nvdimm.sh` failed before; `nvram.sh control` moves a UEFI domain.
+
+**A tester** of the fix moved ordinary UEFI domains to and fro, with console files, a shared CD and a rescue definition, and none was refused. Variables are still overwritten if two domains with one path arrive side by side (`nvram-side-by-side.sh`),
+if only the definition of a running domain names the file, if the path has a link, or under the proxy while the destination's agent is down (`nvram-unseen.sh definition`, `link`, `proxy`).

@@ -12,3 +12,5 @@ A dry run removes nothing. The proxy's caller prepares its own files.
 **Cost.** A run of `qemu-img` for each bitmap, and one to list them. An old copy loses its bitmaps even if the move then fails.
 
 **Test.** `checks/findings/libvirt/return-with-bitmap.sh`, which failed before.
+
+**A tester** of the fix found no fault, with two bitmaps that were marked in use, one named `-x`, a dry run, a deleted checkpoint, a cancelled return and its retry. A domain that came back had its bitmap, and stored it as it stopped. An encrypted image was not tried.

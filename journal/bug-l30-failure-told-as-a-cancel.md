@@ -11,3 +11,5 @@
 **Cost.** None. The note is not stored, so a leader that takes over between that cancel and the source's report tells the source's cause. The source's own report and metrics still count a cancel.
 
 **Test.** `l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is`, which failed before.
+
+**A tester** of the fix saw a killed QEMU on the destination told as that, and decant's cancel as a cancel. But `virsh domjobabort` on the source, or the death of its libvirtd, is now told as the destination's failure (`fallback-aborted.sh abort`, `libvirtd`); before, both were a cancel.

@@ -11,3 +11,5 @@
 **Cost.** Such a move may now fail to converge, as the limit asks.
 
 **Test.** `checks/findings/libvirt/fallback-throttle.sh`, which failed before.
+
+**A tester** of the fix found no fault. A limit of 5% held, and QEMU's defaults were back after a cancel, after a kill of the source's agent and after one of its libvirtd.
