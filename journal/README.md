@@ -139,6 +139,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
 - [K49](bug-k49-address-in-a-random-name.md). A test of the command failed if a random name held "IP".
 - [K50](bug-k50-redirect-taken-for-a-failure.md). A test took a redirected move for a failed one.
+- [K51](bug-k51-stale-breakpoint-in-the-nested-machine.md). The nested machine's kernel met a breakpoint that was no longer there.
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.
@@ -158,6 +159,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
+- [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died. *Open.*
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
@@ -196,6 +198,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
 - [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook was taken for the hook's. *Open.*
 - [M16](bug-m16-refusal-repeated-for-a-diskless-vm.md). A refusal for disks was repeated for a VM that has none.
+- [M17](bug-m17-patching-with-vms.md). A host that ran VMs was shown as `patching`.
+- [M18](bug-m18-end-told-twice.md). A move's end gave two events.
+- [M19](bug-m19-stored-outcome-ignored.md). A new controller did not resolve a held copy by the stored outcome.
+- [M20](bug-m20-ssh-drops-in-the-hook.md). A hook whose ssh lost its connection counted as ended.
+- [M21](bug-m21-fraction-in-the-settings.md). A VM with a long fraction in its settings could never move.
+- [M22](bug-m22-patching-host-taken-for-empty.md). A host that had VMs after its handover was taken for empty, which made a second copy.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
@@ -205,6 +213,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [N7](bug-n7-hook-reboots-too-soon.md). The runbook's hook had patched hosts called `failed`.
 - [N8](bug-n8-small-ones-in-the-command.md). Six small ones in the command.
 - [N9](bug-n9-small-ones-in-enroll.md). Three small ones in `enroll`.
+- [N10](bug-n10-which-migration.md). A command could mean the wrong migration, or the wrong host.
+- [N11](bug-n11-doctor-passes-a-refused-certificate.md). The doctor passed a host whose certificate had expired.
 - [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked.
 - [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.

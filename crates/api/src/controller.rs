@@ -153,6 +153,7 @@ pub struct AddHost {
 
 /// Boots a VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct StartVm {
     /// The VM.
     pub spec: VmSpec,
@@ -162,6 +163,7 @@ pub struct StartVm {
 
 /// Moves a VM once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct MigrateVm {
     /// The destination host; the controller chooses if this is left out.
     pub destination: Option<String>,

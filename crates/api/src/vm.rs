@@ -116,3 +116,17 @@ impl Console {
         Self { text: String::from_utf8_lossy(bytes).into(), next: offset + bytes.len() as u64 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A source compares the attempt's spec with its own.
+    #[test]
+    fn m21_a_fraction_in_the_settings_is_the_same_after_a_hop() {
+        let settings = Vec::from_iter((1..1000).map(|it| f64::from(it).sqrt() / 7.0)).into();
+        let spec = VmSpec { settings, ..VmSpec::new("vm", 4, "process") };
+        let json = serde_json::to_string(&spec).unwrap();
+        assert!(serde_json::from_str::<VmSpec>(&json).unwrap() == spec);
+    }
+}

@@ -1,6 +1,6 @@
 //! `decant migration`.
 
-use decant_api::{Migration, Phase};
+use decant_api::{Migration, Phase, Vm, VmState};
 
 use crate::Error;
 use crate::session::{Session, Wait};
@@ -36,7 +36,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Which {
-    /// A migration's id, or a VM's name for its latest migration
+    /// A migration's id, or a VM's name for its latest migration; NAME@HOST if several have that name
     #[arg(value_name = "ID|VM")]
     name: String,
 }
@@ -49,11 +49,52 @@ impl Which {
         {
             return Ok(migration);
         }
-        let all = session.controller.migrations().await?;
-        let found =
-            all.into_iter().rfind(|it| it.id.to_string() == self.name || it.vm == self.name);
+        self.choose(session.controller.migrations().await?, &session.controller.vms().await?)
+    }
+
+    fn choose(&self, all: Vec<Migration>, vms: &[Vm]) -> Result<Migration, Error> {
+        let words = &*self.name;
+        let namesakes =
+            vms.iter().filter(|vm| vm.spec.name == words && vm.state != VmState::Failed);
+        let namesakes: Vec<_> = namesakes.collect();
+        // Two copies of one VM have the same migrations.
+        let identity = |vm: &Vm| (vm.spec.vmm.clone(), vm.spec.settings.get("uuid").cloned());
+        if let [one, others @ ..] = &namesakes[..]
+            && let Some(other) = others.iter().find(|it| identity(it) != identity(one))
+        {
+            return Err(Error::Blocked(format!(
+                "`{words}` may mean the VM on `{}` or on `{}`; say which, as in `{words}@{0}`, \
+                 or give an id from `decant migration list`",
+                one.host, other.host
+            )));
+        }
+        let is_meant = |it: &Migration| {
+            let is_at = |(name, host)| it.vm == name && involves(it, host);
+            it.id.to_string() == words
+                || it.vm == words
+                || words.rsplit_once('@').is_some_and(is_at)
+        };
+        let mut meant: Vec<_> = all.into_iter().filter(is_meant).collect();
+        // The list goes by the hosts' clocks, which may be wrong.
+        let has_counted = |it: &&Migration| it.phase == Phase::Completed || !it.phase.is_over();
+        let latest = meant.iter().filter(has_counted).map(|it| it.epoch).max();
+        meant.retain(|it| !it.phase.is_over() || Some(it.epoch) >= latest);
+        let found = meant.into_iter().max_by_key(|it| !it.phase.is_over());
         found.ok_or(Error::Usage("no migration has that id or VM; see `decant migration list`"))
     }
+}
+
+fn involves(migration: &Migration, host: &str) -> bool {
+    migration.source == host || migration.destination == host
+}
+
+/// The VM that a migration moved, unless it cannot be told from its namesakes.
+fn moved_vm<'a>(migration: &Migration, vms: &'a [Vm]) -> Option<&'a Vm> {
+    let mut named: Vec<_> = vms.iter().filter(|vm| vm.spec.name == migration.vm).collect();
+    if named.len() > 1 {
+        named.retain(|vm| involves(migration, &vm.host));
+    }
+    named.first().copied()
 }
 
 impl Command {
@@ -63,7 +104,7 @@ impl Command {
             Self::List => output.result(&controller.migrations().await?, |all| list(all)),
             Self::Show(which) => {
                 let (migration, vms) = (which.find(session).await?, controller.vms().await?);
-                let vm = vms.iter().find(|vm| vm.spec.name == migration.vm);
+                let vm = moved_vm(&migration, &vms);
                 output.result(&migration, |migration| details(migration, vm));
             }
             Self::Watch { which, wait } => {
@@ -111,5 +152,64 @@ pub async fn watch_to_end(
     match ended.phase {
         Phase::Completed => Ok(()),
         _ => Err(Error::Failed(format!("it did not complete; see `decant migration show {id}`"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_api::agent::Attempt;
+    use decant_api::{LIBVIRT, VmSpec};
+
+    use super::*;
+
+    fn moving(uuid: &str, source: &str, destination: &str) -> (Migration, Vm) {
+        let settings = serde_json::json!({ "uuid": uuid });
+        let spec = VmSpec { settings, ..VmSpec::new("web", 64, LIBVIRT) };
+        let attempt = Attempt {
+            id: format!("{uuid:0>16}").try_into().unwrap(),
+            ticket: String::new(),
+            vm: spec.clone(),
+            epoch: 2,
+            source: source.into(),
+            destination: destination.into(),
+            parameters: Default::default(),
+        };
+        let vm = Vm { spec, host: source.into(), epoch: 1, state: VmState::Leaving, reason: None };
+        (attempt.unstarted(Default::default()), vm)
+    }
+
+    #[test]
+    fn n10_the_latest_move_is_meant_though_a_wrong_clock_lists_it_first() {
+        let first = Migration { phase: Phase::Completed, ..moving("1", "a", "b").0 };
+        for phase in [Phase::Active, Phase::Completed] {
+            let second = Migration { phase, epoch: 3, ..moving("2", "b", "c").0 };
+            let all = vec![second.clone(), first.clone()];
+            assert_eq!(Which { name: "web".into() }.choose(all, &[]).unwrap().id, second.id);
+        }
+    }
+
+    #[test]
+    fn n10_a_mistyped_key_does_not_leave_the_choice_of_host_to_the_controller() {
+        use decant_api::controller::{MigrateVm, StartVm};
+        assert!(serde_json::from_str::<MigrateVm>(r#"{"to": "b"}"#).is_err());
+        let boot =
+            |key: &str| serde_json::json!({ "spec": VmSpec::new("web", 64, "qemu"), key: "b" });
+        assert!(serde_json::from_value::<StartVm>(boot("host")).is_ok());
+        assert!(serde_json::from_value::<StartVm>(boot("on")).is_err());
+    }
+
+    #[test]
+    fn n10_a_name_that_means_two_vms_needs_a_host() {
+        let (all, vms): (Vec<_>, Vec<_>) =
+            [moving("1", "a", "c"), moving("2", "b", "d")].into_iter().unzip();
+        let choose = |name: &str, vms| Which { name: name.into() }.choose(all.clone(), vms);
+        assert!(matches!(choose("web", &vms), Err(Error::Blocked(_))));
+        for (words, meant) in [("web@a", 0), ("web@c", 0), ("web@b", 1)] {
+            assert_eq!(choose(words, &vms).unwrap().id, all[meant].id);
+            assert_eq!(moved_vm(&all[meant], &vms), Some(&vms[meant]));
+        }
+        assert!(matches!(choose("web@e", &vms), Err(Error::Usage(_))));
+        let copies = [vms[1].clone(), Vm { host: "d".into(), ..vms[1].clone() }];
+        assert_eq!(choose("web", &copies).unwrap().id, all[1].id);
     }
 }

@@ -154,7 +154,11 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     };
     let certificate =
         check_connection(host.address, &Principal::Host(host.name.clone()), identity).await;
-    let certificate = certificate.map_err(|error| not_from_here(&error))?;
+    let certificate = certificate.map_err(|error| match is_refusal(&error) {
+        // The controller's connection may be older than the fault. Those of other hosts are not.
+        true => failed(format!("{error}; run `decant doctor` on that machine")),
+        false => not_from_here(&error),
+    })?;
     let report = AgentClient::new(&host.name, host.address, identity).report().await;
     let report = report.map_err(|error| not_from_here(&error))?;
     if let Some(why) = &report.unlisted {
@@ -176,6 +180,12 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
         return Err(certificate);
     }
     show::unbelieved_room(host).map_or(Ok(report), |advice| Err(warning(advice)))
+}
+
+/// Whether TLS failed a connection that the network had carried.
+fn is_refusal(error: &io::Error) -> bool {
+    error.raw_os_error().is_none()
+        && matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::PermissionDenied)
 }
 
 async fn check_connection(

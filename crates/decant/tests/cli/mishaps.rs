@@ -87,6 +87,20 @@ fn the_doctor_fails_a_frozen_agent() {
     site.expect("doctor --agent-config agent.toml", 1, "does not answer");
 }
 
+/// The controller still reaches it, as it does one whose certificate has expired since they met.
+#[test]
+fn the_doctor_fails_a_host_that_missed_a_step_of_the_authoritys_rotation() {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.expect("host add a IP:7401", 0, "open");
+    site.copy("certs", "authority");
+    site.expect("certs rotate-ca --dir authority", 0, "");
+    site.copy("authority/controller", "certs/controller");
+    site.expect("certs renew --dir authority", 0, "");
+    site.expect_soon("host list --json --certs authority/operator", r#""reachable": true"#);
+    site.expect("doctor --certs authority/operator", 1, "does not trust our certificate");
+}
+
 #[test]
 fn only_the_controller_can_lock_its_store() {
     let site = Site::start();

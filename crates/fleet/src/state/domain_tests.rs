@@ -377,6 +377,33 @@ fn l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is() {
     }
 }
 
+#[test]
+fn l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent() {
+    let engine = Some(MigrationEngine::Libvirt);
+    let mut script = with_a_domain(engine);
+    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    let attempt = outgoing.attempt.clone();
+    let says = |script: &mut Script, state, view| {
+        let vms = vec![Vm { epoch: attempt.epoch, ..domain("a", "1", engine, state) }];
+        script.fleet.handle_report(Report { vms, ..script.report("a", None, Some(view)) });
+    };
+    says(&mut script, VmState::Leaving, super::script::going(&attempt, Phase::Active));
+    script.fleet.finished(&Order::Move(outgoing.into()), None);
+    script.fleet.handle_unreachable("b", "its agent has died");
+    let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
+    // An agent that restarts is back sooner.
+    for (wait_ms, expected) in [(0, None), (9_999, None), (1, Some(cancel))] {
+        script.now_ms += wait_ms;
+        assert_eq!(script.step(), expected.as_slice());
+    }
+    let (kind, vm_outcome) = (FailureKind::Cancelled, VmOutcome::Stayed);
+    let failure = Some(Failure { kind, vm_outcome, message: "cancelled".into() });
+    let view = Migration { failure, ..super::script::going(&attempt, Phase::Cancelled) };
+    says(&mut script, VmState::Running, view);
+    let failure = script.fleet.migration(attempt.id).unwrap().failure.unwrap();
+    assert_eq!((failure.kind, failure.vm_outcome), (FailureKind::PeerLost, vm_outcome));
+}
+
 /// `a` and `b` each run a `web`, with these UUIDs.
 fn two_webs(uuids: [&str; 2]) -> Script {
     let mut script = Script::without_the_vm();

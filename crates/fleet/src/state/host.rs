@@ -239,7 +239,8 @@ impl HostRecord {
     /// Whether the host may hold VMs that this controller has never heard of.
     pub fn is_unknown(&self) -> bool {
         // A host that is being patched was empty, and has been closed since, unless the store is old.
-        self.report.is_none() && (!self.is_patching() || self.intent.outdated)
+        let HostIntent { outdated, had_vms_since_handover, .. } = self.intent;
+        self.report.is_none() && (!self.is_patching() || outdated || had_vms_since_handover)
     }
 
     pub fn boot_id(&self) -> Option<&str> {

@@ -173,6 +173,9 @@ pub struct HostIntent {
     /// be older than its last report.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_outdated_vms: bool,
+    /// The host has listed a live VM since it was last handed over to be patched.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_vms_since_handover: bool,
     /// The host's boot ID when its hook was ordered. It is kept while that hook, or what it began on
     /// the host, may still reboot it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -198,6 +201,7 @@ impl HostIntent {
             rollout_step: None,
             outdated: false,
             has_outdated_vms: false,
+            had_vms_since_handover: false,
             unfinished_hook: None,
             hook_run: None,
             cordoned_by_failure: false,

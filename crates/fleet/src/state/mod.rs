@@ -194,6 +194,9 @@ impl Fleet {
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
         }
+        if self.hosts[&name].is_patching() && report.vms.iter().any(names::is_alive) {
+            self.amend(&name, |intent| intent.had_vms_since_handover = true);
+        }
         report.vms.iter().for_each(|copy| self.register(copy));
         let host = self.hosts.get_mut(&name).expect("the host is known");
         let views = std::mem::take(&mut report.migrations);
@@ -266,7 +269,9 @@ impl Fleet {
             let Migration { vm, destination, .. } = &record.attempt;
             let copy = host(destination).and_then(|host| host.live_copy(vm));
             let is_held = copy.is_some_and(|copy| copy.state == VmState::Held);
+            let silent_since_ms = self.hosts.get(destination).and_then(|host| host.silent_ms);
             record.note_time(now_ms, is_held, |name| host(name).is_some());
+            record.note_silence(now_ms.saturating_sub(silent_since_ms.unwrap_or(now_ms)));
         });
         self.note_rivals();
         self.learn_rates(now_ms);

@@ -14,8 +14,8 @@ use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
-/// How long a held copy waits for word from its source before its move is in doubt. An agent that
-/// restarts is back sooner.
+/// How long libvirt's own migration waits for a silent host. Then it is cancelled, or, if a held copy
+/// waits for its source, in doubt. An agent that restarts is back sooner.
 const WORD_TIMEOUT_MS: u64 = 10_000;
 
 /// What the controller knows of one migration.
@@ -57,6 +57,8 @@ pub(super) struct MoveRecord {
     stranded_since_ms: Option<u64>,
     /// That has lasted for [`WORD_TIMEOUT_MS`].
     is_word_overdue: bool,
+    /// libvirt's destination was silent for as long, in precopy.
+    is_deserted: bool,
     /// An operator has vouched that the destination is off for good.
     destination_removed: bool,
     /// The final outcome. Once it is set, no report changes it.
@@ -238,6 +240,20 @@ impl MoveRecord {
             self.stranded_since_ms.is_some_and(|since_ms| now_ms >= since_ms + WORD_TIMEOUT_MS);
     }
 
+    /// Notes for how long the destination has not answered. Only its agent resumes a guest that libvirt
+    /// has brought for a controller.
+    pub fn note_silence(&mut self, silent_ms: u64) {
+        self.is_deserted |= silent_ms >= WORD_TIMEOUT_MS
+            && self.attempt.engine == MigrationEngine::Libvirt
+            && (self.ordered || self.was_ordered_earlier)
+            && self.is_in_precopy();
+    }
+
+    /// The final outcome, unless one host may have invented it.
+    pub fn trusted_outcome(&self) -> Option<&Outcome> {
+        self.settled.as_ref().filter(|_| !self.is_hearsay())
+    }
+
     /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
     pub fn has_left_its_source(&self) -> Option<bool> {
         let destination = self.destination.as_ref()?;
@@ -252,7 +268,9 @@ impl MoveRecord {
     /// Whether libvirt may yet bring the domain to a destination that would leave it paused.
     pub fn is_unattended(&self) -> bool {
         let has_given_up = self.destination.as_ref().is_some_and(|view| view.failure.is_some());
-        self.attempt.engine == MigrationEngine::Libvirt && has_given_up && self.is_in_precopy()
+        self.attempt.engine == MigrationEngine::Libvirt
+            && (has_given_up || self.is_deserted)
+            && self.is_in_precopy()
     }
 
     /// The downtime: the source's measurement if there is one.
@@ -323,6 +341,11 @@ impl MoveRecord {
             _ => false,
         };
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
+        if self.is_deserted && cause.kind == FailureKind::Cancelled {
+            let host = &self.attempt.destination;
+            let message = format!("the controller cancelled it, since `{host}` did not answer");
+            return Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
+        }
         if self.redirected && cause.kind == FailureKind::Cancelled {
             let message = "the controller cancelled it, to send the VM down a faster path".into();
             return Some(Failure { vm_outcome, message, ..cause });
@@ -455,7 +478,8 @@ impl MoveRecords {
             let goes_on = || it.is_open() || it.settled.is_some();
             !it.attempt.phase.is_over() || it.is_end_untold || it.was_ordered_earlier && goes_on()
         };
-        self.all().filter(move |record| record.number > number && is_news(record))
+        // A host that was cut off may still have a move under way whose end has been told.
+        self.all().filter(move |it| it.number > number && !it.was_settled_earlier && is_news(it))
     }
 
     /// The moves that both hosts report, and whose final outcome no earlier controller had stored.
@@ -504,6 +528,7 @@ impl MoveRecords {
                 refusal: None,
                 source_lost: false,
                 stranded_since_ms: None,
+                is_deserted: false,
                 is_word_overdue: false,
                 destination_removed: false,
                 settled,

@@ -131,8 +131,10 @@ impl Fleet {
     fn is_domain_elsewhere(&self, copy: &Vm) -> bool {
         let has_stayed =
             self.arrival_of(copy).is_some_and(|it| it.vm_outcome() == Some(VmOutcome::Stayed));
-        let arrived = self.handover_of(copy).and_then(|it| it.destination.as_ref());
-        let has_arrived = arrived.is_some_and(|view| view.phase == Phase::Completed);
+        let has_arrived = self.handover_of(copy).is_some_and(|it| match &it.destination {
+            Some(view) => view.phase == Phase::Completed,
+            None => it.trusted_outcome().is_some_and(|outcome| outcome.failure.is_none()),
+        });
         copy.spec.domain().is_some()
             && (has_stayed || has_arrived || self.is_complete_elsewhere(copy))
     }
@@ -184,7 +186,14 @@ impl Fleet {
         if self.copies_of(&held.spec.name).any(is_dead_successor) {
             return Some(false);
         }
-        let view = handover?.destination.as_ref()?;
+        let Some(view) = &handover?.destination else {
+            // The destination may have told an earlier controller, and rebooted since.
+            return match handover?.trusted_outcome()?.failure.as_ref().map(|it| it.vm_outcome) {
+                Some(VmOutcome::Stayed) => self.check_resolvable(held, true).ok().map(|()| true),
+                None | Some(VmOutcome::Lost) => Some(false),
+                Some(VmOutcome::InDoubt) => None,
+            };
+        };
         match (view.phase, view.failure.as_ref().map(|failure| failure.vm_outcome)) {
             (Phase::Completed, _) | (_, Some(VmOutcome::Lost)) => Some(false),
             (_, Some(VmOutcome::Stayed)) => Some(true),

@@ -339,22 +339,25 @@ impl Fleet {
     /// take the pages that a destination still needs.
     pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(Vm, Resolve), Error> {
         let held = self.select_held(vm)?;
-        let vm = held.spec.name.clone();
-        let is_rival =
-            |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);
-        let rival =
-            if request.resume { self.copies().find(is_rival) } else { self.fetcher_of(held) };
-        self.check_hosts_confirmed()?;
-        match rival.map(|rival| rival.host.clone()) {
-            Some(host) if !self.is_reachable(&host) => Err(Error::Silent { hosts: vec![host], vm }),
-            Some(host) if request.resume => Err(Error::SecondCopy { vm, host }),
-            Some(host) => Err(Error::Serving { vm, host }),
-            None => self.check_not_hidden(&vm),
-        }?;
+        self.check_resolvable(held, request.resume)?;
         Ok((
             held.clone(),
             Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false },
         ))
+    }
+
+    pub(super) fn check_resolvable(&self, held: &Vm, resume: bool) -> Result<(), Error> {
+        let vm = held.spec.name.clone();
+        let is_rival =
+            |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);
+        let rival = if resume { self.copies().find(is_rival) } else { self.fetcher_of(held) };
+        self.check_hosts_confirmed()?;
+        match rival.map(|rival| rival.host.clone()) {
+            Some(host) if !self.is_reachable(&host) => Err(Error::Silent { hosts: vec![host], vm }),
+            Some(host) if resume => Err(Error::SecondCopy { vm, host }),
+            Some(host) => Err(Error::Serving { vm, host }),
+            None => self.check_not_hidden(&vm),
+        }
     }
 
     /// The copy that needs the pages of a held copy, or will once the commit reaches it.

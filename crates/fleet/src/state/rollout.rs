@@ -30,6 +30,8 @@ const SETBACK_MS: u64 = 60_000;
 /// A move may wait minutes for a link that others fill.
 const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
+/// The status of ssh itself, which says nothing of the command that it ran.
+const SSH_FAILED: u8 = 255;
 
 /// One order to run the patch hook. Its end may come late, and must not count for another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +156,11 @@ impl Fleet {
                 let reason = "the patch hook was killed, as it is when it takes too long";
                 self.patch_failed(host, reason.into());
             }
+            HookEnd::Exited(SSH_FAILED) => {
+                let reason = "the patch hook ended with exit status 255, as ssh does when it loses \
+                              its connection; what it began on the host may go on";
+                self.patch_failed(host, reason.into());
+            }
             HookEnd::Exited(status) => {
                 self.amend(host, |intent| intent.unfinished_hook = None);
                 match status {
@@ -246,7 +253,15 @@ impl Fleet {
                 Stage::Waiting { blockers }
             }
             Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,
-            Some(RolloutStep::Patching { .. }) if !host.patch_order_pending => Stage::Patching,
+            Some(RolloutStep::Patching { .. }) if !host.patch_order_pending => {
+                match doubt_about_reboot(host) {
+                    Some(why) => {
+                        let reason = format!("it was handed over, but {why}; do not reboot it");
+                        Stage::Waiting { blockers: vec![Blocker { vm: None, reason }] }
+                    }
+                    None => Stage::Patching,
+                }
+            }
             Some(RolloutStep::Patching { .. } | RolloutStep::Draining) => Stage::Draining,
             Some(RolloutStep::Patched) => Stage::Patched,
             Some(RolloutStep::Failed { reason }) => Stage::Failed { reason: reason.clone() },
@@ -329,6 +344,7 @@ impl Fleet {
         self.amend(name, |it| {
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot.clone()), run);
             it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
+            it.had_vms_since_handover = false;
         });
         let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
         self.due_hooks.extend(run.map(|id| HookRun { id, host: name.into(), rollout_ms }));
@@ -480,6 +496,14 @@ impl Fleet {
         self.changes.record(Change::Rollout(rollout.clone()));
         (self.rollout, self.needs_step) = (Some(rollout), true);
     }
+}
+
+/// Operators reboot what is shown as `patching`, so the record of a handover is not enough.
+fn doubt_about_reboot(host: &HostRecord) -> Option<&'static str> {
+    if host.intent.outdated {
+        return Some("the store is old, and it has not answered since");
+    }
+    (host.live_copies().next().is_some() || host.is_unknown()).then_some("it has VMs again")
 }
 
 fn timeout_reason(done: bool, host: &HostRecord) -> &'static str {

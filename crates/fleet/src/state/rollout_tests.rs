@@ -94,6 +94,17 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
     }
 }
 
+#[test]
+fn m20_a_hook_whose_ssh_lost_its_connection_has_not_been_seen_to_end() {
+    let mut script = patching();
+    hook_ends(&mut script, 0, HookEnd::Exited(255));
+    assert!(matches!(stage(&script), Stage::Failed { .. }));
+    assert_eq!(script.fleet.uncordon("b"), Err(Error::UnfinishedHook("b".into())));
+    assert!(start(&mut script, "b").is_err());
+    script.reboots("b");
+    script.fleet.uncordon("b").unwrap();
+}
+
 /// Steps until the store has caught up, and gives the orders, of which none is answered.
 fn unanswered(script: &mut Script) -> Vec<Order> {
     let step = |_| {
@@ -467,4 +478,44 @@ fn with_no_reboot_the_next_controller_learns_how_a_hook_ended() {
     let mut script = take_over(script);
     hook_ends(&mut script, 0, HookEnd::Exited(0));
     assert_eq!(stage(&script), Stage::Patched);
+}
+
+/// The store is a copy from before `b` returned to service.
+#[test]
+fn m17_a_host_that_may_have_vms_is_not_shown_as_patching() {
+    let mut script = Script::new();
+    start(&mut script, "b").unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    let mut script = script.with_a_new_controller();
+    let is_offered = |script: &Script| {
+        let condition = script.fleet.overview(0).hosts[1].condition;
+        assert_eq!(condition == Condition::Patching, stage(script) == Stage::Patching);
+        stage(script) == Stage::Patching
+    };
+    script.says("a", None, None);
+    script.fleet.handle_unreachable("b", "it reboots");
+    assert!(is_offered(&script));
+    script.fleet.handle_old_store("a", 5);
+    assert!(!is_offered(&script), "nobody knows what it runs");
+    script.says("b", Some((Running, 2)), None);
+    assert!(!is_offered(&script), "it runs a VM");
+    script.fleet.handle_unreachable("b", "cut off");
+    assert!(!is_offered(&script), "it ran a VM");
+    script.says("b", None, None);
+    assert!(is_offered(&script));
+}
+
+/// The store was put back, or a domain has started by itself.
+#[test]
+fn m22_a_host_that_had_vms_after_its_handover_is_not_taken_for_empty() {
+    let mut script = patching();
+    script.says("b", Some((Running, 2)), None);
+    script.says("a", None, None);
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, None);
+    script.fleet.handle_unreachable("b", "cut off");
+    assert_eq!(script.fleet.vm_states(), [Running]);
+    assert!(script.fleet.destroy_failed_vm("vm").is_err());
+    assert!(matches!(boot(&mut script), Err(Error::Silent { .. })));
+    assert_ne!(stage(&script), Stage::Patching);
 }

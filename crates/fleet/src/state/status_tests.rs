@@ -411,6 +411,18 @@ fn a_move_that_ends_while_nobody_leads_gives_one_event() {
 }
 
 #[test]
+fn m18_an_end_is_not_told_again_though_a_host_still_has_the_move_under_way() {
+    let (mut script, attempt) = Script::draining();
+    for expected in [1, 0] {
+        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+        script.says("a", Some((Running, 1)), failed(&attempt, VmOutcome::Stayed));
+        let events = EventRecorder::default().poll(&script.fleet).into_iter();
+        assert_eq!(events.filter(|it| matches!(it, EventKind::Migration(_))).count(), expected);
+        script = script.with_a_new_controller();
+    }
+}
+
+#[test]
 fn e10_the_proxys_move_that_ends_while_nobody_leads_gives_one_event() {
     // No controller of this fleet has ordered it.
     let (mut script, attempt) = (Script::new(), Script::draining().1);

@@ -14,6 +14,27 @@ fn release(resume: bool) -> [Order; 1] {
     [Order::Repair { host: "a".into(), repair }]
 }
 
+/// The destination gave the outcome, and has rebooted since.
+#[test]
+fn m19_a_new_controller_resolves_a_held_copy_by_the_stored_outcome() {
+    for vm_outcome in [Some(VmOutcome::Stayed), Some(VmOutcome::Lost), None] {
+        let (mut script, attempt) = Script::draining();
+        script.fleet.handle_unreachable("a", "its agent is down");
+        let completed = Some(going(&attempt, Phase::Completed));
+        script.says("b", None, vm_outcome.map_or(completed, |it| failed(&attempt, it)));
+        script.step();
+        let mut script = script.with_a_new_controller();
+        script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+        let resumes = vm_outcome == Some(VmOutcome::Stayed);
+        if resumes {
+            script.fleet.handle_unreachable("b", "it reboots");
+            assert_eq!(script.step(), [], "`b` has yet to show that it has no copy");
+        }
+        script.reboots("b");
+        assert_eq!(script.step(), release(resumes), "{vm_outcome:?}");
+    }
+}
+
 #[test]
 fn drained_waits_for_the_last_page() {
     let (mut script, attempt) = Script::draining();

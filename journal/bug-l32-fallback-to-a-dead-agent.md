@@ -1,0 +1,16 @@
+# L32. libvirt's own migration went on to a host whose agent had died
+
+**Showed.** The destination's agent died early in precopy, and stayed down. libvirt finished, and the guest stayed paused there for as long.
+
+**Found by** the independent check, from the pauses in the domains' soak, which its judge does not time.
+
+**Cause.** Since [L1](bug-l1-fallback-runs-two-copies.md) only that agent resumes the guest. The controller cancelled a move whose destination had given up, but not one whose destination was silent.
+
+**Fix.** It cancels that too, once the destination has not answered for 10 s, and gives that as the cause. The proxy's moves are left to their callers.
+
+**Cost.** Such a move fails, and its VM stays, if only the controller cannot reach the destination.
+
+**Test.** `l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent`; `libvirt/fallback-destination-agent-dies.sh`.
+
+**Still open.** The guest waits for the agent if it arrives before that cancel, or if there is no controller (`libvirt/arrives-with-no-agent.sh`, which is expected to fail).
+Once the source's QEMU has ended, only the destination can run the guest, and to let libvirt resume it there is L1.

@@ -1,0 +1,14 @@
+# N10. A command could mean the wrong migration, or the wrong host
+
+**Showed.** With two domains called `web`, `migration cancel web` cancelled whichever move began last. With one host's clock ahead, and after a restart of the controller, `migration watch web` exited with 0 for an earlier move.
+And a request to move a VM with the key `to`, for `destination`, started a move to a host of the controller's choice.
+
+**Found by** a tester of the clients.
+
+**Cause.** The command took the last move of that name in a list that is sorted by the sources' clocks. The request passed over keys that it did not know.
+
+**Fix.** A name that two VMs have is refused, and `NAME@HOST` is taken. A move under way comes first, and no move is meant if a later epoch has completed. The requests to boot and to move a VM refuse unknown keys.
+
+**Cost.** One more request to the controller. A client that sends stray keys there gets an error.
+
+**Test.** `n10_…` in `decant/src/commands/migration.rs`; `clients/namesake-cancel.sh` and `clients/latest-by-the-clock.sh`.
