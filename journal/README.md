@@ -172,6 +172,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L29](bug-l29-old-bitmap-bars-return.md). A domain with a checkpoint could not return to the local disk that it had left.
 - [L30](bug-l30-failure-told-as-a-cancel.md). A failure at the destination was told as "cancelled by an operator".
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
+- [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file.
+- [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

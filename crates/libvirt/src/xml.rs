@@ -101,6 +101,26 @@ impl<'a> DomainXml<'a> {
         sources.filter_map(|it| it.attribute("dir").or(it.attribute("socket")))
     }
 
+    /// The options in its `<qemu:commandline>` that can give the guest storage, with their values.
+    pub fn storage_arguments(&self) -> impl Iterator<Item = (&str, &str)> {
+        let words = self.all("qemu:commandline/qemu:arg").filter_map(|it| it.attribute("value"));
+        let words = Vec::from_iter(words);
+        words.clone().into_iter().zip(words.into_iter().skip(1)).filter(|(option, value)| {
+            let has = |names: &[&str]| names.iter().any(|it| value.contains(it));
+            match option.strip_prefix("--").or(option.strip_prefix('-')).unwrap_or_default() {
+                "drive" | "blockdev" | "hda" | "hdb" | "hdc" | "hdd" | "fda" | "fdb" | "cdrom" => {
+                    true
+                }
+                "pflash" | "sd" | "mtdblock" | "fsdev" | "virtfs" | "readconfig" => true,
+                "device" => {
+                    has(&["vhost-user-blk", "vhost-user-scsi", "vhost-user-fs", "vhost-scsi"])
+                }
+                "object" => has(&["memory-backend-file"]),
+                _ => false,
+            }
+        })
+    }
+
     /// Whether its guest runs under KVM, and is not emulated.
     pub fn uses_kvm(&self) -> bool {
         self.root().attribute("type") == Some("kvm")

@@ -165,7 +165,7 @@ impl Libvirt {
     pub fn plan_disks(&self, libvirt: &mut Connection, domain: &Domain) -> Result<DiskPlan, Error> {
         let disks = libvirt.disks(domain, false)?;
         let (xml, definition) = (libvirt.xml(domain, XmlView::Live)?, libvirt.definition(domain)?);
-        let mut plan = self.plan(&disks, |source| libvirt.path_of(source))?;
+        let mut plan = self.plan(&disks, &Disk::all_in(&xml)?, |source| libvirt.path_of(source))?;
         plan.refusal = plan.refusal.or(self.check_exports(&DomainXml::parse(&xml)?).err());
         match definition {
             Some(xml) => self.plan_definition(plan, &disks, &xml, |source| libvirt.path_of(source)),
@@ -193,11 +193,7 @@ impl Libvirt {
             for source in disk.sources() {
                 let Some(path) = path_of(source)? else { continue };
                 if plan.images.iter().any(|it| it.path == path) {
-                    // As in `plan`, a copy needs no backing file.
-                    match plan.images.iter().any(|it| it.path == path && it.copied_as.is_some()) {
-                        true => break,
-                        false => continue,
-                    }
+                    continue;
                 }
                 let is_local = is_within(&path, &self.local_directories);
                 let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
@@ -230,11 +226,18 @@ impl Libvirt {
         Ok(plan)
     }
 
+    /// `sent` are the disks in the XML for a migration, which lacks what libvirt found in headers.
     fn plan(
         &self,
         disks: &[Disk],
+        sent: &[Disk],
         mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
     ) -> Result<DiskPlan, Error> {
+        // A copy is of all that the guest sees, but the destination opens any chain that the XML lists.
+        let lists_chain = |disk: &Disk| {
+            let mut same = sent.iter().filter(|it| it.target == disk.target);
+            same.any(|it| !it.below.is_empty() || !it.local_servers.is_empty())
+        };
         let mut images = Vec::new();
         for disk in disks {
             for source in disk.sources() {
@@ -245,8 +248,7 @@ impl Libvirt {
                 let (target, source) = (disk.target.clone(), source.clone());
                 let copied_as = is_copied.then(|| disk.format.clone());
                 images.push(Located { target, source, path, copied_as, is_compared });
-                // The copy is of all that the guest sees, so it needs no backing file.
-                if is_copied {
+                if is_copied && !lists_chain(disk) {
                     break;
                 }
             }
@@ -272,16 +274,15 @@ impl Libvirt {
                  part it from the other domains that have it; use one in `directories`"
             )
         }));
-        let mut servers = disks.iter().filter(|it| !is_copied(it)).flat_map(|it| &it.local_servers);
+        let served = disks.iter().filter(|it| !is_copied(it) || lists_chain(it));
+        let mut servers = served.flat_map(|it| &it.local_servers);
         let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
         Ok(DiskPlan { images, defined: Vec::new(), sizes: BTreeMap::new(), refusal })
     }
 
     /// Nothing can prove which disk a host's own daemon serves, so only the operator's word will do.
     pub(super) fn check_server(&self, address: &str) -> Result<(), String> {
-        let fits =
-            |it: &String| it.strip_suffix('*').map_or(it == address, |it| address.starts_with(it));
-        match self.vouched_servers.iter().any(fits) {
+        match self.is_vouched(address) {
             true => Ok(()),
             false => Err(format!(
                 "its storage at `{address}` is served by its own host, so another host could serve \
@@ -290,7 +291,22 @@ impl Libvirt {
         }
     }
 
+    fn is_vouched(&self, address: &str) -> bool {
+        let fits =
+            |it: &String| it.strip_suffix('*').map_or(it == address, |it| address.starts_with(it));
+        self.vouched_servers.iter().any(fits)
+    }
+
+    /// Checks the storage that is no `<disk>`.
     pub(super) fn check_exports(&self, xml: &DomainXml<'_>) -> Result<(), String> {
+        // The value may hold a password, so it is not shown.
+        if let Some((option, _)) = xml.storage_arguments().find(|it| !self.is_vouched(it.1)) {
+            return Err(format!(
+                "its `<qemu:commandline>` gives it storage by `{option}`, which nothing proves or \
+                 copies; make that a `<disk>`, or if it is the same on every host, list the \
+                 option's value in `vouched_servers`"
+            ));
+        }
         let mut unlisted = xml.exports().filter(|it| !is_within(it.as_ref(), &self.directories));
         unlisted.try_for_each(|it| self.check_server(it))
     }
@@ -409,6 +425,12 @@ impl Libvirt {
                 }
                 _ => {
                     let file = verify(&storage, &path, expected, &self.vouched_directories)?;
+                    Places::new(&storage).check_no_writer(
+                        &mut libvirt,
+                        Some(domain),
+                        &path,
+                        expected,
+                    )?;
                     // For its refusal of lazy refcounts, which binds the engine too.
                     is_unlocked(&storage, &path, expected)?;
                     proven.push((path, file));
@@ -510,7 +532,48 @@ mod tests {
     }
 
     fn plan(disk: &str) -> DiskPlan {
-        host().plan(&Disk::all_in(&xml(disk)).unwrap(), path_of).unwrap()
+        host().plan(&Disk::all_in(&xml(disk)).unwrap(), &[], path_of).unwrap()
+    }
+
+    #[test]
+    fn l33_a_chain_that_the_xml_lists_below_a_copied_disk_counts() {
+        let listed = |disk: &str| {
+            let disks = Disk::all_in(&xml(disk)).unwrap();
+            host().plan(&disks, &disks, path_of).unwrap()
+        };
+        for (base, is_compared) in [("/local/base", true), ("/shared/base", false)] {
+            let DiskPlan { images, refusal, .. } = listed(&over("/local/a", base));
+            let below = Vec::from_iter(images[1..].iter().map(|it| it.is_compared));
+            assert_eq!((below, refusal), (vec![is_compared], None));
+        }
+        let chain = over("/local/a", "/elsewhere/base");
+        assert!(listed(&chain).refusal.is_some());
+        assert!(plan_both(&chain, &xml(&chain)).refusal.is_some());
+        let served =
+            "<backingStore><source protocol='nbd'><host socket='/a'/></source></backingStore>";
+        assert!(listed(&format!("<source file='/local/a'/>{served}")).refusal.is_some());
+    }
+
+    #[test]
+    fn l34_storage_on_qemus_command_line_needs_the_operators_word() {
+        let moves = |arguments: &str| {
+            let line =
+                String::from_iter(arguments.split(' ').map(|it| format!("<arg value='{it}'/>")));
+            let namespace = "http://libvirt.org/schemas/domain/qemu/1.0";
+            let xml =
+                format!("<domain><commandline xmlns='{namespace}'>{line}</commandline></domain>");
+            plan_both("", &xml).refusal.is_none()
+        };
+        for arguments in [
+            "-drive if=none,file=/local/a",
+            "-no-hpet --blockdev file,filename=/shared/a",
+            "-hdb /run/vouched/a -hdc /local/a",
+            "-device vhost-user-blk-pci,chardev=a",
+            "-object memory-backend-file,mem-path=/local/a,share=on",
+        ] {
+            assert!(!moves(arguments), "{arguments}");
+        }
+        assert!(moves("-hdb /run/vouched/a") && moves("-device edu -fw_cfg name=a,file=/local/a"));
     }
 
     fn plan_both(live: &str, definition: &str) -> DiskPlan {
@@ -565,7 +628,7 @@ mod tests {
             ("", "<domain><os><kernel>/local/linux</kernel></os></domain>".into(), &[true]),
             ("", xml("<source protocol='rbd' name='a'/>"), &[]),
             ("<source file='/local/a'/>", xml("<source pool='local' volume='a'/>"), &[]),
-            (&chain, xml(&chain), &[]),
+            (&chain, xml("<source file='/local/a'/>"), &[]),
         ] {
             let plan = plan_both(live, &definition);
             let found = Vec::from_iter(plan.defined.iter().map(|it| it.is_compared));
@@ -617,7 +680,7 @@ mod tests {
         }
         let served = xml("<source type='unix' path='/run/a'/>");
         let disks = Disk::all_in(&served.replace("<disk>", "<disk type='vhostuser'>")).unwrap();
-        assert!(host().plan(&disks, path_of).unwrap().refusal.is_some());
+        assert!(host().plan(&disks, &[], path_of).unwrap().refusal.is_some());
     }
 
     #[test]

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use decant_api::disks::Expected;
 use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain};
 use parking_lot::Mutex;
@@ -106,7 +107,7 @@ impl<'a> Places<'a> {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             found => Some(found?),
         };
-        let users = self.users(libvirt, path, found.as_ref().map(|it| &it.1))?;
+        let users = self.users(libvirt, path, found.as_ref().map(|it| &it.1), false)?;
         if let Some(Domain { name, .. }) = users.iter().find(|it| *it != domain) {
             return refuse(format!("the domain `{name}` uses it; give one of them another path"));
         }
@@ -151,12 +152,36 @@ impl<'a> Places<'a> {
         Ok(())
     }
 
+    /// Fails if an image that only has the same contents is another domain's disk. Either domain could
+    /// then write to the other's, as by `virsh blockcommit`.
+    pub fn check_no_writer(
+        &self,
+        libvirt: &mut Connection,
+        domain: Option<&Domain>,
+        path: &Path,
+        expected: &Expected,
+    ) -> Result<(), String> {
+        if !matches!(expected, Expected::Identical { .. }) {
+            return Ok(());
+        }
+        let writers =
+            find_image(self.0, path).and_then(|it| self.users(libvirt, path, Some(&it.1), true));
+        let writers = writers.map_err(|error| error.to_string())?;
+        writers.iter().find(|it| Some(*it) != domain).map_or(Ok(()), |Domain { name, .. }| {
+            let path = path.display();
+            Err(format!(
+                "`{path}` is a disk of the domain `{name}` here; give one of them another path"
+            ))
+        })
+    }
+
     /// The domains that name the place, as they run or as they are defined.
     fn users(
         &self,
         libvirt: &mut Connection,
         path: &Path,
         place: Option<&Stat>,
+        only_writers: bool,
     ) -> io::Result<Vec<Domain>> {
         let mut users = Vec::new();
         for domain in libvirt.all_domains().map_err(io::Error::other)? {
@@ -175,11 +200,13 @@ impl<'a> Places<'a> {
                     disks => disks.map_err(io::Error::other)?,
                 };
                 for disk in &disks {
+                    let sources = disk.sources().filter(|it| !only_writers || disk.writes_to(it));
                     // A volume of a pool that is not active has no path. Its data still protects it.
-                    let paths = disk.sources().filter_map(|it| libvirt.path_of(it).ok().flatten());
+                    let paths = sources.filter_map(|it| libvirt.path_of(it).ok().flatten());
                     let mut paths = Vec::from_iter(paths);
                     // A definition leaves its backing files to the images' headers.
                     while of_definition
+                        && !only_writers
                         && disk.format == "qcow2"
                         && let Some(last) = paths.last().filter(|_| paths.len() < MAX_CHAIN)
                         && let Some(Some(backing)) = unless_hung(backing_of(&storage, last))?

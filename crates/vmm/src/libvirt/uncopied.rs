@@ -11,7 +11,7 @@ use decant_libvirt::{Domain, DomainXml, XmlView};
 
 use super::disks::image;
 use super::opened::check_not_swapped;
-use super::places::chain_below;
+use super::places::{Places, chain_below};
 use super::{Libvirt, find_qemu};
 use crate::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
 use crate::storage::Storage;
@@ -59,7 +59,10 @@ impl Libvirt {
         check_not_swapped(&mut libvirt, domain)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
         let (marks, mut all) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
-        for Uncopied { here, there, is_written } in uncopied(&own, theirs.as_deref(), copies)? {
+        let mut copied = Disk::all_in(&xml).map_err(text)?;
+        copied.retain(|it| is_copied(it, copies));
+        let sent = theirs.unwrap_or(copied);
+        for Uncopied { here, there, is_written } in uncopied(&own, Some(&sent), copies)? {
             let Some(own_path) = libvirt.path_of(&here).map_err(text)? else { continue };
             let (path, volume) = match there {
                 Source::File(path) | Source::Device(path) => (path, None),
@@ -166,6 +169,7 @@ impl Libvirt {
                 return Err(format!("{} is no image of the domain here", path.display()));
             }
             verify(&storage, &path, expected, &self.vouched_directories)?;
+            Places::new(&storage).check_no_writer(&mut libvirt, arriving, &path, expected)?;
             let (file, stat) = find_image(&storage, &path).map_err(text)?;
             Ok(Finding {
                 difference: None,
@@ -179,7 +183,7 @@ impl Libvirt {
     }
 }
 
-/// `theirs` are the disks in the caller's XML for the destination, if it has one.
+/// `theirs` are the disks in the XML that the destination gets. One that they lack is as here.
 fn uncopied(
     own: &[Disk],
     theirs: Option<&[Disk]>,
@@ -188,11 +192,13 @@ fn uncopied(
     let mut images = Vec::new();
     for disk in own {
         let is_copied = is_copied(disk, copies);
-        if is_copied && matches!(copies, Copies::Whole(_)) {
+        let other = theirs.into_iter().flatten().find(|it| it.target == disk.target);
+        // A whole copy needs no backing file, but the destination opens those that its XML lists.
+        let lists_chain = other.is_some_and(|it| it.below.iter().any(|it| disk.below.contains(it)));
+        if is_copied && matches!(copies, Copies::Whole(_)) && !lists_chain {
             continue;
         }
-        let other =
-            theirs.into_iter().flatten().find(|it| it.target == disk.target).unwrap_or(disk);
+        let other = other.unwrap_or(disk);
         if !is_copied && disk.is_writable && disk.image.is_some() != other.image.is_some() {
             return Err(format!(
                 "only one host would reach {} by a network protocol, so nothing shows that both \
@@ -278,6 +284,14 @@ mod tests {
         ] {
             assert_eq!(paths(&own, None, &copies), proven, "{copies:?}");
         }
+    }
+
+    #[test]
+    fn l33_a_chain_that_the_xml_lists_below_a_whole_copy_is_proven() {
+        let own = disks(&["<source file='/a'/><backingStore><source file='/b'/></backingStore>"]);
+        let whole = Copies::Whole(vec![]);
+        assert_eq!(paths(&own, Some(&own), &whole), "/b");
+        assert_eq!(paths(&own, Some(&disks(&["<source file='/a'/>"])), &whole), "");
     }
 
     #[test]

@@ -1,0 +1,16 @@
+# L34. A disk on QEMU's command line was not proven
+
+**Showed.** A domain had a disk by `-drive` in its `<qemu:commandline>`. A drain moved it by the fallback, and the guest ran on the destination's other file of that path.
+
+**Found by** a tester of domains as operators use them.
+
+**Cause.** Only `<disk>` elements were looked at.
+
+**Fix.** An option there that can give the guest storage bars the move, under the proxy too, unless `vouched_servers` lists its value. A proof would have to parse QEMU's options as QEMU does.
+The arguments are read, and not QEMU's block nodes, since the definition counts too.
+
+**Cost.** Such a domain needs that setting even if its disk is shared.
+
+**Not covered.** A disk that a wrapper in `<emulator>` adds.
+
+**Test.** `l34_…` in `crates/vmm/src/libvirt/disks.rs`, and `checks/findings/libvirt/commandline-disk.sh`.
