@@ -109,6 +109,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty. *Open.*
 - [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
 - [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
+- [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.

@@ -7,7 +7,7 @@
 **Cause.** The agent handled no signal.
 
 **Fix.** On `SIGTERM` it refuses new moves, fails those that are not committed, waits for the rest, and gives their copies 10 s to settle (`agent/src/commands/stop.rs`). They fail and are not cancelled, so that a drain repeats them soon.
-It does not wait for a held copy, a guest that cannot resume, or libvirt's own precopy. A second `SIGTERM` ends it at once.
+It does not wait for a held copy, or a guest that cannot resume. For libvirt's own precopy, see [H18](bug-h18-stop-in-libvirts-precopy.md). A second `SIGTERM` ends it at once.
 
 **Cost.** A stop takes a quarter of a second, and as long as the committed moves do. The unit allows 30 minutes.
 

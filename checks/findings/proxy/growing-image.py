@@ -1,5 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""A qcow2 image on FUSE grows once b has cached its size, in a move that the proxy leaves to libvirt. No fault."""
+"""A qcow2 image on FUSE grows once b has cached its size, in a move that the proxy leaves to libvirt. No fault.
+
+With `stopped`, b's agent gets SIGTERM in precopy, and stays away. It must first resume the guest, which arrives paused."""
 from rig import *
 
 def test():
@@ -18,6 +20,10 @@ def test():
     # QEMU has read the image, after which the next `stat` asks the server once more.
     b.sh(f"stat {W}/shared/fuse/disk")
     io(a, "write -P 0x4e 0 1M")
+    if sys.argv[1:] == ["stopped"]:
+        wait(lambda: b.report()["vms"], 60, "b's agent to find the domain")
+        b.signal("agent", signal.SIGTERM)
+        wait(lambda: b.daemons["agent"].poll() is not None, 3)
     nova.domain.MigrateSetMaxSpeed(C.c_ulong(1000), 0)
     wait(lambda: nova.said, 90, "the end")
     assert nova.said == "success" and "leaving a migration to libvirt" in a.log("proxy"), nova.said

@@ -193,16 +193,14 @@ pub async fn run(
             task(&agent)
         });
     }
-    if let Some(listener) = for_proxy {
-        proxy_socket::serve(listener, &agent, identity.clone());
-    }
+    let escorts = for_proxy.map(|it| proxy_socket::serve(it, &agent, identity.clone()));
     agent.resume_resolved().await;
     let mut stops = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
     let stop = async {
         stops.recv().await;
         tracing::info!("stopping, once the moves that are committed have ended");
         tokio::select! {
-            () = agent.wind_down() => {}
+            () = agent.wind_down(escorts) => {}
             _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
         }
     };

@@ -37,12 +37,17 @@ pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
 }
 
 /// Serves each connection on a thread of its own, for as long as the agent exists.
-pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
+pub fn serve(
+    listener: UnixListener,
+    agent: &Arc<Agent>,
+    identity: Option<Identity>,
+) -> Arc<Escorts> {
     let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
     let escorts = Escorts::recover(libvirt, peers.clone(), &agent.config.state_dir);
     let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
+    let served = escorts.clone();
     BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
             let Some(agent) = agent.upgrade() else { return };
@@ -50,7 +55,7 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
                 std::thread::sleep(UPDATE_INTERVAL);
                 continue;
             };
-            let (peers, escorts) = (peers.clone(), escorts.clone());
+            let (peers, escorts) = (peers.clone(), served.clone());
             // The proxy takes a dropped connection for a dead agent, and this may follow a committed move.
             BACKGROUND.run("proxy", move || {
                 let _in_runtime = peers.runtime.enter();
@@ -60,6 +65,7 @@ pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identi
             });
         }
     });
+    escorts
 }
 
 fn answer(
@@ -92,7 +98,8 @@ fn answer(
             return send(socket, &outcome);
         }
         Request::Escort(id, call) => {
-            let escort = match escorts.begin(id, &call) {
+            let is_open = agent.check_not_stopping().map_err(|it| it.message.into());
+            let escort = match is_open.and_then(|()| escorts.begin(id, &call)) {
                 Ok(escort) => escort,
                 Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
             };

@@ -1,11 +1,15 @@
 //! An orderly stop. A guest that is paused for its move, or in postcopy, needs both its agents.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use decant_api::{Migration, MigrationEngine, Phase, Problem, ProblemKind};
+use decant_api::{Migration, Problem, ProblemKind};
 
 use super::Agent;
+use crate::domains::escort::Escorts;
+use crate::domains::{handle_of, witness};
+use crate::inventory::CopyState;
 
 const STOPPING: &str = "the host's agent is stopping";
 
@@ -14,18 +18,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long the copies of moves that have ended are given to settle. libvirtd may be away.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Time for a source to finish an arrival by libvirt, as by having the guest resumed. Only it knows
+/// whether it will.
+const ARRIVAL_GRACE: Duration = Duration::from_secs(30);
+
 /// Time for the other host, the proxy and the controller to hear of the last outcome.
 const LINGER: Duration = Duration::from_millis(250);
 
 impl Agent {
     /// Takes no more moves, ends those that are not committed, and waits for the rest to end.
-    pub async fn wind_down(&self) {
+    pub async fn wind_down(&self, escorts: Option<Arc<Escorts>>) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        let mut needed = Instant::now();
+        escorts.iter().for_each(Escorts::keep_aborting);
+        let (mut needed, mut arriving) = (Instant::now(), None);
         loop {
             // Again and again, since a command may have been starting one.
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
-            if self.moves().iter().any(|moving| needs_agent(&moving.migration())) {
+            self.fallbacks.iter().for_each(|it| it.abandon_outgoing(STOPPING));
+            arriving = self.has_escorted_arrival().then(Instant::now).or(arriving);
+            let is_stuck =
+                |id| self.fallbacks.as_ref().is_some_and(|it| it.is_stuck_in_precopy(id));
+            if self.moves().iter().any(|it| needs_agent(&it.migration()) && !is_stuck(it.id()))
+                || escorts.as_ref().is_some_and(|it| it.needs_agent())
+                || arriving.is_some_and(|it| it.elapsed() < ARRIVAL_GRACE)
+            {
                 needed = Instant::now();
             }
             let is_settled = !(self.fresh_host().inventory.entries.values())
@@ -37,7 +53,16 @@ impl Agent {
         }
     }
 
-    pub(super) fn check_not_stopping(&self) -> Result<(), Problem> {
+    /// Whether libvirt is bringing a domain here for a caller of its source's proxy.
+    fn has_escorted_arrival(&self) -> bool {
+        let host = self.fresh_host();
+        let entries = host.inventory.entries.values();
+        let incoming =
+            entries.filter(|it| matches!(it.state, CopyState::Booting | CopyState::Incoming));
+        incoming.filter_map(|it| handle_of(&it.spec).ok()).any(|it| witness::is_receiving(it.uuid))
+    }
+
+    pub fn check_not_stopping(&self) -> Result<(), Problem> {
         match self.is_stopping.load(Ordering::Relaxed) {
             true => Err(Problem::new(ProblemKind::Unavailable, STOPPING)),
             false => Ok(()),
@@ -45,9 +70,7 @@ impl Agent {
     }
 }
 
-/// A guest that cannot resume may never, and libvirt's own precopy goes on without an agent.
+/// A guest that cannot resume may never.
 fn needs_agent(migration: &Migration) -> bool {
-    let is_precopy = matches!(migration.phase, Phase::Setup | Phase::Queued | Phase::Active);
-    let is_libvirts = migration.engine == MigrationEngine::Libvirt && is_precopy;
-    !migration.phase.is_over() && migration.resume_error.is_none() && !is_libvirts
+    !migration.phase.is_over() && migration.resume_error.is_none()
 }

@@ -111,6 +111,8 @@ struct Status {
     /// What an operator has said of a held copy: whether to resume it.
     order: Option<bool>,
     is_held: bool,
+    /// Since when every step has failed, as without libvirtd.
+    stuck_since: Option<Instant>,
     /// For a caller that loses Perform's reply. It may hold passwords, so it is in no record.
     definition: Option<String>,
     ending: Option<Ending>,
@@ -437,6 +439,32 @@ impl Escorts {
         }
     }
 
+    /// For an agent that is stopping: cancels every migration that libvirt still can, from now on.
+    pub fn keep_aborting(self: &Arc<Self>) {
+        let this = self.clone();
+        decant_threads::BACKGROUND.run("escort", move || {
+            loop {
+                let all = Vec::from_iter(this.all.lock().values().cloned());
+                let is_open = |it: &&Arc<Escort>| {
+                    let status = it.status.lock();
+                    status.has_succeeded.is_none() && status.ending.is_none()
+                };
+                all.iter().filter(is_open).for_each(|it| this.abort(it));
+                std::thread::sleep(QUEUED_CALL);
+            }
+        });
+    }
+
+    /// Whether a migration has no outcome yet, and may get one.
+    pub fn needs_agent(&self) -> bool {
+        let all = Vec::from_iter(self.all.lock().values().cloned());
+        all.iter().any(|it| {
+            let status = it.status.lock();
+            status.ending.is_none()
+                && status.stuck_since.is_none_or(|it| it.elapsed() < ANSWER_TIMEOUT)
+        })
+    }
+
     /// For a caller whose proxy or libvirtd has died with libvirt's reply to come.
     pub fn await_outcome(&self, escort: &Escort) -> Outcome {
         if escort.record.uri.is_some() {
@@ -516,6 +544,8 @@ impl Escorts {
         loop {
             let outcome = self.step(escort, &mut seen);
             let mut status = escort.status.lock();
+            status.stuck_since =
+                outcome.is_err().then(|| status.stuck_since.unwrap_or_else(Instant::now));
             let is_late = since.elapsed() > ANSWER_TIMEOUT;
             seen.is_prompt &= !is_late;
             match &outcome {

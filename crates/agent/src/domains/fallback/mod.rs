@@ -16,11 +16,12 @@ pub mod witness;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
-use decant_api::{MigrationId, Problem, ProblemKind};
+use decant_api::{FailureKind, MigrationId, Problem, ProblemKind};
 use decant_libvirt::Domain;
 use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
@@ -79,6 +80,22 @@ impl Fallbacks {
 
     pub fn all(&self) -> Vec<Arc<Fallback>> {
         self.all.lock().values().cloned().collect()
+    }
+
+    /// Has libvirt abort what this host is sending. A destination cannot do so safely: Finish may
+    /// succeed just before it kills its QEMU, and libvirt then ends the source's too.
+    pub fn abandon_outgoing(&self, why: &str) {
+        let is_sending = |it: &&Arc<Fallback>| it.stage() == Stage::Source(source::Stage::Sending);
+        self.all().iter().filter(is_sending).for_each(|it| it.ask_to_abort(FailureKind::Host, why));
+    }
+
+    /// Whether that migration has yet to hand its guest over, and cannot go on, as without libvirtd.
+    pub fn is_stuck_in_precopy(&self, id: MigrationId) -> bool {
+        use destination::Stage::{Expecting, Receiving};
+        let fallback = self.all.lock().get(&id).cloned();
+        fallback.filter(|it| it.is_stuck.load(Ordering::Relaxed)).is_some_and(|it| {
+            matches!(it.stage(), Stage::Source(_) | Stage::Destination(Expecting | Receiving))
+        })
     }
 
     /// The record of that migration, if it has one that could not be loaded.

@@ -1,6 +1,7 @@
 //! What is known of one migration by libvirt, and its record.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -26,6 +27,8 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Fallback {
     pub domain: Domain,
     pub path: PathBuf,
+    /// Whether its watcher's last step failed.
+    pub is_stuck: AtomicBool,
     changes: watch::Sender<()>,
     record: Mutex<Record>,
     /// Why this agent wants it to stop.
@@ -158,14 +161,28 @@ impl Fallback {
         let record =
             Record { migration, uuid: domain.uuid.to_string(), copy, stage: Some(stage), notes };
         files::write(&path, &record)?;
-        Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
+        Ok(Self {
+            domain,
+            path,
+            changes,
+            record: record.into(),
+            abort: None.into(),
+            is_stuck: false.into(),
+        })
     }
 
     pub fn load(path: PathBuf, changes: watch::Sender<()>) -> io::Result<Self> {
         let record: Record = serde_json::from_slice(&fs::read(&path)?)?;
         let uuid = record.uuid.parse().map_err(io::Error::other)?;
         let domain = Domain { name: record.migration.vm.clone(), uuid };
-        Ok(Self { domain, path, changes, record: record.into(), abort: None.into() })
+        Ok(Self {
+            domain,
+            path,
+            changes,
+            record: record.into(),
+            abort: None.into(),
+            is_stuck: false.into(),
+        })
     }
 
     pub fn stage(&self) -> Stage {

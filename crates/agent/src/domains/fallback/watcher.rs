@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain, Error, State, flags};
@@ -69,6 +70,7 @@ pub fn spawn(
                 Ok::<_, Trouble>(())
             };
             let trouble = look().err().map(|trouble| trouble.to_string());
+            fallback.is_stuck.store(trouble.is_some(), Ordering::Relaxed);
             // A step often fails once, when it meets a QEMU that libvirt is ending.
             if std::mem::replace(&mut last, trouble.clone()) == trouble && logged != trouble {
                 logged = trouble.clone();

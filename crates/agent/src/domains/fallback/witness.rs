@@ -107,6 +107,11 @@ fn follow(mut connection: Connection, id: MigrationId, uuid: Uuid) {
     }
 }
 
+/// Whether the domain has a watched QEMU that is not whole yet.
+pub fn is_receiving(uuid: Uuid) -> bool {
+    matches!(WATCHES.lock().get(&uuid), Some((_, Stage::Receiving)))
+}
+
 /// The migration whose QEMU has ended here without running. Ask once libvirt shows no QEMU.
 pub fn never_ran(uuid: Uuid) -> Option<MigrationId> {
     let mut watches = WATCHES.lock();

@@ -1,0 +1,19 @@
+# H18. An orderly stop in libvirt's own precopy left the guest paused
+
+**Showed.** An agent got `SIGTERM` in the fallback's precopy, and exited 10 s later. If it was the destination's, and the package was removed or rolled back, the guest arrived paused and stayed so.
+If it was the source's and the move failed, the bar stayed up, so the guest could never be resumed from its next pause. Moves that the proxy leaves to libvirt had both faults.
+
+**Found by** a tester of upgrades and operations.
+
+**Cause.** [The stop](bug-h6-stop-kills-postcopy.md) did not wait for that precopy, from the time when libvirt resumed the guest by itself.
+
+**Fix.** A stopping source has libvirt abort, and waits until the domain is as it was. It consents to no more of the proxy's moves.
+A stopping destination waits for the move to end, and under the proxy for 30 s more, in which the source has a paused arrival resumed. Neither waits long for a precopy whose libvirtd is away.
+
+Killing the waiting QEMU would be quicker. But Finish can succeed between the look and the kill, and libvirt then ends the source's QEMU too.
+
+**Cost.** A destination's stop, and so its upgrade, lasts as long as the precopy; cancel the move to shorten it. Restarting a source's agent now fails libvirt's migrations, as it does the engine's.
+
+**Not covered.** Under the proxy, a destination does not wait if it is stopped before it has seen the domain, or between Finish and the source's request. The guest then waits for an agent, as if that had died.
+
+**Test.** `checks/findings/libvirt/stopped-in-the-fallback.sh`, `proxy/stopped-escort.py` and `proxy/growing-image.py stopped`.
