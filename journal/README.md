@@ -249,6 +249,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [X13](bug-x13-late-poll.md). A late poll saw a lost guest as completed, or a failed move as running for ever.
 - [X14](bug-x14-undefine-refused.md). The guest had moved, and the call never returned.
 - [X16](bug-x16-grants-left-behind.md). Grants stayed in libvirt for ever.
+- [X17](bug-x17-move-to-its-own-host.md). A move to the domain's own host hung for a minute.
 - [Y1](bug-y1-stranger-piles-up-threads.md). A stranger with no certificate shut an agent's peers out, and aborted it.
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.

@@ -129,6 +129,12 @@ impl Agent {
                 VirshError::Silent(..) => StartError::Failed(invalid(it)),
                 VirshError::Failed(why) => invalid(why).into(),
             })?;
+            // This agent would wait for its own lock on the VM.
+            if attempt.destination == attempt.source {
+                peers.virsh.withdraw(&order.uri, &grant);
+                let why = format!("`{}` is the domain's own host; name another", attempt.source);
+                return Err(StartError::Failed(invalid(why)));
+            }
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
             let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms));
             let address = check_release(peers, &order.host, &incoming)
