@@ -75,4 +75,6 @@ L6's cases and three short upgrade soaks passed. Block devices and NFS were only
 **Second reader, of that mend.** It was only read, and no fault was found.
 
 **A tester, of the held files,** who played the controller. After 310 s, or a restart of the agent, the same file was taken and a copy mounted in its place was refused.
-But the destination then goes by locks alone, though every party is new: after a restart it took a copy that a third host seemed to write (`host/l6-proof-forgotten.sh`).
+But the destination then went by locks alone, though every party was new: after a restart it took a copy that a third host seemed to write (`host/l6-proof-forgotten.sh`).
+It now lists the attempts that it has proven in `state_dir/proven`, and refuses one of those whose files it does not hold. That costs a small write for each move, and no change to the API.
+The list has the last 256 and does not outlive a reboot, so the gap remains if a controller stands still between its two calls for that long.

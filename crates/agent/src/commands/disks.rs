@@ -1,7 +1,7 @@
 //! The first step of a move: the source marks the VM's disks, and the destination proves that it has
 //! the same ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::Agent;
 use crate::domains::handle_of;
+use crate::files;
 use crate::inventory::RequestError;
 use crate::moving::internal;
 
@@ -24,6 +25,11 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Why a domain is refused if this step was left out.
 const UNPROVEN: &str = "nothing has proven that both hosts have the same ones; try again if an agent \
                         has just restarted, or upgrade decant on both hosts and the controllers";
+
+/// How many proofs are remembered to have been made.
+const HISTORY: usize = 256;
+
+const FORGOTTEN: &str = "their proof is no longer held, as after a restart of the agent; try again";
 
 /// What is kept between this step and the rest of a move. Take no other lock under these.
 #[derive(Default)]
@@ -36,6 +42,8 @@ pub struct Pending {
     proven: Mutex<BTreeMap<MigrationId, (Instant, Proven)>>,
     /// When the disks of each domain that is not announced yet were verified, by its UUID.
     verified: Mutex<BTreeMap<String, Instant>>,
+    /// Held while the list of [`Agent::past_proofs`] is changed.
+    history: Mutex<()>,
     /// The marks of dry runs, and when they were made. A move's own are not disturbed.
     pub rehearsed: Mutex<BTreeMap<MigrationId, (Instant, Marks)>>,
 }
@@ -129,10 +137,24 @@ impl Agent {
         let settings = decant_vmm::with_backing(&attempt.vm.settings, images);
         let vm = VmSpec { settings, ..attempt.vm.clone() };
         if let Some(proven) = self.verify_images(&vm, images)? {
+            self.note_proof(attempt)?;
             let _earlier = self.disks.proven.lock().insert(attempt.id, (Instant::now(), proven));
         }
         self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
         Ok(())
+    }
+
+    /// The IDs and epochs of the latest attempts whose disks were proven here, by any agent since the boot.
+    fn past_proofs(&self) -> Result<VecDeque<(MigrationId, u64)>, Problem> {
+        let read = files::read_unless_damaged(&self.config.state_dir.join("proven"));
+        read.map(Option::unwrap_or_default).map_err(internal)
+    }
+
+    fn note_proof(&self, attempt: &Attempt) -> Result<(), Problem> {
+        let (_lock, mut all) = (self.disks.history.lock(), self.past_proofs()?);
+        all.push_front((attempt.id, attempt.epoch));
+        all.truncate(HISTORY);
+        files::write(&self.config.state_dir.join("proven"), &all).map_err(internal)
     }
 
     pub fn unlocked_files(&self, incoming: &IncomingDisks) -> Result<Vec<String>, Problem> {
@@ -158,6 +180,10 @@ impl Agent {
             return Ok((Attempt { vm, ..attempt.clone() }, proven));
         }
         if attempt.vm.may_have_disks() {
+            // No peer is old then, so what follows would be a weaker proof for no reason.
+            if self.past_proofs()?.contains(&(attempt.id, attempt.epoch)) {
+                return Err(refusal(FORGOTTEN.into()));
+            }
             let launcher = self.launcher(&attempt.vm)?;
             let host = self.fresh_host();
             let live = host.inventory.entries.values().filter(|it| !it.has_failed());
