@@ -109,7 +109,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty. *Open.*
 - [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
 - [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
-- [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
+- [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused. *Open.*
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
@@ -173,8 +173,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L29](bug-l29-old-bitmap-bars-return.md). A domain with a checkpoint could not return to the local disk that it had left.
 - [L30](bug-l30-failure-told-as-a-cancel.md). A failure at the destination was told as "cancelled by an operator".
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
-- [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file.
-- [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven.
+- [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file. *Open.*
+- [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven. *Open.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
