@@ -90,6 +90,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held. *Open.*
 - [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages. *Open.*
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
+- [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.
+- [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
@@ -110,6 +112,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
 - [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
 - [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused. *Open.*
+- [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
+- [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
@@ -175,6 +179,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
 - [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file. *Open.*
 - [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven. *Open.*
+- [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
@@ -207,6 +212,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M20](bug-m20-ssh-drops-in-the-hook.md). A hook whose ssh lost its connection counted as ended.
 - [M21](bug-m21-fraction-in-the-settings.md). A VM with a long fraction in its settings could never move.
 - [M22](bug-m22-patching-host-taken-for-empty.md). A host that had VMs after its handover was taken for empty, which made a second copy.
+- [M29](bug-m29-unsent-move-stays-in-doubt.md). A move that never began stayed `in-doubt` if its VM moved again first.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
@@ -250,6 +256,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [X14](bug-x14-undefine-refused.md). The guest had moved, and the call never returned.
 - [X16](bug-x16-grants-left-behind.md). Grants stayed in libvirt for ever.
 - [X17](bug-x17-move-to-its-own-host.md). A move to the domain's own host hung for a minute.
+- [X18](bug-x18-old-proxy-left-running.md). After an upgrade the old proxy ran on, unseen, and moved a guest onto another disk. *Open.*
 - [Y1](bug-y1-stranger-piles-up-threads.md). A stranger with no certificate shut an agent's peers out, and aborted it.
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.

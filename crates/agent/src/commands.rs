@@ -8,7 +8,7 @@ mod proxied;
 mod rehearsal;
 mod stop;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -59,6 +59,8 @@ pub struct Agent {
     /// Whether the last [`Libvirt::prime`](decant_vmm::libvirt::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
+    /// The VMs for which [`Self::start_resumes`] has a thread. Lock it last.
+    resuming: Mutex<BTreeSet<String>>,
     strangers: Strangers,
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
@@ -102,6 +104,7 @@ impl Agent {
             scanned_us: Default::default(),
             is_primed: false.into(),
             vm_locks,
+            resuming: Default::default(),
             memory_stats,
             totals,
             gate,
@@ -120,17 +123,28 @@ impl Agent {
                     self.totals.lock().update();
                     self.expire_marks();
                     BACKGROUND.retry();
+                    self.start_resumes();
                 }
             }
         }
     }
 
-    /// Resumes the copies that recovery left [`CopyState::Resuming`], each on its own thread,
-    /// since a VMM may not answer.
+    /// Resumes the copies that recovery left [`CopyState::Resuming`], and waits a moment for them.
     pub async fn resume_resolved(self: &Arc<Self>) {
-        let entries = self.host.lock().inventory.entries.clone();
-        let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
-        let resumes = released.map(|(vm, Entry { epoch, .. })| {
+        let resumes = futures_util::future::join_all(self.start_resumes());
+        _ = tokio::time::timeout(RESUME_TIMEOUT, resumes).await;
+    }
+
+    /// Resumes the copies that are [`CopyState::Resuming`], each on its own thread, since a VMM may not
+    /// answer. One that fails stays so, and the next call tries again.
+    fn start_resumes(self: &Arc<Self>) -> Vec<oneshot::Receiver<()>> {
+        let mut released = Vec::from_iter(
+            (self.host.lock().inventory.entries.iter())
+                .filter(|(_, entry)| entry.state == CopyState::Resuming)
+                .map(|(vm, entry)| (vm.clone(), entry.epoch)),
+        );
+        released.retain(|(vm, _)| self.resuming.lock().insert(vm.clone()));
+        let resumes = released.into_iter().map(|(vm, epoch)| {
             let (agent, (done, is_done)) = (self.clone(), oneshot::channel());
             BACKGROUND.run("resume", move || {
                 if let Err(error) =
@@ -138,11 +152,12 @@ impl Agent {
                 {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
+                agent.resuming.lock().remove(&vm);
                 _ = done.send(());
             });
             is_done
         });
-        _ = tokio::time::timeout(RESUME_TIMEOUT, futures_util::future::join_all(resumes)).await;
+        resumes.collect()
     }
 
     /// Frees the VMMs' old output for as long as the agent exists.
@@ -394,6 +409,14 @@ impl Agent {
         let moving = self.find(id).ok_or_else(unknown)?;
         order(&*moving)?;
         Ok(moving.migration())
+    }
+
+    /// See [`decant_engine::Move::stop_waiting`].
+    pub fn stop_waiting(&self, id: MigrationId) -> Result<Migration, Problem> {
+        self.steer(id, |_| {
+            self.engine.moves().iter().filter(|it| it.id() == id).for_each(|it| it.stop_waiting());
+            Ok(())
+        })
     }
 
     /// Adds to an internal error which of the agent's directories are full. The error itself may come

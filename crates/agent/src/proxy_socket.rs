@@ -23,6 +23,9 @@ use crate::peers::Peers;
 
 const STAYED: &str = "the guest has stayed on the source";
 
+const OLD_PROXY: &str = "this host's proxy is of an earlier release, and would leave the move to \
+                         libvirt with its disks unproven; run `systemctl restart decant-proxy`";
+
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Call it only with `state_dir` locked, since it replaces the last agent's socket.
@@ -131,6 +134,9 @@ fn answer(
             Ok(()) => id,
             Err(error) => {
                 let outcome = match error {
+                    StartError::Declined(problem) if !order.asks_for_escort => {
+                        Outcome::Failed(format!("{problem}; {OLD_PROXY}; {STAYED}"))
+                    }
                     StartError::Declined(problem) => Outcome::Declined(problem.message),
                     StartError::Failed(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
                 };

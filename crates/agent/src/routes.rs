@@ -66,6 +66,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::TIDY, tidy)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
+        .on(route::STOP_WAITING, stop_waiting)
         .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
         .on(METRICS, move |caller, agent| scrape(caller, agent, identity.clone()))
         .with_state(agent);
@@ -368,6 +369,10 @@ async fn tidy(
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
     access.run(move |agent| agent.steer(id, |it| it.cancel())).await
+}
+
+async fn stop_waiting(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+    access.run(move |agent| agent.stop_waiting(id)).await
 }
 
 async fn postcopy(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {

@@ -1,5 +1,6 @@
 //! The agent through its API, as a process that can be killed.
 
+mod committed;
 mod guard;
 mod hostile;
 mod life;

@@ -62,6 +62,10 @@ pub struct Order {
     pub needs_tls: bool,
     /// A limit in bytes a second.
     pub bandwidth: Option<u64>,
+    /// Whether the proxy follows [`Outcome::Declined`] with [`Request::Escort`]. That of an earlier
+    /// release passes the call straight to libvirt.
+    #[serde(default)]
+    pub asks_for_escort: bool,
 }
 
 /// A migration that the engine does not serve.

@@ -78,6 +78,10 @@ impl Host {
         })
     }
 
+    pub fn port(&self) -> u16 {
+        self.listener.local_addr().expect("it is bound").port()
+    }
+
     pub fn check(&self, attempt: &Attempt) -> Result<(), Error> {
         if !(1..=Parameters::MAX_STREAMS).contains(&attempt.parameters.streams) {
             return Err(Error::Streams(attempt.parameters.streams));
@@ -86,6 +90,13 @@ impl Host {
             return Err(Error::Duplicate(attempt.id));
         }
         Ok(())
+    }
+
+    /// What to say in a handshake. An agent may have come back with other settings, and a refusal
+    /// after the commit would kill the VM.
+    pub fn format_for(&self, this: &Move) -> Format {
+        let format = self.format.clone();
+        if this.has_begun_handover() { format.with_any_zero_pages() } else { format }
     }
 
     /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then

@@ -35,6 +35,9 @@ pub trait Cancel: Send + Sync {
 
     /// Fails the attempt for `cause`, unless it is committed.
     fn abandon(&self, cause: Cause);
+
+    /// See [`Move::stop_waiting`].
+    fn stop_waiting(&self) {}
 }
 
 /// A handle on one attempt, in or out.
@@ -94,6 +97,12 @@ impl Move {
     pub fn abandon(&self, why: &str) {
         let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
         machine.inspect(|machine| machine.abandon(Cause::Host(why.into())));
+    }
+
+    /// Has a committed source hold its copy now, as it does at the postcopy timeout.
+    pub fn stop_waiting(&self) {
+        let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
+        machine.inspect(|machine| machine.stop_waiting());
     }
 
     /// Asks the source to switch over now, even if postcopy was forbidden.
@@ -372,6 +381,12 @@ impl Move {
     pub(crate) fn is_awaited(&self) -> bool {
         let state = self.0.state.lock();
         matches!(state.step, Step::Destination(_)) && !state.record.acknowledged
+    }
+
+    /// The port that its source dials, unless that has heard the outcome.
+    pub(crate) fn awaited_port(&self) -> Option<u16> {
+        let record = &self.0.state.lock().record;
+        record.port.filter(|_| !record.acknowledged)
     }
 
     /// Whether the engine has nothing more to do.

@@ -25,6 +25,9 @@ pub struct Record {
     pub attempt: Attempt,
     /// Where the destination takes streams, if this host is the source.
     pub address: Option<SocketAddr>,
+    /// Where this host took streams when the attempt began, if it is the destination.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub port: Option<u16>,
     /// The RAM file of this host's copy of the guest. It exists for as long as the attempt goes on.
     pub ram: Option<PathBuf>,
     /// The names and sizes of the guest's RAM regions (QEMU's RAM blocks). Empty if its RAM is one
@@ -57,6 +60,7 @@ impl Record {
         Self {
             attempt,
             address,
+            port: None,
             ram: None,
             regions: Vec::new(),
             migration,

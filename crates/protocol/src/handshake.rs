@@ -32,6 +32,15 @@ pub enum ZeroPages {
     Literal,
 }
 
+impl ZeroPages {
+    fn feature(self) -> &'static str {
+        match self {
+            Self::Markers => "zero-markers",
+            Self::Literal => "zero-literal",
+        }
+    }
+}
+
 /// The protocol versions and features that one host supports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format {
@@ -54,14 +63,10 @@ pub struct Format {
 impl Format {
     /// This release's format.
     pub fn ours(zero_pages: ZeroPages) -> Self {
-        let zero_pages = match zero_pages {
-            ZeroPages::Markers => "zero-markers",
-            ZeroPages::Literal => "zero-literal",
-        };
         Self {
             versions: VERSIONS.into(),
             page_bytes: narrow(PAGE_BYTES),
-            requires: ["crc32c", zero_pages].map(String::from).into(),
+            requires: ["crc32c", zero_pages.feature()].map(String::from).into(),
             offers: [
                 message::JOINT_ANSWERS,
                 message::FAILOVER,
@@ -81,6 +86,15 @@ impl Format {
     /// The same, but it offers no codec, so neither host compresses.
     pub fn without_compression(mut self) -> Self {
         self.offers.retain(|offer| Codec::ALL.iter().all(|codec| codec.feature() != offer));
+        self
+    }
+
+    /// The same, but it agrees with either [`ZeroPages`]. Every release can receive both.
+    pub fn with_any_zero_pages(mut self) -> Self {
+        for feature in [ZeroPages::Markers, ZeroPages::Literal].map(ZeroPages::feature) {
+            self.requires.remove(feature);
+            self.offers.insert(feature.into());
+        }
         self
     }
 

@@ -28,7 +28,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +96,12 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
             std::thread::sleep(RETRY_INTERVAL);
         }
     }
+}
+
+/// A path to the program of the proxy that listens on `socket`, even if an upgrade has unlinked that.
+pub fn program_behind(socket: &Path) -> io::Result<PathBuf> {
+    let pid = getsockopt(&UnixStream::connect(socket)?, PeerCredentials)?.pid();
+    Ok(format!("/proc/{pid}/exe").into())
 }
 
 /// The agent's side of [`decant_api::proxy::Request::StandBy`]. `agent` is its own socket. Returns

@@ -81,6 +81,7 @@ async fn a_hosts_certificate_gives_no_command_and_reads_nothing() {
             refusal(api.outgoing(&outgoing).await),
             refusal(api.cancel(id).await),
             refusal(api.postcopy(id).await),
+            refusal(api.stop_waiting(id).await),
         ];
         assert_eq!(refusals, [ProblemKind::Forbidden; _]);
     }

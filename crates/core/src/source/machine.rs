@@ -248,6 +248,14 @@ impl Source {
         self.handover.cancel().map(|()| self.advance(now))
     }
 
+    /// Lets the postcopy timeout expire now, since the destination is known to be gone for good.
+    pub fn stop_waiting(&mut self, now: Instant) {
+        if self.handover.step() == Step::Committed {
+            let error = self.connection_error.clone().map(Box::new);
+            self.handle(Input::IdleTimeout(Cause::Silent(self.idle.idle(), error)), now);
+        }
+    }
+
     /// The migration has its turn on the link, and precopy's first round has begun.
     pub fn on_dequeued(&mut self, now: Instant) {
         self.precopy = Precopy::Copying;

@@ -1,5 +1,6 @@
 //! The checks of this machine's libvirt, and how each of its domains would be moved.
 
+use std::fs;
 use std::path::Path;
 
 use decant_api::MigrationEngine;
@@ -11,6 +12,7 @@ use crate::show;
 pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
     findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
+    findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
     match Survey::open(libvirt).and_then(|mut survey| survey.scan(|_| false)) {
         Ok(found) => {
             findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
@@ -31,6 +33,23 @@ fn engine(libvirt: &Libvirt) -> Outcome {
         Ok(()) => ok("decant's engine can move domains in and out"),
         Err(cause) if libvirt.inject || libvirt.fallback_uri.is_none() => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
+    }
+}
+
+/// The package leaves the proxy running, and one of an earlier release has no move by libvirt checked.
+fn proxy(socket: &Path) -> Outcome {
+    let is_current = decant_proxy::program_behind(socket)
+        .and_then(|program| Ok(fs::read(program)? == fs::read("/proc/self/exe")?));
+    let socket = socket.display();
+    match is_current {
+        Ok(true) => ok(format!("this program listens on {socket}")),
+        Ok(false) => failed(
+            "the proxy runs another program than this, as after an upgrade, and may move a guest \
+             onto a wrong disk; run `systemctl restart decant-proxy` when no migration is open",
+        ),
+        Err(error) => warning(format!(
+            "cannot tell what listens on {socket}: {error}; see `systemctl status decant-proxy`"
+        )),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accepts migration connections, authenticates them, and passes each to its migration.
 
-use std::net::{IpAddr, Shutdown, TcpStream};
+use std::net::{IpAddr, Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
@@ -42,14 +42,12 @@ impl Drop for Slot {
     }
 }
 
-pub fn listen(host: &Arc<Host>, arrivals: &Arrivals) {
+pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals) {
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
     loop {
-        let accepted = host
-            .listener
-            .accept()
-            .and_then(|(socket, from)| Ok((socket.try_clone()?, socket, from)));
+        let accepted =
+            listener.accept().and_then(|(socket, from)| Ok((socket.try_clone()?, socket, from)));
         let Ok((handle, socket, from)) = accepted else {
             // Most likely the process is out of descriptors. Handshakes that time out will free
             // some.
@@ -127,7 +125,7 @@ fn welcome(
     slot.pending.lock().authenticated(slot.from, &Principal::Host(this.attempt().source.clone()));
     host.close_if_revoked(&connection, &this);
     let arrival = arrivals.lock().get(&this.id()).cloned();
-    let accept = Reply::Ok(host.format.clone());
+    let accept = Reply::Ok(host.format_for(&this));
     match arrival {
         Some(arrival) => match Incoming::join(arrival, &host.link, hello, &connection.sender) {
             Ok(incoming) => {
@@ -168,7 +166,7 @@ fn identify(
         return Err(Refusal::Unknown);
     }
     let (ticket, proof) = connection.expect_ticket(hello, &attempt.ticket);
-    hello.check(&ticket, this.pages(), &this.regions(), &host.format)?;
+    hello.check(&ticket, this.pages(), &this.regions(), &host.format_for(&this))?;
     Ok((this, proof))
 }
 

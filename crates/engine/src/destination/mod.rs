@@ -51,6 +51,7 @@ pub fn start(
     let stage = Stage::fresh(GuestMemory::create(&guest)?);
     let machine = Arc::new(Machine::new(Destination::new(attempt.parameters, Instant::now())));
     let record = Record::new(attempt, None, stage.all().bytes().len() as u64);
+    let record = Record { port: Some(host.port()), ..record };
     let step = recovery::Step::Destination(Step::Receiving);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine))?;
     this.mark(Milestone::Started);

@@ -122,6 +122,11 @@ impl Cancel for Machine {
         Ok(())
     }
 
+    fn stop_waiting(&self) {
+        self.lock().source.stop_waiting(Instant::now());
+        self.poller.wake();
+    }
+
     fn abandon(&self, cause: decant_core::Cause) {
         let source = &mut self.lock().source;
         if !source.status().is_committed {

@@ -117,7 +117,7 @@ impl Dialer {
         session: u64,
         lane: Lane,
     ) -> Result<(Connection, BTreeSet<String>, bool), Error> {
-        let (attempt, format) = (self.this.attempt(), &self.host.format);
+        let (attempt, format) = (self.this.attempt(), self.host.format_for(&self.this));
         let hello = Hello {
             format: format.clone(),
             ticket: attempt.ticket.clone(),

@@ -38,6 +38,7 @@ impl Leader {
                     Repair::RefuseStarts(true) => agent.refuse_starts().await,
                     Repair::RefuseStarts(false) => agent.allow_starts().await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
+                    Repair::StopWaiting(id) => agent.stop_waiting(*id).await.map(drop),
                     Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });
                 let error = outcome.await.err();

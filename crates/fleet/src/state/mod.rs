@@ -337,14 +337,18 @@ impl Fleet {
             self.moves.settle(is_reachable, &mut self.changes);
             // A host that reports in this term, and is not busy, has had its last command from any
             // earlier one. If neither has lost its records since, each would list a move that began.
-            let is_unsent = |MoveOrder { hosts, boots, source_epoch, summary, .. }: &MoveOrder| {
+            let is_unsent = |order: &MoveOrder, is_overtaken| {
+                let MoveOrder { hosts, boots, source_epoch, summary, .. } = order;
                 let idle = |side: usize| {
                     let host = self.hosts.get(&hosts[side]).filter(|host| host.reachable)?;
                     let report = host.report.as_ref()?;
                     (report.boot_id == boots[side] && report.watermark.busy == 0).then_some(host)
                 };
-                let copy = idle(1).and(idle(0)).and_then(|source| source.live_copy(&summary.vm));
-                copy.is_some_and(|it| (it.state, it.epoch) == (VmState::Running, *source_epoch))
+                let is_unmoved =
+                    |it: &Vm| (it.state, it.epoch) == (VmState::Running, *source_epoch);
+                idle(1).and(idle(0)).is_some_and(|source| {
+                    is_overtaken || source.live_copy(&summary.vm).is_some_and(is_unmoved)
+                })
             };
             self.moves.settle_unsent(is_unsent, &mut self.changes);
         }

@@ -291,6 +291,13 @@ impl MoveRecord {
         matches!(phase, Some(Phase::Setup | Phase::Queued | Phase::Active))
     }
 
+    /// Whether the source says that it has committed, and waits for its destination with no timeout.
+    pub fn waits_for_ever(&self) -> bool {
+        self.source.as_ref().is_some_and(|view| {
+            view.phase == Phase::PostcopyPaused && view.parameters.postcopy_timeout_ms.is_none()
+        })
+    }
+
     pub fn involves(&self, host: &str) -> bool {
         host == self.attempt.source || host == self.attempt.destination
     }
@@ -395,6 +402,8 @@ pub(super) struct MoveRecords {
     inherited: BTreeMap<MigrationId, Outcome>,
     /// See [`Intent::orders`](super::Intent::orders).
     orders: BTreeMap<MigrationId, MoveOrder>,
+    /// The `inherited` orders that had not begun when this controller ordered their VM's next move.
+    overtaken: BTreeSet<MigrationId>,
     /// The `inherited` attempts that may yet be reported, by a host that has not reported so far.
     expected: BTreeSet<MigrationId>,
     retired: VecDeque<MigrationId>,
@@ -424,14 +433,24 @@ impl MoveRecords {
     /// Notes a move that this controller orders, and queues the order for the store.
     pub fn order(&mut self, attempt: &Migration, order: MoveOrder, changes: &mut Changes) {
         changes.record(Change::Order(attempt.id, Some(order.clone())));
+        let copy = |it: &MoveOrder| (it.summary.vm.clone(), it.hosts[0].clone(), it.source_epoch);
+        let earlier = self.orders.iter().filter(|(id, _)| self.inherited.contains_key(id));
+        self.overtaken.extend(earlier.filter(|it| copy(it.1) == copy(&order)).map(|it| *it.0));
         let record = self.entry(attempt);
         (record.ordered, record.ordering) = (true, true);
         self.orders.insert(attempt.id, order);
     }
 
-    /// Gives a final outcome to each move of an earlier controller that never began.
-    pub fn settle_unsent(&mut self, is_unsent: impl Fn(&MoveOrder) -> bool, changes: &mut Changes) {
-        let is_unsent = |id: &_, order: &mut _| self.inherited.contains_key(id) && is_unsent(order);
+    /// Gives a final outcome to each move of an earlier controller that never began. `is_unsent` is
+    /// also told whether the move has been overtaken.
+    pub fn settle_unsent(
+        &mut self,
+        is_unsent: impl Fn(&MoveOrder, bool) -> bool,
+        changes: &mut Changes,
+    ) {
+        let is_unsent = |id: &_, order: &mut _| {
+            self.inherited.contains_key(id) && is_unsent(order, self.overtaken.contains(id))
+        };
         for (id, order) in self.orders.extract_if(.., is_unsent).collect::<Vec<_>>() {
             let why = "its controller lost the lead before it began";
             let outcome = order.failed(FailureKind::Cancelled, VmOutcome::Stayed, why);

@@ -17,6 +17,8 @@ const MAX_REPAIRS: usize = 32;
 pub enum Repair {
     /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
     Cancel(MigrationId),
+    /// Tell a source with no postcopy timeout that its destination has been removed.
+    StopWaiting(MigrationId),
     /// Resolve this VM's held copy, or remove a dead one.
     Resolve(String, Resolve),
     /// Tell a source whose QEMU ended in a domain's move what became of the VM.
@@ -39,6 +41,9 @@ impl Fleet {
         let redirected = (self.moves.open())
             .filter(|it| it.redirected && it.is_in_precopy() || it.is_unattended())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
+        let waiting = (self.moves.open())
+            .filter(|it| it.waits_for_ever() && !self.hosts.contains_key(&it.attempt.destination))
+            .map(|it| (&it.attempt.source, Repair::StopWaiting(it.attempt.id)));
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,
@@ -70,9 +75,8 @@ impl Fleet {
             }
         }
         let mut orders = Vec::new();
-        for (host, repair) in
-            orphans.chain(redirected).chain(held).chain(untidy).chain(asked).chain(locks)
-        {
+        let unfinished = orphans.chain(redirected).chain(waiting);
+        for (host, repair) in unfinished.chain(held).chain(untidy).chain(asked).chain(locks) {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;

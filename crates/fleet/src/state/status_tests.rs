@@ -385,6 +385,38 @@ fn a_move_that_its_controller_never_sent_has_stayed_once_both_hosts_vouch_for_th
 }
 
 #[test]
+fn c22_a_source_with_no_postcopy_timeout_is_told_that_its_destination_was_removed() {
+    let (mut script, attempt) = Script::draining();
+    let mut view = going(&attempt, Phase::PostcopyPaused);
+    view.parameters.postcopy_timeout_ms = None;
+    script.says("a", Some((VmState::Leaving, 2)), Some(view));
+    script.fleet.handle_unreachable("b", "switched off");
+    assert_eq!(script.step(), []);
+    script.fleet.remove_host("b").unwrap();
+    let repair = Repair::StopWaiting(attempt.id);
+    assert_eq!(script.step(), [Order::Repair { host: "a".into(), repair }]);
+}
+
+#[test]
+fn m29_a_move_that_was_never_sent_has_stayed_though_its_vm_moves_before_both_hosts_are_idle() {
+    let mut script = Script::new();
+    script.drain("a");
+    let unsent = script.expect_move();
+    let mut script = script.with_a_new_controller();
+    let mut busy = script.report("b", None, None);
+    busy.watermark.busy = 1;
+    script.fleet.handle_report(busy);
+    script.says("a", Some((Running, 1)), None);
+    let next = script.expect_move();
+    script.says("a", None, Some(going(&next, Phase::Completed)));
+    assert_eq!(failure(&script, &unsent).unwrap().vm_outcome, VmOutcome::InDoubt);
+    let idle =
+        script.report("b", Some((Running, next.epoch)), Some(going(&next, Phase::Completed)));
+    script.fleet.handle_report(idle);
+    assert_eq!(failure(&script, &unsent).unwrap().vm_outcome, VmOutcome::Stayed);
+}
+
+#[test]
 fn a_move_whose_hosts_were_silent_at_first_gets_its_true_outcome() {
     let (script, attempt) = Script::draining();
     let mut script = script.with_a_new_controller();

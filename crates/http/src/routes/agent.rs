@@ -115,6 +115,10 @@ routes! {
     CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
     /// End precopy now
     POSTCOPY = POST "/v2/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
+    /// Stop waiting for a destination that has been removed
+    /// A source that has committed holds its copy, as at the postcopy timeout.
+    STOP_WAITING = POST "/v2/migrations/{id}/stop-waiting",
+        fn stop_waiting(id: MigrationId) gives Migration;
 
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;

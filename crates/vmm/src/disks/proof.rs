@@ -96,7 +96,7 @@ impl Marks {
         };
         Ok(match marker {
             Some(marker) => {
-                let lock = can_grow.then(lock).flatten();
+                let lock = (can_grow || is_on_overlay(storage, &stat)?).then(lock).flatten();
                 let grows_on_fuse = can_grow && is_on_fuse(storage, &stat)?;
                 Expected::Marked { name: name_of(&real), marker, lock, bytes, grows_on_fuse }
             }
@@ -362,6 +362,15 @@ fn compare(
     if !is_proven {
         return Ok(Some(other.into()));
     }
+    // A marker shows through from a lower layer. A lock shows only within one overlay.
+    if let Expected::Marked { lock, .. } = expected
+        && is_on_overlay(storage, &stat)?
+        && !sees(storage, file, *lock)
+    {
+        let overlay = "is on an overlay here, which would keep the VM's writes from the shared \
+                       storage; mount that storage by itself";
+        return Ok(Some(overlay.into()));
+    }
     match *expected {
         Expected::Marked { bytes: Some(bytes), .. }
         | Expected::Unmarked { bytes: Some(bytes), .. } => {
@@ -414,6 +423,10 @@ pub(crate) fn can_grow_on_fuse(storage: &Storage, file: Handle, image: &Stat) ->
 
 fn is_on_fuse(storage: &Storage, image: &Stat) -> io::Result<bool> {
     Ok(storage.file_system(image)?.is_some_and(|it| it.starts_with("fuse") || it == "virtiofs"))
+}
+
+fn is_on_overlay(storage: &Storage, image: &Stat) -> io::Result<bool> {
+    Ok(matches!(storage.file_system(image)?.as_deref(), Some("overlay" | "fuse.fuse-overlayfs")))
 }
 
 fn head(storage: &Storage, file: Handle) -> io::Result<Vec<u8>> {

@@ -167,6 +167,20 @@ fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
 }
 
 #[test]
+fn c22_a_source_that_would_wait_for_ever_is_in_doubt_once_it_is_told_to_stop() {
+    let parameters = Parameters { postcopy_timeout_ms: None, ..Parameters::default() };
+    let mut rig = Rig::in_precopy(parameters, true);
+    rig.source.stop_waiting(rig.now);
+    rig.pause();
+    rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
+    rig.cut();
+    rig.run(100_000);
+    assert_eq!(rig.outcome(), None);
+    rig.source.stop_waiting(rig.now);
+    assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
+}
+
+#[test]
 fn a_committed_source_knocks_each_second_while_its_handshake_is_stuck() {
     let start = Instant::now();
     let mut source = Source::recover(Parameters::default(), 1, Step::Committed, true, start);
@@ -298,6 +312,28 @@ fn a_load_whose_pages_get_stuck_on_every_connection_ends_with_the_time_for_a_fai
     (rig.narrow, rig.drops_large) = (Some(StreamId(u32::MAX)), true);
     let pause_ms = 20 + rig.wait_for_a_load_whose_answers_get_stuck();
     assert!(pause_ms < 1600, "paused for {pause_ms} ms");
+}
+
+/// The device state has crossed, and only one bulk stream passes large packets. The load touches a missing
+/// page, whose answer blocks the urgent connection, and after `fetch_ms` the control connection.
+fn load_with_one_stream_left(fetch_ms: u64) -> Option<VmOutcome> {
+    const WIDE: StreamId = StreamId(2);
+    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    rig.pause();
+    rig.run(20);
+    (rig.narrow, rig.drops_large) = (Some(WIDE), true);
+    rig.run(fetch_ms);
+    rig.dead.push(CONTROL);
+    rig.run(3000);
+    assert!(rig.outcome().is_some() || rig.source.pool().unwrap().control() == WIDE);
+    rig.outcome()
+}
+
+#[test]
+#[should_panic(expected = "a connection worked")]
+fn known_issue_c23_a_load_that_needs_a_page_late_finds_the_one_connection_that_works() {
+    assert_eq!(load_with_one_stream_left(500), None);
+    assert_eq!(load_with_one_stream_left(1100), None, "a connection worked");
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# H28. An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move
+
+**Showed.** After `agent.toml` was edited, an agent died past the commit. The next never had a session with its peer again, so a guest that lacked pages would die at the postcopy timeout.
+
+**Found by** a tester of the state machines, who read the handshake; a developer reproduced it.
+
+**Cause.** Each handshake required the present `zero_pages` of both hosts to be the same. And the source goes on dialling the port that it was first given.
+
+**Fix.** Once the handover has begun, a host offers both ways to send zero pages and requires neither: every release can receive both.
+A destination records its port, and the next agent listens there too while a source has yet to hear an outcome.
+
+**Cost.** A new optional key in the engine's record, `port`. The old port then stays open until the agent's next restart.
+A change of the address in `listen` is not followed, and neither is a port that an earlier release took the move on.
+
+**Test.** `h28_…` in `agent/tests/committed`.

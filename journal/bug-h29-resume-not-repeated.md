@@ -1,0 +1,14 @@
+# H29. A held copy whose resume failed once stayed `held`
+
+**Showed.** A VMM did not answer in time for `vm resolve --resume`. The copy was then listed as "resolved, and is resuming" until the command was repeated or the agent restarted, whether or not its guest ran.
+A copy that a new agent resumes because the record of its move is lost goes the same way.
+
+**Found by** a tester of the state machines, who read the agent; a developer reproduced it.
+
+**Cause.** Only the command, and the agent's start, tried to resume.
+
+**Fix.** The agent tries again each second, with one thread for each such copy.
+
+**Cost.** A guest can resume after `vm resolve --resume` has failed, as it could at the agent's next start.
+
+**Test.** `h29_…` in `agent/tests/committed`.

@@ -1,0 +1,14 @@
+# L35. An overlay on the destination passed for the shared storage beneath it
+
+**Showed.** The destination had the shared storage as the lower layer of an overlayfs. The move completed, and opening the disk copied it up, so the guest's writes went to a file that no other host saw.
+
+**Found by** a tester of the state machines, who read the proof; a developer reproduced it.
+
+**Cause.** The source's marker shows through from a lower layer.
+
+**Fix.** On an overlay, the destination must also see the source's lock, which shows only within one overlay. The source takes that lock if its own image is on one.
+The proof is the same for domains, but only decant's own QEMU was tried. `fuse-overlayfs` is known by its name, and was not tried. Other union file systems are not known.
+
+**Cost.** One more look at the mount table for each image. An image that is only read is refused on such an overlay too.
+
+**Test.** `host/overlay-on-destination.sh`; with `both`, two agents share one overlay, and the guest must move.
