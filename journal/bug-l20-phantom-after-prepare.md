@@ -47,6 +47,8 @@ That costs five more `fsync`s once the guest runs, and an optional field in the 
 But such a define is written into the draft that the agent keeps a link to. So if that link has another's text after the agent's define, and the definition is still the agent's, it defines that text again. That costs one read.
 Still open: the link keeps only the first writing, so of two defines by hand in that moment the earlier stays (`by-hand twice`). And an agent that dies between its two defines puts nothing back: the next could not tell its XML from an operator's edit of it.
 
+**A tester** of the fix saw `by-hand` fail without it and pass with it, and an undisturbed domain arrive transient. A define and an undefine by hand, both in that moment, leave the domain defined, as they did before.
+
 **Second reader, of the mark and the link.** Two faults, both mended.
 - The agent replaced any draft with its own empty one. With libvirtd's rename delayed by `strace`, an operator's define succeeded and left an empty file. The agent now leaves a draft alone, and does without its own define (`l20_the_draft_of_…`).
 - An agent that died with the lock left it there if the definition was gone by then, or had to stay. The name could not be defined until the next agent started. `cut-short late`, `autostart` and `restarted` failed before. The last two also fail without the checks of autostart and of the QEMU.

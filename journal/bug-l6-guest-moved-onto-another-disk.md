@@ -47,6 +47,10 @@ That costs a helper process during the move, and in the pause the start of anoth
 **Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`). Nor is anything held for a move that the proxy leaves to libvirt.
 And where QEMU takes its disks over only as it resumes, one call to libvirt lies between the check and the open: by reading, under an older libvirt or QEMU, or in the fallback if an image has grown.
 
+**A tester** of the fix found that it freezes a healthy guest in the fallback, where the source's copy is gone by then (`libvirt/healthy-but-held.sh`): if its ISO is `replaced` or `removed` in precopy or `ejected` just before, or a `hook` points its disk at another mount of the same storage. All four moved before the fix; the engine gives the guest back if its ISO is replaced.
+After the advised `managedsave`, the move reads `lost` though the guest runs, and its autostart is gone; a transient domain cannot be saved so at all. Storage that stalls just after Finish now adds its stall to the pause (5 s of 5; one of 20 s failed the move). Otherwise the pause was as long as before, and a lack of descriptors did no harm.
+`mount-changes.sh` is as strict as it was, but `restarted` failed its set-up if the move was slow, since the controller cancelled it. The controller is now frozen meanwhile.
+
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
 That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.

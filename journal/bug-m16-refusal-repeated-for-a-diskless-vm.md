@@ -17,3 +17,5 @@ An old controller still repeats those two. They need hosts that disagree about o
 
 **Test.** `host/m16-diskless.sh`, since only the old controller itself shows the first, and `m16_only_a_refusal_of_the_hosts_formats_binds_other_vms`. Both failed before.
 `one_hosts_refusal_does_not_rule_out_…` now gives its refusal the real words, or it would no longer reach the code that it tests.
+
+**A tester** of the fix drained such a host under the old controller: the VM with no disk moved, and the other stayed. Both earlier releases have the words that the controller looks for, and the changed test asserts what it did.

@@ -81,4 +81,6 @@ Only the caller's answer goes by this. What decides a copy's fate still takes th
 **Still open** if libvirt's own line never reaches the log, as when its disk is full (`known_issue_x6_…`). With `stdio_handler = "file"` QEMU has the file itself, and can bring that about.
 The log is then the very same as after a success, so no reading of it can do better.
 
+**A tester** of the fix also killed libvirtd along with the forging guest, and the caller heard of no success. Real successes with a lost reply were still reported (`forgotten`, `unreachable`). A rotation of the log was only read.
+
 **Second reader, of dropping the spare.** Saw its test fail without that. By reading, a spare is made only once its move has completed, so no move under way is forgotten.

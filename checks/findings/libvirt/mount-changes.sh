@@ -4,7 +4,7 @@
 #   (none)    just before a pauses the guest
 #   prepare   between the proof and Prepare, and the mount is gone again by the pause. The disk is read-only, so QEMU opens it only once
 #   fallback  in libvirt's own migration. The guest must stay paused, and be saved and started as the error says
-#   restarted the same, but b's agent is down from then until Finish
+#   restarted the same, but b's agent is down from then until Finish. The controller is frozen meanwhile, or it would cancel a slow move
 #   resume    just as b's agent has libvirt resume the guest
 #   finish    just before Finish, and the mount is gone again before the agent's next call
 . "$(dirname "$0")/lib/hosts.sh"
@@ -24,13 +24,13 @@ case $1 in
     "") echo "34: $change" >"$W/a.steps" ;;
     prepare) printf '%s\n' "302: $change" "34: $on_b umount -nl $file" >"$W/a.steps" ;;
     fallback) echo "305: $change" >"$W/a.steps" ;;
-    restarted) echo "305: kill -9 ${AGENT[b]}; $change" >"$W/a.steps" ;;
+    restarted) echo "305: kill -STOP $CONTROLLER; kill -9 ${AGENT[b]}; $change" >"$W/a.steps" ;;
     finish) printf '%s\n' "306: $change" "212: $on_b umount -nl $file" >"$W/b.steps" ;;
     resume) echo "28: $change" >"$W/b.steps" ;;
 esac
 if [[ $1 = fallback || $1 = restarted ]]; then
     decant vm migrate web --to b --no-wait || fail "the order"
-    [ "$1" = fallback ] || { await 120 test -e "$W/changed" && await 120 eval '! v a list | grep web' && start_agent b; } || fail "it has not left"
+    [ "$1" = fallback ] || { await 120 test -e "$W/changed" && await 120 eval '! v a list | grep web' && start_agent b && kill -CONT $CONTROLLER; } || fail "it has not left"
     await 120 eval 'runs b web || decant --json migration list | grep -q "has changed since it was proven"' || fail "it has not arrived"
     runs b web || { on b umount -nl $file && v b managedsave web && v b start web && { runs b web || v b resume web; } && await 120 runs b web; } || bug "it does not run again"
 else
