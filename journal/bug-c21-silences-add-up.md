@@ -15,3 +15,5 @@ that half of it is now `known_issue_k25_agents_that_each_live_briefly_…`. The 
 **The simulator's judge excused it,** since it counted the agent's absence as silence, which joined the two. It now forgets a silence when an agent comes back after over 2 s. It then found this bug in 2 of 300,000 runs.
 
 **Test.** `c21_…` in the destination's machine, the engine and the simulator's seeds.
+
+**A tester** of the fix reran `outsider/two-cuts-add-up.py` and `libvirt/k25-full-state-dir.sh`, which passed, and read the changed tests. The simulator's judge excuses less than it did, and only the half that Cost names is no longer demanded.

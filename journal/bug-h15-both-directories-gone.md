@@ -17,3 +17,6 @@ Several agents share a kernel in every test, so another's VMM must never count, 
 
 **Still open.** The VM is missed if both directories are changed at the first start after an upgrade, or if the host's `name`, network namespace or loopback address changes with them. Nothing then tells it from the VM of another agent that is down:
 `known_issue_h15_…`. Change the directories of an empty host only.
+
+**A tester** of the fix killed agents 468 times amid boots, moves and removals, in half of the runs with upgrades and rollbacks, and none refused to start. But the fix lets a stranger hold up the start: a session leader that waits for hung storage
+with its mmap lock held blocks the read of its map, and the agent serves no API until that storage is back (`host/h15-stuck-bystander.sh`, 3 of 3 runs, and not before the fix). That script holds up every agent that can see its process, so run it alone.

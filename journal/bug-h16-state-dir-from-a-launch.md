@@ -13,3 +13,5 @@ A live VMM that had lost both its entry and its RAM file was killed too, and no 
 A VM that an earlier release launched has no mark until an agent of this one has started.
 
 **Test.** `life::h16_…`. Both of those that end in `is_not_killed` fail without the fix.
+
+**A tester** of the fix reran its scripts and H9's, and [killed agents amid launches and removals](bug-h15-both-directories-gone.md). No mark that was left behind kept an agent from starting; the case under Cost was not hit.

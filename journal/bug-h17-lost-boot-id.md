@@ -14,3 +14,6 @@
 
 **Still open.** If `state_dir` is lost or changed while `memory_dir` is also changed or made anew, the ID is new: `known_issue_h17_…`. An ID made from the kernel's own would close that, and was not built.
 The lab and most scripts fake a reboot in just this way, on one kernel, so each would first have to fake the kernel's ID, as the outsider does.
+
+**A tester** of the fix found two more false reboots, each in 3 of 3 runs: `state_dir` is put back to a copy from before the last reboot, when the ID's copy is not consulted (`fleet/h17-boot-id-put-back.sh`),
+or is lost in the upgrade from a release that kept no copy (`fleet/h17-lost-in-upgrade.sh`). By reading, each faked reboot still gives a new ID, but for that of `host/held-after-outcome.sh`, which keeps its tmpfs.
