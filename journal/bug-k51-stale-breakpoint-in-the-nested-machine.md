@@ -12,3 +12,5 @@ With no decant near it, switching `kernel.sched_schedstats` on and off under thr
 **Cost.** Nothing of decant's. The kernel rewrites other, colder code while tests run, and could meet the same race there.
 
 **Test.** `k51_the_kernel_accounts_for_its_memory_before_a_test_makes_a_cgroup` checks that the rewriting is done by the time that a test starts.
+
+**A tester** of the fix ran the new test 4 times at a load of about 40, and it passed. That does not show that the oops is gone.

@@ -12,3 +12,5 @@ That covers a domain that started while its agent was down too. The record is un
 **Cost.** Such a rollout can be `blocked`.
 
 **Test.** `m17_a_host_that_may_have_vms_is_not_shown_as_patching`; `ops/old-store-says-patching.sh`.
+
+**A tester** of the fix rebooted whatever was `patching` through 44 handovers with restarts of the controller, and 43 with 7 restores too: none met a guest, and no host was doubted without a restore. While no agent at all answers, nothing shows that the store is old, and such a host is still `patching`.

@@ -11,3 +11,5 @@
 **Cost.** None. [E10](bug-e10-end-without-an-event.md) has what is left. A move that ended `in-doubt`, and gets its final outcome under a later leader, gives an event for each, as before.
 
 **Test.** `m18_an_end_is_not_told_again_…`; `outsider/end-told-twice.py`.
+
+**A tester** of the fix reran the script, which gave one event, and tried nothing more.

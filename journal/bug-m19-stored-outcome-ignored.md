@@ -13,3 +13,5 @@ After `stayed` it is resumed, but only if an operator could do that too: no othe
 **Cost.** None.
 
 **Test.** `m19_a_new_controller_resolves_a_held_copy_by_the_stored_outcome`; `host/held-after-outcome.sh`.
+
+**A tester** of the fix kept the destination silent under the new controller: after `stayed` the copy was held until that answered, and after `lost` it was discarded. On a source that was removed and added again, it is discarded if a new VM has its name, and resumed if that was destroyed too; its lock kept any other boot from its disk meanwhile.

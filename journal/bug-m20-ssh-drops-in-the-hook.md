@@ -11,3 +11,5 @@
 **Cost.** A hook whose ssh never connected needs `rollout done` too. A hook that turns 255 into another status is believed.
 
 **Test.** `m20_a_hook_whose_ssh_lost_its_connection_…`; `ops/ssh-drops-in-the-hook.sh`.
+
+**A tester** of the fix had a hook exit with 255, also while its controller was down, and restarted that: `uncordon`, `remove`, a new rollout and a move were refused until a reboot or `done`.

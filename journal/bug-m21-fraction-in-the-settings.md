@@ -11,3 +11,5 @@
 **Cost.** None that was measured. An earlier release's controller still changes such a number.
 
 **Test.** `m21_a_fraction_in_the_settings_is_the_same_after_a_hop`; `host/fraction-in-settings.sh`.
+
+**A tester** of the fix reran the script, whose 60 VMs all moved, and tried nothing more.

@@ -12,3 +12,5 @@ Its running VM was `failed`, and could be destroyed and booted again: two copies
 **Cost.** An optional field in a host's record, `had_vms_since_handover`, which earlier releases ignore.
 
 **Test.** `m22_a_host_that_had_vms_after_its_handover_is_not_taken_for_empty`; `ops/old-store-second-copy.sh`.
+
+**A tester** of the fix put the store back while that host was cut off, with the other one up, rebooted or cut off too: the VM was never `failed`, and could not be booted again. 150 s of rollouts with a hook and restores held too.

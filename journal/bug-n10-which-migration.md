@@ -12,3 +12,5 @@ And a request to move a VM with the key `to`, for `destination`, started a move 
 **Cost.** One more request to the controller. A client that sends stray keys there gets an error.
 
 **Test.** `n10_…` in `decant/src/commands/migration.rs`; `clients/namesake-cancel.sh` and `clients/latest-by-the-clock.sh`.
+
+**A tester** of the fix booted and moved VMs with the commands of c4d8218 and 1d217ea, which were not refused, and found one wrong choice that is new. Once its hosts have rebooted and the controller has restarted, the completed move of a destroyed namesake can have a higher epoch than a later move, and `watch` exits with 0 for it (`clients/namesake-of-old.sh`).
