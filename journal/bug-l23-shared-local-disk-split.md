@@ -12,3 +12,5 @@ Under the proxy, libvirt copies a shareable disk only if the caller names it, an
 **Cost.** Those domains block a drain, even if no second domain has the shareable disk just then.
 
 **Test.** `l23_…` in `crates/vmm/src/libvirt/disks.rs`, and `checks/findings/libvirt/shared-local-disk.sh`.
+
+**A tester** of the fix found that the script asserts all that its finder's did, and that a domain with a local disk of its own still moves there and back. The rest was only read: a sharer is known by its path, so not if it names the file by a link.

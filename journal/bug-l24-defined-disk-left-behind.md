@@ -15,3 +15,8 @@ The proxy does the same if the source's definition goes along; one that the call
 A caller of the proxy that is not peer to peer can have no such image proven: it is refused for a writable one, and the others are passed over.
 
 **Test.** `l24_…` in `crates/vmm/src/libvirt/disks.rs`. In `checks/findings`: `libvirt/defined-disk.sh`, `libvirt/defined-shared-disk.sh` and `proxy/defined-disk.py`.
+
+**A tester** of the fix moved domains by both engines after an eject, a change of medium and a detach without `--config`, and none was refused. The four regression cases passed 8 times each under load.
+
+**Still open,** as that tester found: with `virsh migrate --persistent --xml` and no `--persistent-xml`, the proxy takes the definition for the caller's, but the source's goes along.
+If the caller's XML has a disk at another path, only that is proven, and the next start opens the old one (`proxy/redirected-definition.py`). Where the move is left to libvirt, no image that only the definition names is proven then.

@@ -12,3 +12,5 @@ That holds for vhost-user, `type='dir'` and `type='nvme'`, and for a `<filesyste
 **Cost.** A new setting, without which domains with vhost-user disks no longer move. The lab sets it.
 
 **Test.** `l25_…` in `crates/vmm/src/libvirt`, and `checks/findings/libvirt/socket-disk.sh`.
+
+**A tester** of the fix found that the script asserts all that its finder's did; its control now vouches for the server, and must move. The rest was only read: a name that each host resolves to itself, and a pool's `mode='direct'` volume on a loopback portal, still pass for remote.

@@ -16,3 +16,11 @@ A path that leads to the file of another index is refused. The source checks as 
 All that QEMU tells of a node's own descriptor is its allocated size, which is the same for two disks that are alike, as in the script, and for any two devices. Changing it to tell them apart would write to a customer's image.
 
 **Test.** `l26_…` in `crates/vmm`, and `swapped-disks.sh` in `checks/findings/host` and `libvirt`. With `unseen`, the latter is expected to fail.
+
+**A tester** of the fix found nothing refused in vain: by both engines after hot-plug, restarts of the agent and libvirtd, snapshots, commit, pull, a managed save and a new start on swapped files; nor for decant's own QEMUs with a backing chain, also from 1d217ea. `restart` and `unseen` gave the same verdict 8 times each under load.
+Hung storage adds 2 s for each of its domains to the first survey, and a look that it fails is not repeated until the agent restarts or the domain's images change.
+
+**Still open,** as that tester found: nothing looks again after the move has begun. If two qcow2 images swap names in the precopy, QEMU reopens them by path at the handover (`libvirt/swapped-in-move.sh`).
+The engine's move fails, and the guest is on its source with the other disk, paused or running. The fallback leaves it so on the destination, paused. Raw images kept their files.
+
+That tester also saw one domain on hung storage stop the whole survey, as it did before this fix: the survey's Begin hangs with that domain's job (`libvirt/survey-on-hung-storage.sh`).
