@@ -17,3 +17,6 @@ Killing the waiting QEMU would be quicker. But Finish can succeed between the lo
 **Not covered.** Under the proxy, a destination does not wait if it is stopped before it has seen the domain, or between Finish and the source's request. The guest then waits for an agent, as if that had died.
 
 **Test.** `checks/findings/libvirt/stopped-in-the-fallback.sh`, `proxy/stopped-escort.py` and `proxy/growing-image.py stopped`.
+
+**A tester** of the fix stopped agents around the handover some 180 times, and found one running copy each time. Every stop ended, also with libvirtd killed or frozen or the other host lost; the longest took 114 s. The script asserts what the finder's did.
+But without `--p2p`, a stopping source exits between Perform and Finish. If Finish then fails, the guest stays paused behind the bar (`checks/findings/proxy/stopped-before-confirm.py`).

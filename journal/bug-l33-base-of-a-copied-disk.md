@@ -14,3 +14,6 @@ And a file that only has the same contents is refused if it is a writable disk o
 **Not covered,** by reading. A file that is already at the copy's place keeps the backing file in its own header, which libvirt then opens. Under the proxy, a chain below a whole copy may still lead to a server of the destination's own.
 
 **Test.** `l33_…` in `crates/vmm/src/libvirt`, and `checks/findings/libvirt/backing-of-copied-disk.sh`.
+
+**A tester** of the fix moved overlays on a base that other domains use too, there and back and through the proxy, and none was refused. Once libvirtd has restarted, the XML lists the base, so one in neither list of directories is now refused until it is listed.
+The script asserts what the finder's did. The `l24_` case that was changed had expected this very bug.

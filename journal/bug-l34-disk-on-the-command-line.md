@@ -14,3 +14,5 @@ The arguments are read, and not QEMU's block nodes, since the definition counts 
 **Not covered.** A disk that a wrapper in `<emulator>` adds.
 
 **Test.** `l34_…` in `crates/vmm/src/libvirt/disks.rs`, and `checks/findings/libvirt/commandline-disk.sh`.
+
+**A tester** of the fix found that the script asserts what the finder's did, and fails without the fix. By reading, an image given as a bare argument, with no option, is not seen.

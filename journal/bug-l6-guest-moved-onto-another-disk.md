@@ -82,3 +82,5 @@ L6's cases and three short upgrade soaks passed. Block devices and NFS were only
 But the destination then went by locks alone, though every party was new: after a restart it took a copy that a third host seemed to write (`host/l6-proof-forgotten.sh`).
 It now lists the attempts that it has proven in `state_dir/proven`, and refuses one of those whose files it does not hold. That costs a small write for each move, and no change to the API.
 The list has the last 256 and does not outlive a reboot, so the gap remains if a controller stands still between its two calls for that long.
+
+**A tester** of the fix for forgotten proofs ran `host/l6-proof-forgotten.sh` with no restart, with a late one, and on two crowded cores. The copy was refused each time.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `checks/findings/proxy/own-host.py`.
+
+**A tester** of the fix named the own host by name, by address and as `localhost`, without `--p2p`, and for a domain that the engine declines. Each was refused at once, and the domain moved afterwards.
