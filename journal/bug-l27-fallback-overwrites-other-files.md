@@ -11,10 +11,23 @@ The destination refuses the move if another of its domains names one, as the eng
 
 **Cost.** One read of each domain's XML on the destination. `FallbackOffer`, `Needs` and `GrantedDisks` have a new optional field, `overwritten_files`.
 
-**Limits.** A file that no domain names is overwritten: a domain leaves its variables behind, and must be able to come back to them. Paths are compared as they are written, and before the move.
-Under the proxy a destination whose agent cannot be asked checks nothing, and a caller that is not peer to peer has had libvirt open the logs by then.
+**Limits.** A file that no domain names is overwritten: a domain leaves its variables behind, and must be able to come back to them. Files are compared only before the move.
+Under the proxy, a caller that is not peer to peer has had libvirt open the logs by then.
 
 **Test.** `l27_no_file_of_another_domain_is_overwritten`, `l27_ordinary_domains_take_nothing_from_each_other`. `checks/findings/libvirt/nvram.sh`, with and without `proxy`, and `nvdimm.sh` failed before; `nvram.sh control` moves a UEFI domain.
 
-**A tester** of the fix moved ordinary UEFI domains to and fro, with console files, a shared CD and a rescue definition, and none was refused. Variables are still overwritten if two domains with one path arrive side by side (`nvram-side-by-side.sh`),
-if only the definition of a running domain names the file, if the path has a link, or under the proxy while the destination's agent is down (`nvram-unseen.sh definition`, `link`, `proxy`).
+**A tester** of the fix moved ordinary UEFI domains to and fro, with console files, a shared CD and a rescue definition, and none was refused. Variables were still overwritten if two domains with one path arrived side by side (`nvram-side-by-side.sh`),
+if only the definition of a running domain named the file, if the path had a link, or under the proxy while the destination's agent was down (`nvram-unseen.sh definition`, `link`, `proxy`).
+The engine had the first three gaps too (the same scripts, with `engine`).
+
+**Second fix.** Each arrival, by the engine, the fallback or the proxy, reserves its files until it has ended, and is compared with earlier reservations and then with libvirt's list. A running domain's definition is read too.
+Paths are followed, and files compared by inode. Another domain's disks are compared only by their paths, and its files in the shared storage are followed only if the arriving domain has one there, so that storage that hangs delays no other move.
+With no agent at the destination, the proxy's source reads that host's domains by the caller's URI.
+
+**Its cost.** Two reads of each running domain's XML, which the engine makes twice, and two storage helpers for each arrival. With no agent, two runs of `virsh`. The fallback's record has a new optional field, `overwritten_files`.
+A proxied move that never reaches Prepare keeps its files from other domains for 10 minutes. A restarted agent renews only the fallback's reservations.
+
+**Its tests.** `l27_a_link_does_not_hide_whose_a_file_is`, `l27_an_arriving_domains_files_are_kept_for_it_until_it_is_done`, and those scripts, which failed before.
+
+**Open,** under the proxy with no agent of this release on the destination. libvirt has no call that follows a link there (`nvram-unseen.sh proxy link`) or reserves a file, and a caller that is not peer to peer gives no URI (`proxy direct`).
+To refuse all those moves would stop nearly every one to a host with no agent, since most domains have a console's file. A controller sends no domain to an earlier release.

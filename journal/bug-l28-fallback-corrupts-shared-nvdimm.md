@@ -14,3 +14,5 @@ The proxy's caller has chosen the destination, as Nova does for a namespace that
 **Test.** `l28_a_file_that_is_mapped_as_memory_bars_a_move`, `l28_the_proxys_caller_may_move_only_a_mapped_file_that_is_not_shared`. `checks/findings/libvirt/shared-nvdimm.sh` failed before, with and without `proxy`.
 
 **A tester** of the fix found no fault. The proxy still moved an NVDIMM in `local_directories`, and its guest read no old value. Both forms of the script fail on the earlier program, and assert all that the first did.
+
+**An NVDIMM that only the definition had** was left behind, as that tester suspected. Now libvirt's own migration is refused for it too, as the move begins; the dry run does not foresee that, and the proxy leaves it to its caller. `checks/findings/libvirt/defined-nvdimm.sh` failed before.

@@ -14,3 +14,6 @@ A dry run removes nothing. The proxy's caller prepares its own files.
 **Test.** `checks/findings/libvirt/return-with-bitmap.sh`, which failed before.
 
 **A tester** of the fix found no fault, with two bitmaps that were marked in use, one named `-x`, a dry run, a deleted checkpoint, a cancelled return and its retry. A domain that came back had its bitmap, and stored it as it stopped. An encrypted image was not tried.
+
+**Encrypted images.** `qemu-img bitmap` needs the key, so the fix refused such a file for any old bitmap. Now it is left as it is (`l29_an_encrypted_image_is_not_refused_for_its_bitmaps`).
+So the bug stays open for them (`known_issue_l29_an_encrypted_image_keeps_its_old_bitmaps`): decant reads none of libvirt's secrets. Both tests look only at a header, since the lab's libvirt has no driver for secrets.

@@ -12,4 +12,8 @@
 
 **Test.** `l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is`, which failed before.
 
-**A tester** of the fix saw a killed QEMU on the destination told as that, and decant's cancel as a cancel. But `virsh domjobabort` on the source, or the death of its libvirtd, is now told as the destination's failure (`fallback-aborted.sh abort`, `libvirtd`); before, both were a cancel.
+**A tester** of the fix saw a killed QEMU on the destination told as that, and decant's cancel as a cancel. But `virsh domjobabort` on the source, or the death of its libvirtd, was then told as the destination's failure (`fallback-aborted.sh abort`, `libvirtd`); before, both were a cancel.
+
+**Second fix.** The arriving QEMU ends in the same way whichever host is the cause, and the controller's cancel hides libvirt's error. So that case is now a failure of the kind `host`, as the source would call it, which blames neither host and names both logs.
+A cause that the destination knows is still told. After a cancel for [a silent destination](bug-l32-fallback-to-a-dead-agent.md), that host's later report no longer replaces the reason.
+It costs precision: `virsh domjobabort` counts as a failure, with a failure's short backoff. The test above and `l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent` have these cases, and failed before.

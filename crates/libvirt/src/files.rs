@@ -95,6 +95,11 @@ impl NamedFile {
 }
 
 impl DomainXml<'_> {
+    /// Whether libvirt gave it for a domain that has a QEMU, and not for a definition.
+    pub fn is_live(&self) -> bool {
+        self.root().has_attribute("id")
+    }
+
     /// Every file that it names. The list is complete only for XML that has passed vetting.
     pub fn files(&self) -> Vec<NamedFile> {
         let sections = self.root().children().filter(|it| !is_named(*it, "metadata"));

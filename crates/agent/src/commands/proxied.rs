@@ -214,13 +214,24 @@ impl Agent {
         if let Some(domain) = arriving.as_ref().filter(|_| !files.is_empty()) {
             files = overwritten_files(&mut connection, domain).map_err(internal)?;
         }
-        if let Err(why) = libvirt.check_unowned(&files, is_other).map_err(internal)? {
-            let difference = Some(why);
-            return Ok(vec![Finding { difference, may_miss_growth: false, is_unlocked: false }]);
-        }
+        // Only the request for a watch has files.
         if let Some(id) = request.watch {
             let uuid = request.uuid.parse().map_err(invalid)?;
-            witness::watch(libvirt, (id, uuid), arriving.is_some()).map_err(internal)?;
+            let domain = arriving.clone().unwrap_or(Domain { name: request.uuid.clone(), uuid });
+            let reservation =
+                match libvirt.reserve_files(&domain, &files, is_other).map_err(internal)? {
+                    Ok(reservation) => reservation,
+                    Err(why) => {
+                        let difference = Some(why);
+                        return Ok(vec![Finding {
+                            difference,
+                            may_miss_growth: false,
+                            is_unlocked: false,
+                        }]);
+                    }
+                };
+            witness::watch(libvirt, (id, uuid), arriving.is_some(), reservation)
+                .map_err(internal)?;
         }
         libvirt.examine_disks(&request.images, arriving.as_ref()).map_err(internal)
     }

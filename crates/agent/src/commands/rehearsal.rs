@@ -66,9 +66,9 @@ impl Agent {
         };
         if offer.is_none() || engine_refusal.is_some() {
             check_for_bitmaps(images_with_bitmaps).map_err(internal)?;
-            let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);
-            unowned.map_err(internal)?.map_err(internal)?;
         }
+        let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);
+        unowned.map_err(internal)?.map_err(internal)?;
         Ok(Consent { engine_refusal })
     }
 }

@@ -344,10 +344,13 @@ fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
 
 #[test]
 fn l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is() {
-    use FailureKind::{Cancelled, GuestExited};
-    for (is_operators, told) in
-        [(false, (Phase::Failed, GuestExited)), (true, (Phase::Cancelled, Cancelled))]
-    {
+    use FailureKind::{Cancelled, GuestExited, Host};
+    // A QEMU that ends on the destination may do so for what happened on the source.
+    for (is_operators, kind, told, words) in [
+        (false, Host, (Phase::Failed, Host), "host `b`: why"),
+        (false, GuestExited, (Phase::Failed, Host), "on either host"),
+        (true, GuestExited, (Phase::Cancelled, Cancelled), "host `a`: why"),
+    ] {
         let engine = Some(MigrationEngine::Libvirt);
         let mut script = with_a_domain(engine);
         let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
@@ -368,12 +371,14 @@ fn l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is() {
         if is_operators {
             script.fleet.note_cancel(attempt.id);
         }
-        says(&mut script, "b", None, Phase::Failed, Some(GuestExited));
+        says(&mut script, "b", None, Phase::Failed, Some(kind));
         let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
         assert_eq!(script.step(), [cancel]);
         says(&mut script, "a", Some(VmState::Running), Phase::Cancelled, Some(Cancelled));
         let Migration { phase, failure, .. } = script.fleet.migration(attempt.id).unwrap();
-        assert_eq!((phase, failure.unwrap().kind), told);
+        let failure = failure.unwrap();
+        assert_eq!((phase, failure.kind), told);
+        assert!(failure.message.contains(words), "{}", failure.message);
     }
 }
 
@@ -399,6 +404,10 @@ fn l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent() {
     let (kind, vm_outcome) = (FailureKind::Cancelled, VmOutcome::Stayed);
     let failure = Some(Failure { kind, vm_outcome, message: "cancelled".into() });
     let view = Migration { failure, ..super::script::going(&attempt, Phase::Cancelled) };
+    // `b` comes back, and tells of that cancel's effect.
+    let ended = Failure { kind: FailureKind::GuestExited, vm_outcome, message: "ended".into() };
+    let ended = Migration { failure: Some(ended), ..super::script::going(&attempt, Phase::Failed) };
+    script.fleet.handle_report(Report { vms: Vec::new(), ..script.report("b", None, Some(ended)) });
     says(&mut script, VmState::Running, view);
     let failure = script.fleet.migration(attempt.id).unwrap().failure.unwrap();
     assert_eq!((failure.kind, failure.vm_outcome), (FailureKind::PeerLost, vm_outcome));

@@ -40,7 +40,7 @@ pub(super) struct MoveRecord {
     /// An operator has asked to cancel the move. It may take a while to end.
     pub is_cancelled: bool,
     /// The controller cancels the move only because its destination has given up.
-    pub is_abandoned: bool,
+    is_abandoned: bool,
     /// Its source's drain was asked for after that, which overrules the cancel's backoff.
     pub is_drain_repeated: bool,
     /// The move has not measured its path's rate, and is expected to soon.
@@ -273,6 +273,12 @@ impl MoveRecord {
             && self.is_in_precopy()
     }
 
+    /// After a cancel for any other reason, the destination's failure is only its effect.
+    pub fn note_abandonment(&mut self) {
+        self.is_abandoned |=
+            self.is_unattended() && !self.is_cancelled && !self.redirected && !self.is_deserted;
+    }
+
     /// The downtime: the source's measurement if there is one.
     fn downtime_us(&self) -> Option<u64> {
         let measured = self.source.as_ref().and_then(|view| view.stats.downtime_us);
@@ -348,6 +354,16 @@ impl MoveRecord {
             _ => false,
         };
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
+        // The arriving QEMU also ends if the migration is aborted, or fails, on its source. The
+        // controller's cancel then hides libvirt's error there.
+        if self.is_abandoned && overruled && cause.kind == FailureKind::GuestExited {
+            let (vm, [from, to]) = (&self.attempt.vm, self.hosts());
+            let message = format!(
+                "libvirt's migration broke off before the guest ran on `{to}`, by a failure or an \
+                 abort on either host; see /var/log/libvirt/qemu/{vm}.log on `{from}` and on `{to}`"
+            );
+            return Some(Failure { kind: FailureKind::Host, vm_outcome, message });
+        }
         if self.is_deserted && cause.kind == FailureKind::Cancelled {
             let host = &self.attempt.destination;
             let message = format!("the controller cancelled it, since `{host}` did not answer");

@@ -30,10 +30,7 @@ pub enum Repair {
 impl Fleet {
     /// The repairs that are called for and not under way.
     pub(super) fn order_repairs(&mut self) -> Vec<Order> {
-        // After anyone else's cancel, the destination's failure is only its effect.
-        self.moves.for_each_open(|it| {
-            it.is_abandoned |= it.is_unattended() && !it.is_cancelled && !it.redirected;
-        });
+        self.moves.for_each_open(|it| it.note_abandonment());
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.is_reachable(&it.attempt.source))
             .filter(|it| !self.is_proxied(it))

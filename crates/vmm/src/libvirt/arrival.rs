@@ -24,6 +24,7 @@ use super::copy::DomainCopy;
 use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
 use super::offer::Accepted;
+use super::overwritten::Reservation;
 use super::protection::Protection;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream, taps};
@@ -46,6 +47,8 @@ pub struct Arrival {
     taps: OnceLock<Vec<String>>,
     /// Until the move is concluded. A later agent has none.
     proven: Mutex<Option<Proven>>,
+    /// Likewise.
+    reservation: Mutex<Option<Reservation>>,
     protection: Arc<Mutex<Protection>>,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
@@ -86,6 +89,12 @@ impl Arrival {
             Accepted::new(libvirt, (domain, memory_mib), offer).map_err(|it| failed(&it))?;
         let offer = &accepted.offer;
         let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
+        let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
+        let defined = defined.map_err(|error| failed(&error))?;
+        let files =
+            Vec::from_iter(defined.iter().chain([&xml]).flat_map(|it| it.overwritten_files()));
+        let reservation = libvirt.reserve_files(domain, &files, |it| it.name != domain.name);
+        let reservation = reservation.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
         let head = stream::head(xml.machine().map_err(|it| failed(&it))?, &offer.small_blocks);
         let head = head.ok_or_else(|| failed(&"its ROMs are too big"))?;
         super::install_align_library().map_err(|it| failed(&format!("{ALIGN_LIBRARY}: {it}")))?;
@@ -132,6 +141,7 @@ impl Arrival {
         let this = Self::start(copy, belongings, Some(stream))?;
         this.taps.get_or_init(|| taps);
         *this.proven.lock() = proven;
+        *this.reservation.lock() = Some(reservation);
         *this.job.lock() = prepared.job.take();
         Ok(this)
     }
@@ -171,6 +181,7 @@ impl Arrival {
             belongings,
             taps: OnceLock::new(),
             proven: None.into(),
+            reservation: None.into(),
             job: None.into(),
             stream: stream.into(),
             refused_since: OnceLock::new(),
@@ -378,6 +389,7 @@ impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
         self.proven.lock().take();
+        self.reservation.lock().take();
         if end == End::Runs {
             Protection::end(&self.protection, &self.copy)?;
             let mut connection = self.copy.connect("be handed back")?;

@@ -3,11 +3,84 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+use parking_lot::Mutex;
 
 use super::Libvirt;
+use super::resolved::follow;
 use crate::disks::is_within;
+use crate::storage::{Stat, Storage};
+
+/// A helper keeps a descriptor for each path that it has followed.
+const PATHS_PER_HELPER: usize = 256;
+
+static RESERVED: Mutex<Vec<Weak<Owner>>> = Mutex::new(Vec::new());
+
+/// A domain, and files that no other may overwrite.
+#[derive(Clone)]
+struct Owner {
+    domain: Domain,
+    written: Vec<PathBuf>,
+    /// All that it names. These may be on any storage, so their links are not followed.
+    named: Vec<PathBuf>,
+}
+
+/// Keeps an arriving domain's files for it until this is dropped: libvirt lists the domain only from
+/// Prepare on, and its definition only from Finish on.
+pub struct Reservation {
+    _owner: Arc<Owner>,
+}
+
+impl Reservation {
+    /// For an arrival that an earlier agent has accepted.
+    pub fn renew(domain: &Domain, files: &[PathBuf]) -> Self {
+        Self::new(domain, files).0
+    }
+
+    /// Also gives the other domains that came first.
+    fn new(domain: &Domain, files: &[PathBuf]) -> (Self, Vec<Owner>) {
+        let owner =
+            Arc::new(Owner { domain: domain.clone(), written: files.into(), named: vec![] });
+        let mut all = RESERVED.lock();
+        all.retain(|it| it.strong_count() > 0);
+        let others =
+            all.iter().filter_map(Weak::upgrade).filter(|it| it.domain.uuid != domain.uuid);
+        let others = others.map(Arc::unwrap_or_clone).collect();
+        all.push(Arc::downgrade(&owner));
+        (Self { _owner: owner }, others)
+    }
+}
+
+/// Where a path leads, and the file there if there is one.
+type Target = (PathBuf, Option<Stat>);
+
+/// A path that cannot be followed stands for itself.
+fn targets(paths: &[&PathBuf]) -> Result<Vec<Target>, String> {
+    let mut targets = Vec::new();
+    for paths in paths.chunks(PATHS_PER_HELPER) {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        targets.extend(paths.iter().map(|&path| {
+            let (real, file) = follow(&storage, path).unwrap_or_else(|_| (path.clone(), None));
+            (real, file.and_then(|it| storage.cached_stat(it).ok()))
+        }));
+    }
+    Ok(targets)
+}
+
+fn belongs(path: &Path, owner: &Owner) -> String {
+    let (path, name) = (path.display(), &owner.domain.name);
+    format!("{path} belongs to `{name}` on this host; give one of them another path")
+}
+
+/// Refuses `files` if one of the `owners` has one by that very path.
+fn check_paths(files: &[PathBuf], owners: &[Owner]) -> Result<(), String> {
+    owners.iter().try_for_each(|owner| {
+        let taken = owner.written.iter().chain(&owner.named).find(|it| files.contains(it));
+        taken.map_or(Ok(()), |path| Err(belongs(path, owner)))
+    })
+}
 
 /// On the source: those files, and the ones that the domain's next start would write.
 pub fn overwritten_files(
@@ -63,32 +136,85 @@ impl Libvirt {
         files: &[PathBuf],
         is_other: impl Fn(&Domain) -> bool,
     ) -> Result<Result<(), String>, Error> {
+        Ok(self.check_targets(files, &self.owners(files, is_other)?))
+    }
+
+    /// As [`Self::check_unowned`], for a domain that is about to arrive, perhaps beside others.
+    pub fn reserve_files(
+        &self,
+        domain: &Domain,
+        files: &[PathBuf],
+        is_other: impl Fn(&Domain) -> bool,
+    ) -> Result<Result<Reservation, String>, Error> {
+        // In this order, or a domain could pass from its reservation to libvirt's list unseen.
+        let (reservation, mut owners) = Reservation::new(domain, files);
+        owners.extend(self.owners(files, is_other)?);
+        Ok(self.check_targets(files, &owners).map(|()| reservation))
+    }
+
+    /// On the source, for a destination with no agent: as [`Self::check_unowned`], by the XML of that
+    /// host's domains. Its links cannot be followed from here.
+    pub fn check_unowned_among(
+        &self,
+        files: &[PathBuf],
+        is_other: impl Fn(&Domain) -> bool,
+        domains: &[String],
+    ) -> Result<(), String> {
+        let owners = domains.iter().filter_map(|text| {
+            let xml = DomainXml::parse(text).ok()?;
+            Some(self.owner(xml.domain().ok().filter(&is_other)?, xml.is_live(), &xml))
+        });
+        check_paths(files, &Vec::from_iter(owners))
+    }
+
+    fn owners(
+        &self,
+        files: &[PathBuf],
+        is_other: impl Fn(&Domain) -> bool,
+    ) -> Result<Vec<Owner>, Error> {
         if files.is_empty() {
-            return Ok(Ok(()));
+            return Ok(Vec::new());
         }
-        for (other, is_active, xml) in self.connect()?.other_domains(is_other)? {
-            // One that cannot be read must not keep every other domain away.
-            let Ok(xml) = DomainXml::parse(&xml) else { continue };
-            if let Some(path) = self.taken_from(files, is_active, &xml) {
-                return Ok(Err(format!(
-                    "{} belongs to `{}` on this host; give one of them another path",
-                    path.display(),
-                    other.name
-                )));
-            }
-        }
-        Ok(Ok(()))
+        let others = self.connect()?.other_domains(is_other)?.into_iter();
+        // One that cannot be read must not keep every other domain away.
+        let owners = others.filter_map(|(other, is_active, xml)| {
+            Some(self.owner(other, is_active, &DomainXml::parse(&xml).ok()?))
+        });
+        Ok(owners.collect())
     }
 
     /// Definitions may share a file in the shared storage, as one for rescue does.
-    fn taken_from(
-        &self,
-        files: &[PathBuf],
-        is_active: bool,
-        xml: &DomainXml<'_>,
-    ) -> Option<PathBuf> {
-        let mut theirs = xml.files().into_iter().map(|it| it.path).chain(xml.overwritten_files());
-        theirs.find(|it| files.contains(it) && (is_active || !is_within(it, &self.directories)))
+    fn owner(&self, domain: Domain, is_active: bool, xml: &DomainXml<'_>) -> Owner {
+        let is_kept = |it: &PathBuf| is_active || !is_within(it, &self.directories);
+        let written = xml.overwritten_files().into_iter().filter(is_kept).collect();
+        let named = xml.files().into_iter().map(|it| it.path).filter(is_kept).collect();
+        Owner { domain, written, named }
+    }
+
+    /// Refuses `files` if one of the `owners` has one, by any path.
+    fn check_targets(&self, files: &[PathBuf], owners: &[Owner]) -> Result<(), String> {
+        check_paths(files, owners)?;
+        if owners.is_empty() {
+            return Ok(());
+        }
+        let ours = targets(&Vec::from_iter(files))?;
+        check_paths(&Vec::from_iter(ours.iter().map(|it| it.0.clone())), owners)?;
+        // Shared storage that hangs must hold up only the domains that have such a file there.
+        let is_shared = |it: &PathBuf| is_within(it, &self.directories);
+        let has_shared = files.iter().chain(ours.iter().map(|it| &it.0)).any(is_shared);
+        let (paths, owners): (Vec<_>, Vec<_>) = (owners.iter())
+            .flat_map(|owner| owner.written.iter().map(move |path| (path, owner)))
+            .filter(|it| has_shared || !is_shared(it.0))
+            .unzip();
+        for ((real, file), owner) in targets(&paths)?.iter().zip(owners) {
+            let is_it = |it: &&Target| {
+                it.0 == *real || it.1.zip(*file).is_some_and(|(one, other)| one.is_same(&other))
+            };
+            if let Some((path, _)) = ours.iter().find(is_it) {
+                return Err(belongs(path, owner));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -118,7 +244,40 @@ mod tests {
     }
 
     fn takes(ours: &str, theirs: &str, is_active: bool) -> bool {
-        host().taken_from(&parse(ours).overwritten_files(), is_active, &parse(theirs)).is_some()
+        let owner = host().owner(domain(1), is_active, &parse(theirs));
+        host().check_targets(&parse(ours).overwritten_files(), &[owner]).is_err()
+    }
+
+    fn domain(id: u8) -> Domain {
+        Domain { name: format!("vm{id}"), uuid: decant_libvirt::Uuid([id; 16]) }
+    }
+
+    #[test]
+    fn l27_a_link_does_not_hide_whose_a_file_is() {
+        let directory = tempfile::tempdir().unwrap();
+        let at = |name| directory.path().join(name);
+        std::os::unix::fs::symlink(directory.path(), at("link")).unwrap();
+        for name in ["vars", "other"] {
+            std::fs::write(at(name), "").unwrap();
+        }
+        std::fs::hard_link(at("vars"), at("hard")).unwrap();
+        let nvram = |name| os(&format!("<nvram>{}</nvram>", at(name).display()));
+        for (one, other) in [("vars", "link/vars"), ("vars", "hard"), ("unmade", "link/unmade")] {
+            assert!(takes(&nvram(one), &nvram(other), false), "{other}");
+            assert!(takes(&nvram(other), &nvram(one), false), "{other}");
+            assert!(!takes(&nvram(other), &nvram("other"), false), "{other}");
+        }
+    }
+
+    #[test]
+    fn l27_an_arriving_domains_files_are_kept_for_it_until_it_is_done() {
+        let files = [PathBuf::from("/reserved")];
+        let is_free_for =
+            |id| check_paths(&files, &Reservation::new(&domain(id), &files).1).is_ok();
+        let first = Reservation::renew(&domain(1), &files);
+        assert!(!is_free_for(2) && is_free_for(1));
+        drop(first);
+        assert!(is_free_for(2));
     }
 
     #[test]

@@ -144,7 +144,7 @@ impl<'a> Places<'a> {
             _ => record(claims, (path, &stat, now), domain)?,
         }
         drop(lock);
-        if format == "qcow2" && has_bitmaps(&read_header(self.0, file)?) {
+        if format == "qcow2" && has_removable_bitmaps(&read_header(self.0, file)?) {
             let removed = remove_bitmaps(&alone(path, format, &stat));
             // That write must not pass for someone else's.
             self.claim(path, domain).and(removed)?;
@@ -373,10 +373,13 @@ fn alone(path: &Path, format: &str, stat: &Stat) -> String {
 }
 
 /// Whether a qcow2 header has the feature bit for bitmaps, and not that for a data file, whose name
-/// `qemu-img` would follow as root.
-fn has_bitmaps(header: &[u8]) -> bool {
+/// `qemu-img` would follow as root. Nor may it have a `crypt_method`: `qemu-img bitmap` needs the key.
+fn has_removable_bitmaps(header: &[u8]) -> bool {
     let has = |byte: usize, bit: u8| header.get(byte).is_some_and(|it| it & 1 << bit != 0);
-    header.starts_with(b"QFI\xfb\0\0\0\x03") && has(95, 0) && !has(79, 2)
+    header.starts_with(b"QFI\xfb\0\0\0\x03")
+        && has(95, 0)
+        && !has(79, 2)
+        && header.get(32..36) == Some(&[0; 4])
 }
 
 /// The copy brings the disk's bitmaps, and QEMU fails the migration at its end if it has one of them already.
@@ -440,6 +443,24 @@ mod tests {
 
     fn after(reason: &str) -> Option<bool> {
         writes_after_log(&format!("1: starting up libvirt\n2: shutting down, reason={reason}\n"))
+    }
+
+    fn header_with_bitmaps(is_encrypted: bool) -> Vec<u8> {
+        let mut header = [&b"QFI\xfb\0\0\0\x03"[..], &[0; 87], &[1]].concat();
+        header[35] = if is_encrypted { 2 } else { 0 };
+        header
+    }
+
+    #[test]
+    fn l29_an_encrypted_image_is_not_refused_for_its_bitmaps() {
+        assert!(has_removable_bitmaps(&header_with_bitmaps(false)));
+        assert!(!has_removable_bitmaps(&header_with_bitmaps(true)));
+    }
+
+    #[test]
+    #[should_panic(expected = "its old bitmaps stay")]
+    fn known_issue_l29_an_encrypted_image_keeps_its_old_bitmaps() {
+        assert!(has_removable_bitmaps(&header_with_bitmaps(true)), "its old bitmaps stay");
     }
 
     #[test]

@@ -134,7 +134,7 @@ impl Resolved {
 }
 
 /// The real path, and the file if it exists.
-fn follow(storage: &Storage, path: &Path) -> io::Result<(PathBuf, Option<Handle>)> {
+pub(super) fn follow(storage: &Storage, path: &Path) -> io::Result<(PathBuf, Option<Handle>)> {
     match (storage.find(path), path.parent().zip(path.file_name())) {
         (Ok(file), _) => Ok((storage.real_path(file)?, Some(file))),
         // libvirt would make the file that a dangling link names.

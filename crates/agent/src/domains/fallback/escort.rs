@@ -328,13 +328,27 @@ impl Escorts {
         let xml = connection.xml(&domain, XmlView::Live)?;
         let arriving = DomainXml::parse(call.destination_xml.as_deref().unwrap_or(&xml))?;
         self.libvirt.check_mapped_files_differ(&DomainXml::parse(&xml)?, &arriving)?;
-        match examine(Vec::new(), Some(id), arriving.overwritten_files()) {
+        let mut files = arriving.overwritten_files();
+        let defined = match &call.persistent_xml {
+            None if call.persists && !has_own_xml => connection.definition(&domain)?,
+            xml => xml.clone(),
+        };
+        if let Some(xml) = &defined {
+            files.extend(DomainXml::parse(xml)?.overwritten_files());
+        }
+        match examine(Vec::new(), Some(id), files.clone()) {
             Ok(findings) => {
                 if let Some(why) = findings.into_iter().find_map(|it| it.difference) {
                     return Err(format!("`{destination}` refuses it: {why}").into());
                 }
             }
             Err(error) => {
+                if let Some(uri) = call.uri.as_ref().filter(|_| !files.is_empty()) {
+                    let domains = self.peers.virsh.domains(uri)?;
+                    self.libvirt
+                        .check_unowned_among(&files, |it| it.uuid != domain.uuid, &domains)
+                        .map_err(|why| format!("`{destination}` cannot take it: {why}"))?;
+                }
                 tracing::warn!(vm = domain.name, error, "if Finish fails, the guest will be held")
             }
         }

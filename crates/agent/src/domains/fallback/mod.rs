@@ -25,7 +25,7 @@ use decant_api::{FailureKind, MigrationId, Problem, ProblemKind};
 use decant_libvirt::Domain;
 use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
-use decant_vmm::libvirt::{Libvirt, check_for_bitmaps};
+use decant_vmm::libvirt::{Libvirt, Reservation, check_for_bitmaps};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -70,7 +70,9 @@ impl Fallbacks {
                 match fallback.stage() {
                     Stage::Source(_) => sender::spawn(watcher, &this.libvirt, fallback, None),
                     Stage::Destination(_) => {
-                        receiver::spawn(watcher, &this.libvirt, fallback, None, None)
+                        let files = fallback.notes().overwritten_files;
+                        let reservation = Reservation::renew(&fallback.domain, &files);
+                        receiver::spawn(watcher, &this.libvirt, fallback, reservation, None, None)
                     }
                 }
             }
@@ -121,25 +123,34 @@ impl Fallbacks {
         proven: Option<Proven>,
     ) -> Result<Arc<Fallback>, Problem> {
         let is_other = |it: &Domain| it.name != attempt.vm.name;
-        let unowned = self.libvirt.check_unowned(&offer.overwritten_files, is_other);
-        unowned.map_err(internal)?.map_err(internal)?;
+        let domain = handle_of(&attempt.vm)?;
+        let reservation = self.libvirt.reserve_files(&domain, &offer.overwritten_files, is_other);
+        let reservation = reservation.map_err(internal)?.map_err(internal)?;
         let mut connection = self.libvirt.connect().map_err(internal)?;
-        let before =
-            receiver::Before::check(&mut connection, &handle_of(&attempt.vm)?, offer.has_tpm);
+        let before = receiver::Before::check(&mut connection, &domain, offer.has_tpm);
         let before = before.map_err(internal)?;
         check_for_bitmaps(&offer.images_with_bitmaps).map_err(internal)?;
-        let FallbackOffer { autostart, checkpoints, unlocked_files, .. } = offer.clone();
+        let FallbackOffer { autostart, checkpoints, unlocked_files, overwritten_files, .. } =
+            offer.clone();
         let notes = Notes {
             handover: Handover::of(offer),
             autostart,
             checkpoints,
             unlocked_files,
+            overwritten_files,
             ..Notes::default()
         };
         let stage = Stage::Destination(destination::Stage::Expecting);
         let watcher = Reserved::new("watch-domain").map_err(internal)?;
         let fallback = self.create(attempt, stage, notes)?;
-        receiver::spawn(watcher, &self.libvirt, fallback.clone(), Some(before), proven);
+        receiver::spawn(
+            watcher,
+            &self.libvirt,
+            fallback.clone(),
+            reservation,
+            Some(before),
+            proven,
+        );
         Ok(fallback)
     }
 

@@ -35,7 +35,12 @@ pub fn offer(
         return Err("it is busy with another job; see `virsh domjobinfo`".into());
     }
     libvirt.check_no_lazy_refcounts(connection, domain)??;
-    check_no_mapped_file(&DomainXml::parse(&connection.xml(domain, XmlView::Live)?)?)?;
+    // One that only the definition has would be left behind.
+    for xml in
+        connection.definition(domain)?.iter().chain([&connection.xml(domain, XmlView::Live)?])
+    {
+        check_no_mapped_file(&DomainXml::parse(xml)?)?;
+    }
     Ok(FallbackOffer {
         is_barred: bar::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,

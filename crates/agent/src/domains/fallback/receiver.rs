@@ -11,7 +11,7 @@ use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
 use decant_vmm::libvirt::definition::{self, Stamp};
 use decant_vmm::libvirt::{
-    DiskOwner, DomainQemu, Libvirt, awaits_finish, ending, interrupts, watch_for_end,
+    DiskOwner, DomainQemu, Libvirt, Reservation, awaits_finish, ending, interrupts, watch_for_end,
 };
 use serde_json::json;
 
@@ -65,6 +65,7 @@ pub fn spawn(
     thread: Reserved,
     libvirt: &Libvirt,
     fallback: Arc<Fallback>,
+    reservation: Reservation,
     before: Option<Before>,
     proven: Option<Proven>,
 ) {
@@ -73,6 +74,7 @@ pub fn spawn(
     let deadline = Instant::now() + prepare_timeout(memory_mib) + MARGIN;
     let mut receiver = Receiver {
         fallback: fallback.clone(),
+        _reservation: reservation,
         before,
         proven,
         finished: None,
@@ -85,6 +87,7 @@ pub fn spawn(
 
 struct Receiver {
     fallback: Arc<Fallback>,
+    _reservation: Reservation,
     before: Option<Before>,
     proven: Option<Proven>,
     /// The definition as Finish has left it.

@@ -74,6 +74,8 @@ pub struct Notes {
     pub disk_owners: Vec<DiskOwner>,
     /// See [`FallbackOffer::unlocked_files`].
     pub unlocked_files: Vec<PathBuf>,
+    /// At the destination, the files that are kept for the domain.
+    pub overwritten_files: Vec<PathBuf>,
     /// The source has turned autostart off, or the destination must turn it on.
     pub autostart: bool,
     /// At the destination, the checkpoints to restore.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use decant_api::MigrationId;
 use decant_libvirt::{Connection, Error, Lifecycle, Uuid};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::Libvirt;
+use decant_vmm::libvirt::{Libvirt, Reservation};
 use parking_lot::{Condvar, Mutex};
 
 use super::watcher::Trouble;
@@ -46,6 +46,7 @@ pub fn watch(
     libvirt: &Libvirt,
     (id, uuid): (MigrationId, Uuid),
     is_prepared: bool,
+    reservation: Reservation,
 ) -> Result<(), Trouble> {
     let (thread, mut connection) = (Reserved::new("witness")?, libvirt.connect()?);
     connection.follow(uuid);
@@ -58,7 +59,7 @@ pub fn watch(
         return Err("the domain's arrival is watched already".into());
     }
     watches.insert(uuid, (id, if is_prepared { Stage::Receiving } else { Stage::Expecting }));
-    thread.run(move || follow(connection, id, uuid));
+    thread.run(move || follow(connection, id, uuid, Some(reservation)));
     Ok(())
 }
 
@@ -86,7 +87,12 @@ fn next_events(
     Ok(events.chain(is_gone.then_some(Lifecycle::Ended)).collect())
 }
 
-fn follow(mut connection: Connection, id: MigrationId, uuid: Uuid) {
+fn follow(
+    mut connection: Connection,
+    id: MigrationId,
+    uuid: Uuid,
+    mut reservation: Option<Reservation>,
+) {
     let (mut since, mut seen) = (Instant::now(), 0);
     loop {
         let events = next_events(&mut connection, uuid, seen);
@@ -104,6 +110,7 @@ fn follow(mut connection: Connection, id: MigrationId, uuid: Uuid) {
             return;
         };
         *stage = then;
+        reservation.take_if(|_| then == Stage::NeverRan);
     }
 }
 
