@@ -7,10 +7,11 @@ And a request to move a VM with the key `to`, for `destination`, started a move 
 
 **Cause.** The command took the last move of that name in a list that is sorted by the sources' clocks. The request passed over keys that it did not know.
 
-**Fix.** A name that two VMs have is refused, and `NAME@HOST` is taken. A move under way comes first, and no move is meant if a later epoch has completed. The requests to boot and to move a VM refuse unknown keys.
+**Fix.** A name that two VMs have is refused, and `NAME@HOST` is taken. A move under way comes first, and then one whose epoch the VM has not passed. The requests to boot and to move a VM refuse unknown keys.
 
 **Cost.** One more request to the controller. A client that sends stray keys there gets an error.
 
 **Test.** `n10_…` in `decant/src/commands/migration.rs`; `clients/namesake-cancel.sh` and `clients/latest-by-the-clock.sh`.
 
 **A tester** of the fix booted and moved VMs with the commands of c4d8218 and 1d217ea, which were not refused, and found one wrong choice that is new. Once its hosts have rebooted and the controller has restarted, the completed move of a destroyed namesake can have a higher epoch than a later move, and `watch` exits with 0 for it (`clients/namesake-of-old.sh`).
+That is mended: a move's epoch is now compared only with its VM's, and no longer with other moves' (`n10_a_destroyed_namesakes_move_…`).

@@ -74,12 +74,10 @@ impl Which {
                 || it.vm == words
                 || words.rsplit_once('@').is_some_and(is_at)
         };
-        let mut meant: Vec<_> = all.into_iter().filter(is_meant).collect();
-        // The list goes by the hosts' clocks, which may be wrong.
-        let has_counted = |it: &&Migration| it.phase == Phase::Completed || !it.phase.is_over();
-        let latest = meant.iter().filter(has_counted).map(|it| it.epoch).max();
-        meant.retain(|it| !it.phase.is_over() || Some(it.epoch) >= latest);
-        let found = meant.into_iter().max_by_key(|it| !it.phase.is_over());
+        // The list goes by the hosts' clocks, which may be wrong. But a VM has its latest move's epoch.
+        let is_current = |it: &Migration| moved_vm(it, vms).is_some_and(|vm| it.epoch >= vm.epoch);
+        let meant = all.into_iter().filter(is_meant);
+        let found = meant.max_by_key(|it| (!it.phase.is_over(), is_current(it)));
         found.ok_or(Error::Usage("no migration has that id or VM; see `decant migration list`"))
     }
 }
@@ -182,10 +180,20 @@ mod tests {
     fn n10_the_latest_move_is_meant_though_a_wrong_clock_lists_it_first() {
         let first = Migration { phase: Phase::Completed, ..moving("1", "a", "b").0 };
         for phase in [Phase::Active, Phase::Completed] {
-            let second = Migration { phase, epoch: 3, ..moving("2", "b", "c").0 };
-            let all = vec![second.clone(), first.clone()];
-            assert_eq!(Which { name: "web".into() }.choose(all, &[]).unwrap().id, second.id);
+            let (second, vm) = moving("2", "b", "c");
+            let second = Migration { phase, epoch: 3, ..second };
+            let (all, vms) = (vec![second.clone(), first.clone()], [Vm { epoch: 3, ..vm }]);
+            assert_eq!(Which { name: "web".into() }.choose(all, &vms).unwrap().id, second.id);
         }
+    }
+
+    #[test]
+    fn n10_a_destroyed_namesakes_move_is_not_the_latest_for_its_higher_epoch() {
+        let gone = Migration { phase: Phase::Completed, epoch: 9, ..moving("1", "a", "b").0 };
+        let (latest, vm) = moving("2", "c", "d");
+        let latest = Migration { phase: Phase::Cancelled, ..latest };
+        let (all, vms) = (vec![gone, latest.clone()], [Vm { epoch: 2, ..vm }]);
+        assert_eq!(Which { name: "web".into() }.choose(all, &vms).unwrap().id, latest.id);
     }
 
     #[test]
