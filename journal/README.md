@@ -145,6 +145,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K49](bug-k49-address-in-a-random-name.md). A test of the command failed if a random name held "IP".
 - [K50](bug-k50-redirect-taken-for-a-failure.md). A test took a redirected move for a failed one.
 - [K51](bug-k51-stale-breakpoint-in-the-nested-machine.md). The nested machine's kernel met a breakpoint that was no longer there.
+- [K52](bug-k52-no-gap-to-be-in.md). A script's disk lost a race for libvirt's job.
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.

@@ -21,6 +21,7 @@ These failed at a load of 130 or more, none with a wrong page. No limit was chan
 | `paging::`, `swap::`, and five tests `…_on_debians_kernel` | A move in the emulated machine was too slow, or a host there fell silent. We infer that its vCPUs waited for one another. |
 | The workload `fault-mtu-on-streams` | Once, its forced postcopy began 4 s late, and ended before the fault. Not traced. |
 | The workload `fault-control-alone` | Once, the lab took 1.7 s to make eleven cuts that were due at one moment, and the last two found no stream. |
+| `chaos::fifty_runs_keep_every_promise` | Once, at a load of up to 370, nine runs were too slow. In the four whose logs were read the moves went on, at 300 to 440 CPU-s a GiB where that was shown, and no page was wrong. |
 
 The 186 scripts of `make test` passed three times of three at those loads.
 

@@ -30,7 +30,7 @@ decant vm migrate web --to b --postcopy-timeout 600s --no-wait >/dev/null 2>&1
 to_postcopy web; throttle a 2mbit
 if [ "$1" = libvirtd ]; then
     await 60 eval 'v b domjobinfo web | grep -q Unbounded' || fail "no job protects the domain"
-    end "${AGENT[b]}"; end "${LIBVIRTD[b]}"; start_libvirtd b; on b sh "$W/plug" &
+    restart_libvirtd_unattended web; on b sh "$W/plug" &
     # QEMU may need a page to finish that, and so the agent.
     await 30 test -e "$W/plugged"; start_agent b
 fi

@@ -19,8 +19,8 @@ if [ "$1" = resume ]; then
 fi
 # The agent hands its job over just after it has opened it.
 is_handed_over() { nsenter -t "${INIT[b]}" -n ss -xpH | awk '$5 ~ /^@decant-job/' | grep -q '"libvirtd"'; }
-await 30 is_handed_over; end "${AGENT[b]}"
-[ "$1" != libvirtd ] || { end "${LIBVIRTD[b]}"; start_libvirtd b; }
+await 30 is_handed_over
+if [ "$1" = libvirtd ]; then restart_libvirtd_unattended web; else end "${AGENT[b]}"; fi
 # A job that the restart has ended shows in either of the next two checks, as libvirtd is quick or slow to say so.
 [ "$1" != libvirtd ] && gap= || gap="unprotected after libvirtd's restart: "
 ! await 4 job_is None || bug "${gap}no job protects the domain while its agent is down"
