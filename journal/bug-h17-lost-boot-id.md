@@ -6,14 +6,17 @@
 
 **Cause.** The agent drew a new boot ID, and a controller takes any new ID for a reboot.
 
-**Fix.** A copy of `boot` is kept in an extended attribute of `memory_dir` itself, which outlives the deletion of every file there. A lost ID is restored from it, if it is of this kernel's boot.
+**Fix.** A copy of `boot` is kept in an extended attribute of `memory_dir` itself, which outlives the deletion of every file there. If that is of this kernel's boot, an ID that is lost or from an earlier boot
+is replaced by the copy's first part, a `.`, and a new second part. A rollout compares first parts. All else compares whole IDs, to learn whether the records were kept.
 
-**Cost.** A test that fakes a reboot must mount a new tmpfs. The lab did already; `fleet/lib/fleet.sh` and `fleet/soak-rollouts.sh` only emptied theirs, and now mount one.
+**Cost.** A test that fakes a reboot must mount a new tmpfs. The lab did already; `fleet/lib/fleet.sh` and `fleet/soak-rollouts.sh` only emptied theirs, and now mount one, as does `host/held-after-outcome.sh`.
 
-**Test.** `life::h17_the_loss_of_the_hosts_records_does_not_pass_for_a_reboot`, which fails without the fix.
+**Test.** `life::h17_…` and `rollout_tests::h17_…`, which fail without the fix.
 
-**Still open.** If `state_dir` is lost or changed while `memory_dir` is also changed or made anew, the ID is new: `known_issue_h17_…`. An ID made from the kernel's own would close that, and was not built.
+**Still open.** If `state_dir` is lost or changed while `memory_dir` is also changed or made anew, or in the upgrade from a release that kept no copy (`fleet/h17-lost-in-upgrade.sh`), the ID is all new: `known_issue_h17_…`.
+A controller of an earlier release compares whole IDs in a rollout too. An ID made from the kernel's own would close that, and was not built.
 The lab and most scripts fake a reboot in just this way, on one kernel, so each would first have to fake the kernel's ID, as the outsider does.
 
-**A tester** of the fix found two more false reboots, each in 3 of 3 runs: `state_dir` is put back to a copy from before the last reboot, when the ID's copy is not consulted (`fleet/h17-boot-id-put-back.sh`),
-or is lost in the upgrade from a release that kept no copy (`fleet/h17-lost-in-upgrade.sh`). By reading, each faked reboot still gives a new ID, but for that of `host/held-after-outcome.sh`, which keeps its tmpfs.
+**A tester** of the first fix found two more false reboots: that of the upgrade, and a `state_dir` put back to before the last reboot, when the copy was not consulted (`fleet/h17-boot-id-put-back.sh`).
+That fix also restored the whole ID, so a controller took lost records for kept: by reading, it could have called a move `stayed` that had begun, or a lost domain shut off. Hence the two parts.
+A second field would have needed one in the store too. This way controllers of every release see the loss.

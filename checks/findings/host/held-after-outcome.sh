@@ -25,7 +25,7 @@ outcome() { decant migration show web --json 2>/dev/null | sed -n 's/^ *"vm_outc
 has_outcome() { [ "$(outcome)" = "$1" ]; }
 within 40 has_outcome $1 || setup_failed "another outcome: $(decant migration show web | head -1; vm_list; tail -n 4 "$W"/b.log)"
 decant host drain b --timeout 20s 2>&1 | tail -1
-stop b; umount -l "$W"/b/state/vms/*/{log,console} 2>/dev/null; rm -rf "$W"/b/{state,memory}/*; agent b; sleep 3
+stop b; umount -l "$W"/b/state/vms/*/{log,console} 2>/dev/null; rm -rf "$W"/b/state/*; umount -l "$W/b/memory"; mount_memory b; agent b; sleep 3
 [ "$2" = control ] || { stop c; controller; }
 agent a; within 30 hosts_answer || setup_failed "the hosts are not back"; sleep 3
 is_resolved() { ! state_is web 'held|leaving'; }

@@ -17,6 +17,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use decant_api::agent::boot_of;
 use decant_vmm::libvirt::BELONGINGS_EXTENSION;
 use decant_vmm::{Process, cgroup, output};
 use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
@@ -247,7 +248,7 @@ fn lock(directory: &Path, name: &str) -> io::Result<File> {
 
 /// The boot ID that the agent reports. If the kernel's `boot_id` has changed, the records are
 /// wiped and a new ID is drawn. A lost ID proves no reboot, so it leaves them for recovery to judge.
-/// A controller takes any new ID for a reboot, so a lost one is restored from its copy.
+/// The new ID then keeps the [first part](boot_of) of its copy.
 fn load_boot_id(state_dir: &Path, memory_dir: &Path) -> io::Result<String> {
     let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let path = state_dir.join("boot");
@@ -257,11 +258,14 @@ fn load_boot_id(state_dir: &Path, memory_dir: &Path) -> io::Result<String> {
     };
     let boot = match read_unless_damaged::<(String, String)>(&path)? {
         Some((by, boot)) if by == kernel => boot,
-        Some(_) => wipe(state_dir).and_then(|()| save(random_name()))?,
-        None => {
+        recorded => {
+            if recorded.is_some() {
+                wipe(state_dir)?;
+            }
             let copy = attribute(memory_dir, BOOT).unwrap_or_default();
             let copy = serde_json::from_slice::<(String, String)>(&copy).ok();
-            save(copy.filter(|(by, _)| *by == kernel).map_or_else(random_name, |(_, boot)| boot))?
+            let renew = |(_, old): (_, String)| format!("{}.{}", boot_of(&old), random_name());
+            save(copy.filter(|(by, _)| *by == kernel).map_or_else(random_name, renew))?
         }
     };
     let copy = serde_json::to_vec(&(&kernel, &boot))?;

@@ -244,7 +244,7 @@ fn check_accounted_for(
     if has_vmm && !vm_dir.has_lost_entry() {
         return Ok(());
     }
-    match ram_mappings(|_| true).find(|mapping| mapping.is_of(&vm_dir.ram)) {
+    match ram_mappings(Path::new("/proc"), |_| true).find(|mapping| mapping.is_of(&vm_dir.ram)) {
         Some(Mapping { pid, .. }) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
         None => Ok(()),
     }
@@ -252,8 +252,8 @@ fn check_accounted_for(
 
 /// The same if `memory_dir` was emptied or changed too, so that only the VMM still has the RAM file.
 fn check_none_is_forgotten(files: &Files, accounted_for: &[PathBuf]) -> Result<(), Error> {
-    // A VMM leads a session. Reading every process's map is slow, and waits for any that is stuck.
-    let mappings = ram_mappings(leads_session);
+    // A VMM leads a session.
+    let mappings = ram_mappings(Path::new("/proc"), leads_session);
     let unknown = mappings.filter(|it| !accounted_for.iter().any(|ram| it.is_of(ram)));
     for Mapping { pid, link, ram } in unknown {
         let deadline = Instant::now() + EXIT_TIMEOUT;
@@ -274,6 +274,15 @@ fn leads_session(process: &Path) -> bool {
     session.is_some_and(|session| process.ends_with(session))
 }
 
+/// Whether a process holds a userfaultfd, as every VMM does, or a RAM file. Unlike a read of its map,
+/// this takes no mmap lock, which any process can hold for as long as its storage hangs.
+fn may_be_vmm(process: &Path) -> bool {
+    let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+    descriptors
+        .filter_map(|it| fs::read_link(it.path()).ok())
+        .any(|to| to == *"anon_inode:[userfaultfd]" || names_ram_file(&to.to_string_lossy()))
+}
+
 /// A process's mapping of a RAM file that some agent made.
 struct Mapping {
     pid: String,
@@ -289,16 +298,36 @@ impl Mapping {
     }
 }
 
-fn ram_mappings(is_wanted: fn(&Path) -> bool) -> impl Iterator<Item = Mapping> {
-    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
-    processes.filter(move |it| is_wanted(&it.path())).flat_map(|process| {
-        let mapping = |line: &str| {
-            let link = process.path().join("map_files").join(line.split(' ').next()?);
-            let pid = process.file_name().to_string_lossy().into();
-            Some(Mapping { pid, link, ram: line[line.find('/')?..].into() })
-        };
-        let maps = fs::read(process.path().join("maps")).unwrap_or_default();
-        let maps = String::from_utf8_lossy(&maps);
-        maps.lines().filter(|line| names_ram_file(line)).filter_map(mapping).collect::<Vec<_>>()
-    })
+fn ram_mappings(proc: &Path, is_wanted: fn(&Path) -> bool) -> impl Iterator<Item = Mapping> {
+    let processes = fs::read_dir(proc).into_iter().flatten().flatten();
+    processes.filter(move |it| is_wanted(&it.path()) && may_be_vmm(&it.path())).flat_map(
+        |process| {
+            let mapping = |line: &str| {
+                let link = process.path().join("map_files").join(line.split(' ').next()?);
+                let pid = process.file_name().to_string_lossy().into();
+                Some(Mapping { pid, link, ram: line[line.find('/')?..].into() })
+            };
+            let maps = fs::read(process.path().join("maps")).unwrap_or_default();
+            let maps = String::from_utf8_lossy(&maps);
+            maps.lines().filter(|line| names_ram_file(line)).filter_map(mapping).collect::<Vec<_>>()
+        },
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn h15_the_map_of_a_process_that_cannot_be_a_vmm_is_not_read() {
+        let (proc, ram) = (tempfile::tempdir().unwrap(), "/memory/0123456789abcdef.ram (deleted)");
+        for (pid, held) in [("7", "anon_inode:[userfaultfd]"), ("8", ram), ("9", "/nfs/file")] {
+            let process = proc.path().join(pid);
+            fs::create_dir_all(process.join("fd")).unwrap();
+            std::os::unix::fs::symlink(held, process.join("fd/3")).unwrap();
+            fs::write(process.join("maps"), format!("7f00-7f80 rw-s 0 0:9 5 {ram}")).unwrap();
+        }
+        let read: BTreeSet<_> = ram_mappings(proc.path(), |_| true).map(|it| it.pid).collect();
+        assert_eq!(read, ["7", "8"].map(String::from).into());
+    }
 }

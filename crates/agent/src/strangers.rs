@@ -265,6 +265,22 @@ mod tests {
         }
     }
 
+    /// Its `cmdline` takes the mmap lock. A pipe stands in for that, and opens once a reader waits.
+    #[test]
+    #[should_panic(expected = "the start waits for the guest's process")]
+    fn known_issue_h15_a_guest_that_holds_its_mmap_lock_does_not_hold_up_the_start() {
+        use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat, open};
+        let root = root_with_guest("[heap]");
+        let (pipe, path) = (root.path().join("proc/7/cmdline"), root.path().to_owned());
+        mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let start = std::thread::spawn(move || drop(Strangers::under(&path, None, Vec::new())));
+        while !start.is_finished() {
+            let writer = open(&pipe, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
+            assert!(writer.is_err(), "the start waits for the guest's process");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// Nothing tells it from any other process.
     #[test]
     #[should_panic(expected = "the guest is not seen")]

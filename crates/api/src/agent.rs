@@ -43,12 +43,18 @@ pub const CHECKPOINTS_FEATURE: &str = "checkpoints";
 /// starts again, so an agent allows them once such a controller leads.
 pub const START_LOCK_FEATURE: &str = "start-lock";
 
+/// The part of a [`Report::boot_id`] that stays if a host loses its records without a reboot.
+pub fn boot_of(boot_id: &str) -> &str {
+    boot_id.split_once('.').map_or(boot_id, |(boot, _)| boot)
+}
+
 /// An agent's full report of its host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
     /// The host's name.
     pub host: String,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
+    /// If it is known not to have rebooted, the part before any `.` stays.
     #[serde(alias = "boot")]
     pub boot_id: String,
     /// Taken before anything else in the report was read.

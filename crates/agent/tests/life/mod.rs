@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
+use decant_api::agent::boot_of;
 use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
 use rustix::fs::{fgetxattr, listxattr, removexattr};
 use rustix::process::{Resource, Rlimit, prlimit};
@@ -355,24 +356,45 @@ async fn h16_a_ram_files_mark_goes_with_the_entry() {
 }
 
 #[tokio::test]
-async fn h17_the_loss_of_the_hosts_records_does_not_pass_for_a_reboot() {
+async fn h17_the_loss_of_the_hosts_records_is_told_and_does_not_pass_for_a_reboot() {
     let ([mut host], _certs) = hosts(["a"]).await;
-    let boot_id = host.api.report().await.unwrap().boot_id;
-    fs::write(host.path("state/boot"), "").unwrap();
-    assert_eq!(host.restart().await.boot_id, boot_id);
-    host.kill_agent();
-    fs::remove_dir_all(host.path("state")).unwrap();
-    fs::remove_file(host.path("memory/memory.lock")).unwrap();
-    assert_eq!(host.restart().await.boot_id, boot_id);
+    let harms: [fn(&Host) -> std::io::Result<()>; 3] = [
+        |host| fs::write(host.path("state/boot"), ""),
+        |host| fs::write(host.path("state/boot"), r#"["an earlier kernel", "an earlier boot"]"#),
+        |host| {
+            fs::remove_dir_all(host.path("state"))?;
+            fs::remove_file(host.path("memory/memory.lock"))
+        },
+    ];
+    for harm in harms {
+        let before = host.api.report().await.unwrap().boot_id;
+        host.kill_agent();
+        harm(&host).unwrap();
+        let after = host.restart().await.boot_id;
+        assert_eq!(boot_of(&after), boot_of(&before), "it passes for a reboot");
+        assert_ne!(after, before, "the records pass for kept");
+        assert_eq!(host.restart().await.boot_id, after);
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "it passes for a reboot")]
 async fn known_issue_h17_a_change_of_both_directories_does_not_pass_for_a_reboot() {
     let ([mut host], _certs) = hosts(["a"]).await;
-    let boot_id = host.api.report().await.unwrap().boot_id;
+    let before = host.api.report().await.unwrap().boot_id;
     change_directories(&host);
-    assert_eq!(host.restart().await.boot_id, boot_id, "it passes for a reboot");
+    assert_eq!(boot_of(&host.restart().await.boot_id), before, "it passes for a reboot");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it passes for a reboot")]
+async fn known_issue_h17_the_loss_of_an_earlier_releases_records_does_not_pass_for_a_reboot() {
+    let ([mut host], _certs) = hosts(["a"]).await;
+    let before = host.api.report().await.unwrap().boot_id;
+    host.kill_agent();
+    remove_attributes(&host.path("memory"));
+    fs::remove_dir_all(host.path("state")).unwrap();
+    assert_eq!(boot_of(&host.restart().await.boot_id), before, "it passes for a reboot");
 }
 
 #[tokio::test]

@@ -44,7 +44,7 @@ mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::agent::{Delta, Report};
+use decant_api::agent::{Delta, Report, boot_of};
 use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
 use rand::rngs::StdRng;
 
@@ -162,7 +162,10 @@ impl Fleet {
         let boot_now = self.hosts[&name].report.as_ref().map(|report| report.boot_id.clone());
         self.amend(&name, |it| {
             it.has_outdated_vms = false;
-            drop(it.unfinished_hook.take_if(|it| Some(&*it) != boot_now.as_ref()))
+            drop(
+                it.unfinished_hook
+                    .take_if(|it| Some(boot_of(it)) != boot_now.as_deref().map(boot_of)),
+            )
         });
     }
 

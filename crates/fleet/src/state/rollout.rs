@@ -11,6 +11,7 @@
 use std::collections::HashMap;
 
 use decant_api::Migration;
+use decant_api::agent::boot_of;
 use decant_api::controller::Blocker;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 use rand::RngExt;
@@ -302,7 +303,8 @@ impl Fleet {
                     }
                 }
                 RolloutStep::Patching { boot, done: true, .. }
-                    if host.is_empty() && (boot != boot_now || !policy.reboot) =>
+                    if host.is_empty()
+                        && (boot_of(boot) != boot_of(boot_now) || !policy.reboot) =>
                 {
                     self.amend(&name, |it| {
                         it.set_cordon(it.cordoned && !it.cordoned_by_failure);

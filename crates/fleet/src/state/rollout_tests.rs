@@ -105,6 +105,22 @@ fn m20_a_hook_whose_ssh_lost_its_connection_has_not_been_seen_to_end() {
     script.fleet.uncordon("b").unwrap();
 }
 
+#[test]
+fn h17_a_host_that_only_lost_its_records_has_not_rebooted() {
+    for status in [0, 255] {
+        let mut script = patching();
+        hook_ends(&mut script, 0, HookEnd::Exited(status));
+        let before = stage(&script);
+        let report = Report { boot_id: "first.2".into(), ..script.report("b", None, None) };
+        script.fleet.handle_report(report);
+        script.step();
+        assert_eq!(stage(&script), before);
+        if status == 255 {
+            assert_eq!(script.fleet.uncordon("b"), Err(Error::UnfinishedHook("b".into())));
+        }
+    }
+}
+
 /// Steps until the store has caught up, and gives the orders, of which none is answered.
 fn unanswered(script: &mut Script) -> Vec<Order> {
     let step = |_| {
