@@ -37,9 +37,9 @@ It costs a few `stat` calls, and a mount stays busy for up to 300 s if the contr
 
 **The same for a domain** (`libvirt/mount-changes.sh`). The engine had a like comparison for the time of libvirt's Prepare, and a mount from the `prepare` hook was refused. But libvirt sets `auto-read-only`, so a waiting QEMU has its disks open only for reading,
 and opens their paths again as it takes them over. With a file mounted just before the pause, the move completed onto that file. So no comparison before the pause can close this.
-The destination now holds a domain's proven files too, until the move ends. Just before it resumes the guest, each path must still lead to its file, and QEMU must have that open. The engine checks the second after Prepare as well.
+The destination now holds a domain's proven files too, until the move ends. Just before it resumes the guest, it checks which files QEMU has open, and will open (see below). The engine does so after Prepare as well.
 libvirt 11.3 has QEMU 10 take its disks over in Finish, though the guest stays paused, so the check comes after QEMU's last open: a mount just before the resume does no harm (`mount-changes.sh resume`).
-The engine then kills its QEMU, which has never run, and the source resumes; the reason is in the destination's log. In the fallback libvirt has ended the source's copy by then, so the guest stays paused, and the move's `resume_error` says how to save it and start it on its own disk.
+The engine then kills its QEMU, which has never run, and the source resumes; the reason is in the destination's log. In the fallback libvirt has ended the source's copy by then, so the guest stays paused, and the move's `resume_error` says why.
 QEMU may have opened the wrong image for writing by then, but the guest has not touched it.
 That costs a helper process during the move, and in the pause the start of another and a few `stat` calls for each image. A mount stays busy for up to 300 s if the controller goes away after the proof.
 `mount-changes.sh` failed before with no argument, and with `prepare`, `finish` and `fallback`.
@@ -50,6 +50,16 @@ And where QEMU takes its disks over only as it resumes, one call to libvirt lies
 **A tester** of the fix found that it freezes a healthy guest in the fallback, where the source's copy is gone by then (`libvirt/healthy-but-held.sh`): if its ISO is `replaced` or `removed` in precopy or `ejected` just before, or a `hook` points its disk at another mount of the same storage. All four moved before the fix; the engine gives the guest back if its ISO is replaced.
 After the advised `managedsave`, the move reads `lost` though the guest runs, and its autostart is gone; a transient domain cannot be saved so at all. Storage that stalls just after Finish now adds its stall to the pause (5 s of 5; one of 20 s failed the move). Otherwise the pause was as long as before, and a lack of descriptors did no harm.
 `mount-changes.sh` is as strict as it was, but `restarted` failed its set-up if the move was slow, since the controller cancelled it. The controller is now frozen meanwhile.
+
+**Second reader, of that change to the script.** It is as strict. It touches only the set-up of `restarted`, the controller is thawed before anything is judged, and every assertion is unchanged. That case still fails for its stated reason.
+
+**The healthy guests.** The check wanted every proven path to lead to its file, and QEMU to have each open. It now takes only the paths that the domain's live XML still names. QEMU must have those files open, and a path matters only if the guest writes to it: it must lead to its file until QEMU has opened that for writing, and never to another of the domain's images.
+In the fallback a check that cannot be made is logged, and holds no guest that was not held already; the engine still refuses. That costs a call to libvirt in the pause, and three for each pool volume.
+The advice to save a held guest is gone, since that works only for a persistent domain, loses its autostart, and makes the move read `lost`. So a guest that is rightly held has no clean way out.
+Nor can the check tell the same storage from a copy, if it was mounted anew under another device number during the move.
+The fallback does not refuse in precopy: its destination could only kill QEMU, which loses the guest if Finish has just passed, and a mount after that look would still need this check.
+`healthy-but-held.sh` failed before with `replaced`, `removed`, `hook`, `ejected` and `replaced engine`. It now wants the guest on b, and changes the ISO at a fixed step. `l6_only_another_file_…` tests the rule.
+**Given up:** a `migrate` hook that points a disk at another file is followed again (`mount-changes.sh hook`), since nothing tells that from another mount of the same storage without a second proof.
 
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.

@@ -3,12 +3,17 @@
 # QEMU opens the path in Prepare, and again when it takes the disk over for writing.
 #   (none)    just before a pauses the guest
 #   prepare   between the proof and Prepare, and the mount is gone again by the pause. The disk is read-only, so QEMU opens it only once
-#   fallback  in libvirt's own migration. The guest must stay paused, and be saved and started as the error says
+#   fallback  in libvirt's own migration. The guest must stay paused, and lose nothing if it is saved and started on its own disk
 #   restarted the same, but b's agent is down from then until Finish. The controller is frozen meanwhile, or it would cancel a slow move
+#   hook      no mount changes, but in libvirt's own migration b's `migrate` hook points the disk at that other file
 #   resume    just as b's agent has libvirt resume the guest
 #   finish    just before Finish, and the mount is gone again before the agent's next call
 . "$(dirname "$0")/lib/hosts.sh"
 file=/srv/vms/web.qcow2; other=/var/lib/libvirt/images/other.qcow2
+if [ "$1" = hook ]; then
+    mkdir -p "$W/b/etc/libvirt/hooks"
+    printf '#!/bin/sh\n[ "$2" != migrate ] || { sed s,%s,%s, && touch %s; }\n' $file $other "$W/changed" >"$W/b/etc/libvirt/hooks/qemu"; chmod 755 "$W/b/etc/libvirt/hooks/qemu"
+fi
 TABLE="socket = \"$W/a.sock\"" host a; TABLE="socket = \"$W/b.sock\"" host b
 # As under systemd, a mount reaches QEMU's own namespace.
 on b mount -n --make-shared /srv/vms || fail "mount"
@@ -17,7 +22,7 @@ touch "$W"/{a,b}.steps
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & done
 HOST=b disk $other >/dev/null; chown 64055 "$W/b$other"
 disk=$(disk $file); [ "$1" != prepare ] || disk=${disk/<target/<readonly/><target}
-boot a web "$disk" "$([[ $1 != fallback && $1 != restarted ]] || echo '<iothreads>1</iothreads>')"
+boot a web "$disk" "$([[ $1 != fallback && $1 != restarted && $1 != hook ]] || echo '<iothreads>1</iothreads>')"
 fleet a b; await 60 listed web || fail "web is not listed"
 # 34 pauses, 28 resumes, 302 is Begin, 305 Perform, 306 Finish, and 212 asks for the state.
 case $1 in

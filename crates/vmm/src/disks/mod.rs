@@ -6,6 +6,6 @@ mod proof;
 
 pub use self::proof::{Marks, Proven, check_descriptors};
 pub(crate) use self::proof::{
-    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, find_image, is_unlocked, is_within, place_id, verify,
-    verify_unmarked,
+    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
+    verify, verify_unmarked,
 };

@@ -29,9 +29,6 @@ const VOUCH: &str = "if both hosts do mount it from one server, list its directo
 pub(crate) const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
                                   that name; put that back, or restart the VM";
 
-const CHANGED: &str =
-    "has changed since it was proven; mount the same storage there, and try again";
-
 /// Seconds for reading an image to its end. The controller waits for 120.
 pub(crate) const READ_TIMEOUT: &str = "90";
 
@@ -165,40 +162,64 @@ impl Proven {
     /// Holds `images` in a helper of their own, which has none of the proof's locks or scratch files.
     pub(crate) fn hold(images: Vec<(PathBuf, Stat)>) -> Result<Self, String> {
         let this = Self { storage: Storage::spawn().map_err(|it| it.to_string())?, images };
-        this.check_paths(&this.storage).map(|()| this)
-    }
-
-    /// Call it just before a domain resumes. Its QEMU opens the paths again to write to them: in Finish
-    /// if libvirt has it take its disks over there, and otherwise as it resumes.
-    pub fn check_for_resume(&self, pid: i32) -> Result<(), String> {
-        if self.images.is_empty() {
-            return Ok(());
+        for (path, image) in &this.images {
+            if !leads_to(&this.storage, path, image).map_err(|it| unusable(path, &it))? {
+                return Err(changed(path));
+            }
         }
-        // A helper of its own, since that keeps whatever it has found, and so a wrong mount busy.
-        let marks = Marks::new(pid).map_err(|error| error.to_string())?;
-        self.check_paths(&marks.storage).and_then(|()| self.check_open(&marks))
+        Ok(this)
     }
 
-    fn check_paths(&self, storage: &Storage) -> Result<(), String> {
-        self.images.iter().try_for_each(|(path, image)| {
-            let now = storage.find(path).and_then(|it| storage.cached_stat(it));
-            explain(path, now.map(|it| (!it.is_same(image)).then(|| CHANGED.into())))
-        })
+    /// A proven path by which a domain's QEMU, the process `pid`, has another file open or will open one.
+    /// `used` has the paths of its images, each with whether the guest writes to it.
+    pub(crate) fn find_changed(
+        &self,
+        pid: i32,
+        used: &[(PathBuf, bool)],
+    ) -> io::Result<Option<&Path>> {
+        // A helper of its own, since that keeps whatever it has found, and so a wrong mount busy.
+        let marks = Marks::new(pid)?;
+        for (path, image) in &self.images {
+            let mut uses = used.iter().filter(|it| it.0 == *path).peekable();
+            // It has been ejected, or a hook of this host's has given its disk another path.
+            if uses.peek().is_none() {
+                continue;
+            }
+            let is_proven = match marks.find_open(path, image)? {
+                // QEMU opens a path again only to write to it, in Finish or else as it resumes.
+                Some(false) if uses.any(|it| it.1) => leads_to(&marks.storage, path, image)?,
+                // It may have this file in another disk's place, if the two have swapped names.
+                Some(true) => {
+                    let now = marks.storage.cached_stat(marks.storage.find(path)?)?;
+                    now.is_same(image) || !self.images.iter().any(|it| it.1.is_same(&now))
+                }
+                open => open.is_some(),
+            };
+            if !is_proven {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
-    pub fn check_opened_by(&self, pid: i32) -> Result<(), String> {
-        self.check_open(&Marks::new(pid).map_err(|error| error.to_string())?)
-    }
-
-    fn check_open(&self, marks: &Marks) -> Result<(), String> {
+    pub fn check_opened_by(self, pid: i32) -> Result<(), String> {
+        let marks = Marks { storage: self.storage, pid };
         self.images.iter().try_for_each(|(path, image)| {
-            explain(
-                path,
-                marks.find_open(path, image).map(|it| it.is_none().then(|| CHANGED.into())),
-            )
+            let open = marks.find_open(path, image).map_err(|it| unusable(path, &it))?;
+            open.map(drop).ok_or_else(|| changed(path))
         })
     }
+}
+
+fn leads_to(storage: &Storage, path: &Path, image: &Stat) -> io::Result<bool> {
+    Ok(storage.cached_stat(storage.find(path)?)?.is_same(image))
+}
+
+/// The refusal of a move whose guest can stay where it is.
+pub(crate) fn changed(path: &Path) -> String {
+    let path = path.display();
+    format!("`{path}` has changed since it was proven; mount the same storage there, and try again")
 }
 
 /// On the source: fails unless each path leads to the file behind that descriptor of the process `pid`.
@@ -487,4 +508,44 @@ fn network_inode(storage: &Storage, image: &Stat) -> io::Result<Option<String>> 
 
 fn name_of(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l6_only_another_file_that_qemu_has_open_or_will_open_counts_as_a_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, new] = ["disk", "new"].map(|it| directory.path().join(it));
+        let open = |path: &Path| fs::File::create(path).unwrap();
+        let (writer, reader) = (open(&path), fs::File::open(&path).unwrap());
+        let other = open(&new);
+        let image = find_image(&Storage::spawn().unwrap(), &path).unwrap().1;
+        let proven = Proven::hold(vec![(path.clone(), image)]).unwrap();
+        // Another process stands for QEMU, since this one's descriptors come and go.
+        let is_changed_for = |proven: &Proven, file: &fs::File, is_written: Option<bool>| {
+            let mut qemu = Command::new("cat");
+            qemu.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(file.try_clone().unwrap());
+            let mut qemu = qemu.spawn().unwrap();
+            let used = Vec::from_iter(is_written.map(|it| (path.clone(), it)));
+            let changed = proven.find_changed(qemu.id().cast_signed(), &used);
+            qemu.wait().unwrap();
+            changed.unwrap().is_some()
+        };
+        let is_changed = |file, is_written| is_changed_for(&proven, file, is_written);
+        assert!(!is_changed(&reader, Some(true)));
+
+        fs::rename(&new, &path).unwrap();
+        assert!(!is_changed(&reader, Some(false)), "it is never opened again");
+        assert!(!is_changed(&writer, Some(true)), "it has been taken over");
+        assert!(!is_changed(&other, None), "the domain no longer has it");
+        assert!(is_changed(&reader, Some(true)), "it will be opened again");
+        assert!(is_changed(&other, Some(false)) && is_changed(&other, Some(true)));
+
+        let second = find_image(&proven.storage, &path).unwrap().1;
+        let images = vec![(path.clone(), image), (new, second)];
+        let swapped = Proven { storage: Storage::spawn().unwrap(), images };
+        assert!(is_changed_for(&swapped, &writer, Some(true)), "its path is another disk's");
+    }
 }

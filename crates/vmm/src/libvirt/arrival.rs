@@ -28,8 +28,8 @@ use super::overwritten::Reservation;
 use super::protection::Protection;
 use super::record::{Record, Side};
 use super::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu, layout, stream, taps};
-use crate::disks::Proven;
 use crate::disks::handover::load_with_fresh_sizes;
+use crate::disks::{Proven, changed};
 use crate::socket::Socket;
 use crate::{Attachment, Error, Process, Throttle, Vmm};
 
@@ -110,8 +110,7 @@ impl Arrival {
         let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         accepted.check_started(libvirt, job, (domain, &process))?;
-        let is_opened = proven.iter().try_for_each(|it| it.check_opened_by(process.pid()));
-        is_opened.map_err(|why| failed(&format!("{REFUSAL}: {why}")))?;
+        check_disks(job, (domain, process.pid()), proven.as_ref()).map_err(|it| failed(&it))?;
         let live = job.xml(domain, XmlView::Live).map_err(|it| failed(&it))?;
         let live = DomainXml::parse(&live).map_err(|it| failed(&it))?;
         let taps = live.raised_taps().map(String::from).collect();
@@ -233,10 +232,10 @@ impl Arrival {
     }
 
     /// Fails if QEMU has, or would take over, another file than one that was proven.
-    fn check_disks(&self) -> Result<(), Error> {
-        let pid = self.copy.process()?.pid();
-        let checked = self.proven.lock().iter().try_for_each(|it| it.check_for_resume(pid));
-        checked.map_err(|why| Error::failed("resume", format!("{REFUSAL}: {why}")))
+    fn check_disks(&self, libvirt: &mut Connection) -> Result<(), Error> {
+        let qemu = (&self.copy.domain, self.copy.process()?.pid());
+        check_disks(libvirt, qemu, self.proven.lock().as_ref())
+            .map_err(|why| Error::failed("resume", why))
     }
 
     /// The source removes its definition once it has heard that the guest runs, and has every page.
@@ -273,6 +272,19 @@ impl Arrival {
 
     fn set_may_have_run(&self, may_have_run: bool) -> Result<(), Error> {
         self.copy.set_side(Side::Destination { adds_definition: self.progress().0, may_have_run })
+    }
+}
+
+/// The source still has the guest, so a check that cannot be made refuses too.
+fn check_disks(
+    libvirt: &mut Connection,
+    qemu: (&Domain, i32),
+    proven: Option<&Proven>,
+) -> Result<(), String> {
+    match proven.map_or(Ok(None), |it| super::disks::find_changed(libvirt, qemu, it)) {
+        Ok(None) => Ok(()),
+        Ok(Some(path)) => Err(format!("{REFUSAL}: {}", changed(path))),
+        Err(error) => Err(format!("{REFUSAL}: they cannot be checked again: {error}")),
     }
 }
 
@@ -335,7 +347,8 @@ impl Vmm for Arrival {
             false => self.finish(job.take())?,
         };
         if !was_asked
-            && let Err(error) = self.define(&mut connection).and_then(|()| self.check_disks())
+            && let Err(error) =
+                self.define(&mut connection).and_then(|()| self.check_disks(&mut connection))
         {
             tracing::warn!(vm = domain.name, %error, "giving the VM back to its source");
             self.copy.kill();

@@ -503,6 +503,25 @@ fn locate(libvirt: &mut Connection, Image { path, volume, .. }: &Image) -> Resul
     found.ok_or_else(|| format!("{} is on the network here", path.display()))
 }
 
+/// On the destination: a proven path by which the domain's QEMU, the process `pid`, would use another file.
+pub(super) fn find_changed<'a>(
+    libvirt: &mut Connection,
+    (domain, pid): (&Domain, i32),
+    proven: &'a Proven,
+) -> io::Result<Option<&'a Path>> {
+    if proven.images.is_empty() {
+        return Ok(None);
+    }
+    let mut used = Vec::new();
+    for disk in libvirt.disks(domain, false).map_err(io::Error::other)? {
+        for source in disk.sources() {
+            let path = libvirt.path_of(source).map_err(io::Error::other)?;
+            used.extend(path.map(|it| (it, disk.writes_to(source))));
+        }
+    }
+    proven.find_changed(pid, &used)
+}
+
 fn is_device(source: &Source, path: &Path) -> bool {
     matches!(source, Source::Device(_)) || path.starts_with("/dev")
 }

@@ -325,9 +325,14 @@ impl DomainQemu {
         Ok(())
     }
 
-    /// See [`Proven::check_for_resume`].
-    pub fn check_disks(&self, proven: &Proven) -> Result<(), String> {
-        proven.check_for_resume(self.process.pid())
+    /// A proven path by which the guest would run on another file. Call it just before it first runs.
+    pub fn find_changed_disk<'a>(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        proven: &'a Proven,
+    ) -> io::Result<Option<&'a Path>> {
+        disks::find_changed(libvirt, (domain, self.process.pid()), proven)
     }
 
     /// Ends it before it can write anything more.

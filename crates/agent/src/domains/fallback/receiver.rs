@@ -25,9 +25,6 @@ use crate::moving::Moving;
 /// How much longer than its source a destination waits for Prepare, and for a cancel after its QEMU.
 const MARGIN: Duration = Duration::from_secs(15);
 
-const OTHER_DISK: &str = "if the guest stays paused then, `virsh managedsave` it and `virsh start` \
-                          it, so that its disks are opened anew";
-
 /// This host's own definition of the domain, before Finish. It may hold passwords, so it is in
 /// no record.
 pub struct Before {
@@ -77,6 +74,7 @@ pub fn spawn(
         _reservation: reservation,
         before,
         proven,
+        is_on_other_file: false,
         finished: None,
         deadline,
         qemu: None,
@@ -90,6 +88,8 @@ struct Receiver {
     _reservation: Reservation,
     before: Option<Before>,
     proven: Option<Proven>,
+    /// Whether a proven path has been seen to give QEMU another file.
+    is_on_other_file: bool,
     /// The definition as Finish has left it.
     finished: Option<Stamp>,
     /// When to stop waiting while there is no QEMU.
@@ -218,14 +218,7 @@ impl Receiver {
                         },
                     )?;
                 }
-                // libvirt may have ended the source's copy by now, so the guest can only wait.
-                if let Some(proven) = &self.proven {
-                    let qemu = self.qemu.as_ref().ok_or("its QEMU cannot be found")?;
-                    qemu.check_disks(proven).inspect_err(|why| {
-                        let why = format!("{why}; {OTHER_DISK}");
-                        self.fallback.update(|it| it.resume_error = Some(why));
-                    })?;
-                }
+                self.check_disks(local)?;
                 local.resume(&self.fallback)?;
             }
             Action::Settle => {
@@ -242,6 +235,31 @@ impl Receiver {
                     definition::set_autostart(connection, domain, notes.autostart)?;
                 }
                 definition::sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// libvirt may have ended the source's copy by now, so only the sight of another file holds the guest.
+    fn check_disks(&mut self, local: &mut Local) -> Result<(), Trouble> {
+        let Some(proven) = &self.proven else { return Ok(()) };
+        let qemu = self.qemu.as_ref().ok_or("its QEMU cannot be found")?;
+        match qemu.find_changed_disk(&mut local.connection, &local.domain, proven) {
+            Ok(None) => {}
+            Ok(Some(path)) => {
+                let why = format!(
+                    "`{}` has changed since it was proven, so the guest stays paused; \
+                     do not resume it, since it would run on another file",
+                    path.display()
+                );
+                self.fallback.update(|it| it.resume_error = Some(why.clone()));
+                self.is_on_other_file = true;
+                return Err(why.into());
+            }
+            // A guest that is held already stays so.
+            Err(error) if self.is_on_other_file => return Err(error.into()),
+            Err(error) => {
+                tracing::warn!(vm = local.domain.name, %error, "cannot check its disks again");
             }
         }
         Ok(())
