@@ -170,7 +170,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
 - [L23](bug-l23-shared-local-disk-split.md). A move split a local disk that two domains shared.
-- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind. *Open.*
+- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind.
 - [L25](bug-l25-disk-served-by-its-host.md). A guest moved onto what another host served at its disk's socket.
 - [L26](bug-l26-swapped-images.md). A move swapped two images that had swapped names. *Open.*
 - [L27](bug-l27-fallback-overwrites-other-files.md). libvirt's own migration overwrote another domain's UEFI variables or NVDIMM.

@@ -19,4 +19,6 @@ Killing the waiting QEMU would be quicker. But Finish can succeed between the lo
 **Test.** `checks/findings/libvirt/stopped-in-the-fallback.sh`, `proxy/stopped-escort.py` and `proxy/growing-image.py stopped`.
 
 **A tester** of the fix stopped agents around the handover some 180 times, and found one running copy each time. Every stop ended, also with libvirtd killed or frozen or the other host lost; the longest took 114 s. The script asserts what the finder's did.
-But without `--p2p`, a stopping source exits between Perform and Finish. If Finish then fails, the guest stays paused behind the bar (`checks/findings/proxy/stopped-before-confirm.py`).
+But without `--p2p`, a stopping source exited between Perform and Finish, since it took Perform's reply for the end. If Finish then failed, the guest stayed paused behind the bar.
+It now waits for that move's end too, but only for the first 40 s of the stop, since the caller may never go on. A Finish that fails later than that still leaves the guest paused.
+The tests are `h18_…` in `crates/agent/src/domains/fallback/escort.rs`, and `checks/findings/proxy/stopped-before-confirm.py`.

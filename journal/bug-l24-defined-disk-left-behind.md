@@ -18,5 +18,9 @@ A caller of the proxy that is not peer to peer can have no such image proven: it
 
 **A tester** of the fix moved domains by both engines after an eject, a change of medium and a detach without `--config`, and none was refused. The four regression cases passed 8 times each under load.
 
-**Still open,** as that tester found: with `virsh migrate --persistent --xml` and no `--persistent-xml`, the proxy takes the definition for the caller's, but the source's goes along.
-If the caller's XML has a disk at another path, only that is proven, and the next start opens the old one (`proxy/redirected-definition.py`). Where the move is left to libvirt, no image that only the definition names is proven then.
+**A way round it,** found by that tester: with `virsh migrate --persistent --xml` and no `--persistent-xml`, the proxy took the definition for the caller's, but the source's goes along.
+If the caller's XML had a disk at another path, only that was proven, and the next start opened the old one. Where the move was left to libvirt, no image that only the definition names was proven either.
+
+Now only `persistent_xml` makes a definition the caller's. Without it, a move is refused if the caller's XML gives other images to a disk that the definition names.
+That costs a caller whose old path is right on the destination too: it must pass both XMLs, as Nova does. Where the move is left to libvirt, the same holds for a transient domain.
+The tests are `l24_…` in `crates/vmm/src/libvirt/uncopied.rs`, `proxy/redirected-definition.py` and `proxy/defined-disk.py libvirt xml`.

@@ -104,6 +104,13 @@ impl Agent {
         // at the destination if it has to make the move instead.
         let own = Departure::offer(libvirt, &domain).map_err(internal)?;
         let offer = amend(own.clone(), order, &mut connection, &domain).map_err(internal)?;
+        if let (Some(xml), None) = (&order.destination_xml, &order.persistent_xml)
+            && order.persists
+            && own.definition.is_some()
+        {
+            let fits = libvirt.check_definition_fits(&domain, xml);
+            fits.map_err(refusal).map_err(StartError::Failed)?;
+        }
         // Before Begin compares the definition with the one that was offered.
         let stamp = Stamp::of(&domain).map_err(internal)?;
         let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;

@@ -30,7 +30,8 @@ impl Agent {
     pub async fn wind_down(&self, escorts: Option<Arc<Escorts>>) {
         self.is_stopping.store(true, Ordering::Relaxed);
         escorts.iter().for_each(Escorts::keep_aborting);
-        let (mut needed, mut arriving) = (Instant::now(), None);
+        let began = Instant::now();
+        let (mut needed, mut arriving) = (began, None);
         loop {
             // Again and again, since a command may have been starting one.
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
@@ -39,7 +40,7 @@ impl Agent {
             let is_stuck =
                 |id| self.fallbacks.as_ref().is_some_and(|it| it.is_stuck_in_precopy(id));
             if self.moves().iter().any(|it| needs_agent(&it.migration()) && !is_stuck(it.id()))
-                || escorts.as_ref().is_some_and(|it| it.needs_agent())
+                || escorts.as_ref().is_some_and(|it| it.needs_agent(began.elapsed()))
                 || arriving.is_some_and(|it| it.elapsed() < ARRIVAL_GRACE)
             {
                 needed = Instant::now();

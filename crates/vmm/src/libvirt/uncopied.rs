@@ -52,6 +52,9 @@ impl Libvirt {
             Definition::Stays => Vec::new(),
             _ => libvirt.disks(domain, true).map_err(text)?,
         };
+        if let Some(theirs) = &theirs {
+            check_paths_kept(&own, theirs, &defined, |it| libvirt.path_of(it).ok()?)?;
+        }
         let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
         local_servers(&own, theirs.as_deref(), &defined, copies)
@@ -146,6 +149,16 @@ impl Libvirt {
             .map_or(Ok((may_miss_growth, unlocked)), Err)
     }
 
+    /// On the source, if its definition goes along: fails if that names a disk which the caller's XML
+    /// for the destination has elsewhere.
+    pub fn check_definition_fits(&self, domain: &Domain, xml: &str) -> Result<(), String> {
+        let mut libvirt = self.connect().map_err(text)?;
+        let own = libvirt.disks(domain, false).map_err(text)?;
+        let defined = libvirt.disks(domain, true).map_err(text)?;
+        let theirs = Disk::all_in(xml).map_err(text)?;
+        check_paths_kept(&own, &theirs, &defined, |it| libvirt.path_of(it).ok()?)
+    }
+
     /// On the destination: compares each image with its source's. If `arriving` is set, it looks only
     /// at those of that domain.
     pub fn examine_disks(
@@ -218,6 +231,33 @@ fn uncopied(
     Ok(images)
 }
 
+/// A disk is proven, or copied, only where the caller's XML has it. The next start would look for it
+/// where the definition does.
+fn check_paths_kept(
+    own: &[Disk],
+    theirs: &[Disk],
+    defined: &[Disk],
+    mut path_of: impl FnMut(&Source) -> Option<PathBuf>,
+) -> Result<(), String> {
+    let named = Vec::from_iter(defined.iter().flat_map(Disk::sources).filter_map(&mut path_of));
+    for disk in own {
+        let Some(other) = theirs.iter().find(|it| it.target == disk.target) else { continue };
+        // The caller's XML may leave out backing files, which then have the same paths.
+        if other.image == disk.image && other.below.iter().all(|it| disk.below.contains(it)) {
+            continue;
+        }
+        if let Some(path) = disk.sources().filter_map(&mut path_of).find(|it| named.contains(it)) {
+            return Err(format!(
+                "the XML for the destination gives {} other images, but the definition that would \
+                 go along still names {}; pass `--persistent-xml` too",
+                disk.target,
+                path.display()
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn is_copied(disk: &Disk, copies: &Copies) -> bool {
     match copies {
         Copies::None => false,
@@ -283,6 +323,31 @@ mod tests {
             (Copies::Top(vec!["vda".into()]), "/base/iso/both!/volume!"),
         ] {
             assert_eq!(paths(&own, None, &copies), proven, "{copies:?}");
+        }
+    }
+
+    #[test]
+    fn l24_a_definition_does_not_go_along_if_it_names_a_disk_that_the_caller_puts_elsewhere() {
+        let over = |base| {
+            format!("<source file='/p/a'/><backingStore><source file='{base}'/></backingStore>")
+        };
+        let (top, other, chain) = ("<source file='/p/a'/>", "<source file='/c'/>", over("/b"));
+        let path_of = |source: &Source| match source {
+            Source::File(path) | Source::Device(path) => Some(path.clone()),
+            Source::Volume(pool, name) => Some(format!("/{pool}/{name}").into()),
+        };
+        for (theirs, defined, goes) in [
+            (other, top, false),
+            (other, "<source pool='p' volume='a'/>", false),
+            (&over("/c"), top, false),
+            ("<source protocol='rbd' name='a'/>", top, false),
+            (top, top, true),
+            (&chain, top, true),
+            (other, other, true),
+        ] {
+            let [own, there, next] = [&*chain, theirs, defined].map(|it| disks(&[it]));
+            let checked = check_paths_kept(&own, &there, &next, path_of);
+            assert_eq!(checked.is_ok(), goes, "{theirs} {defined}");
         }
     }
 

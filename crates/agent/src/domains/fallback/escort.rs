@@ -195,6 +195,15 @@ fn has_moved(
     action == Action::HandOver || record.uri.is_some() && status.has_succeeded.unwrap_or(has_left)
 }
 
+/// A caller that is not peer to peer gets Perform's reply before the end. If its Finish then fails,
+/// only this agent can resume the guest. But that caller may never go on.
+fn needs_agent(status: &Status, is_peer_to_peer: bool, waited: Duration) -> bool {
+    let is_performed = !is_peer_to_peer && status.has_succeeded == Some(true);
+    let awaits_finish = is_performed && !status.is_done && !status.is_held;
+    (status.ending.is_none() || awaits_finish && waited < ANSWER_TIMEOUT)
+        && status.stuck_since.is_none_or(|it| it.elapsed() < ANSWER_TIMEOUT)
+}
+
 /// What a caller that migrates peer to peer is told in place of libvirt's reply.
 fn outcome(ending: Ending, has_succeeded: Option<bool>) -> Outcome {
     match ending {
@@ -275,9 +284,8 @@ impl Escorts {
             let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
             self.peers.ask(destination, host, grant, ask)
         };
-        let has_own_xml = call.persistent_xml.is_some() || call.destination_xml.is_some();
         let definition = match call.uri {
-            _ if !call.persists || has_own_xml => Definition::Stays,
+            _ if !call.persists || call.persistent_xml.is_some() => Definition::Stays,
             Some(_) => Definition::Goes,
             None => Definition::GoesUnproven,
         };
@@ -330,7 +338,7 @@ impl Escorts {
         self.libvirt.check_mapped_files_differ(&DomainXml::parse(&xml)?, &arriving)?;
         let mut files = arriving.overwritten_files();
         let defined = match &call.persistent_xml {
-            None if call.persists && !has_own_xml => connection.definition(&domain)?,
+            None if call.persists => connection.definition(&domain)?,
             xml => xml.clone(),
         };
         if let Some(xml) = &defined {
@@ -469,14 +477,10 @@ impl Escorts {
         });
     }
 
-    /// Whether a migration has no outcome yet, and may get one.
-    pub fn needs_agent(&self) -> bool {
+    /// Whether a migration has no outcome yet, and may get one. The stop began `waited` ago.
+    pub fn needs_agent(&self, waited: Duration) -> bool {
         let all = Vec::from_iter(self.all.lock().values().cloned());
-        all.iter().any(|it| {
-            let status = it.status.lock();
-            status.ending.is_none()
-                && status.stuck_since.is_none_or(|it| it.elapsed() < ANSWER_TIMEOUT)
-        })
+        all.iter().any(|it| needs_agent(&it.status.lock(), it.record.uri.is_some(), waited))
     }
 
     /// For a caller whose proxy or libvirtd has died with libvirt's reply to come.
@@ -891,6 +895,22 @@ mod tests {
         for reply in [Some(false), None] {
             assert_eq!(outcome(Ending::AsReplied, reply), Outcome::Failed(EXITED.into()));
         }
+    }
+
+    #[test]
+    fn h18_a_stop_waits_a_while_for_the_finish_of_a_caller_that_steers() {
+        let (has_succeeded, ending) = (Some(true), Some(Ending::AsReplied));
+        let performed = Status { has_succeeded, ending, ..Status::default() };
+        assert!(needs_agent(&performed, false, Duration::ZERO));
+        assert!(!needs_agent(&performed, false, ANSWER_TIMEOUT));
+        assert!(!needs_agent(&performed, true, Duration::ZERO));
+        for over in [
+            Status { is_done: true, ..performed.clone() },
+            Status { is_held: true, ..performed.clone() },
+        ] {
+            assert!(!needs_agent(&over, false, Duration::ZERO));
+        }
+        assert!(needs_agent(&Status::default(), false, ANSWER_TIMEOUT));
     }
 
     #[test]
