@@ -13,3 +13,5 @@ A destination records its port, and the next agent listens there too while a sou
 A change of the address in `listen` is not followed, and neither is a port that an earlier release took the move on.
 
 **Test.** `h28_…` in `agent/tests/committed`.
+
+**A tester** of the fix found a new move between hosts with different `zero_pages` still refused, whichever had `literal`. A postcopy ended with the same memory when either side came back with `literal`, also beside an agent of 1d217ea, and when the destination changed its port twice.

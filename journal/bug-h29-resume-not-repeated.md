@@ -12,3 +12,5 @@ A copy that a new agent resumes because the record of its move is lost goes the 
 **Cost.** A guest can resume after `vm resolve --resume` has failed, as it could at the agent's next start.
 
 **Test.** `h29_…` in `agent/tests/committed`.
+
+**A tester** of the fix found that it can run a second copy: if `vm resolve --resume` fails on a frozen QEMU, and the removed destination is then added again with the guest running, the source resumes all the same once it thaws, and cannot be discarded meanwhile (`host/resume-not-taken-back.sh`, 3 of 3, on storage whose locks do not reach). A copy that had been destroyed, or had moved on, was not resumed.

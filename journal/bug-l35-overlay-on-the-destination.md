@@ -12,3 +12,5 @@ The proof is the same for domains, but only decant's own QEMU was tried. `fuse-o
 **Cost.** One more look at the mount table for each image. An image that is only read is refused on such an overlay too.
 
 **Test.** `host/overlay-on-destination.sh`; with `both`, two agents share one overlay, and the guest must move.
+
+**A tester** of the fix had both hosts on one overlay, as in a container, and moved raw and qcow2 disks of either layer back and forth, also with `metacopy`, with an agent of 1d217ea, and as domains through the proxy. None was refused.

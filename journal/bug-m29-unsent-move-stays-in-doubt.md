@@ -11,3 +11,5 @@
 **Cost.** None. That is not stored, so the move stays `in-doubt` if this controller dies too before both hosts are idle.
 
 **Test.** `m29_…` in `fleet/src/state/status_tests.rs`.
+
+**A tester** of the fix found no false `stayed` by reading it, nor in 120 s of `fleet/soak-status.sh` with seed 7, which need not have reached the new case.
