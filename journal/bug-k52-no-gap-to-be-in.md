@@ -12,3 +12,5 @@ The plug then waits beside that agent's job, and either may come first. `unprote
 **Cost.** 10 s, in one run of six.
 
 **Test.** The first passed 48 times of 48, ten of them by that way. The second showed its open bug 36 times of 36, three by that way.
+
+**A tester** of the fix found both scripts as strict as before, and ran each ten times at a load of 50 to 60, with the stated result each time. Two runs went by the new way.

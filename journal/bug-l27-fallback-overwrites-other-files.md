@@ -31,3 +31,6 @@ A proxied move that never reaches Prepare keeps its files from other domains for
 
 **Open,** under the proxy with no agent of this release on the destination. libvirt has no call that follows a link there (`nvram-unseen.sh proxy link`) or reserves a file, and a caller that is not peer to peer gives no URI (`proxy direct`).
 To refuse all those moves would stop nearly every one to a host with no agent, since most domains have a console's file. A controller sends no domain to an earlier release.
+
+**A tester** of the fix, the second one, moved UEFI domains after a cancel, to and fro, eight in a drain, in a namesake's place, and by the proxy to a host with 300 domains and no agent. None was refused; no TPM was tried.
+But storage outside `directories` that hangs under another domain's console file delays an arrival by 15 s, which the proxy's source takes for a missing agent. The paths after it are then not followed, so variables behind a link are overwritten (`nvram-behind-a-hang.sh`).

@@ -16,3 +16,5 @@ The proxy's caller has chosen the destination, as Nova does for a namespace that
 **A tester** of the fix found no fault. The proxy still moved an NVDIMM in `local_directories`, and its guest read no old value. Both forms of the script fail on the earlier program, and assert all that the first did.
 
 **An NVDIMM that only the definition had** was left behind, as that tester suspected. Now libvirt's own migration is refused for it too, as the move begins; the dry run does not foresee that, and the proxy leaves it to its caller. `checks/findings/libvirt/defined-nvdimm.sh` failed before.
+
+**A tester** of the fix saw that script pass four times of four, and fail on an earlier program.

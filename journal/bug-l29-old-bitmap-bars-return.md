@@ -17,3 +17,5 @@ A dry run removes nothing. The proxy's caller prepares its own files.
 
 **Encrypted images.** `qemu-img bitmap` needs the key, so the fix refused such a file for any old bitmap. Now it is left as it is (`l29_an_encrypted_image_is_not_refused_for_its_bitmaps`).
 So the bug stays open for them (`known_issue_l29_an_encrypted_image_keeps_its_old_bitmaps`): decant reads none of libvirt's secrets. Both tests look only at a header, since the lab's libvirt has no driver for secrets.
+
+**A tester** of the fix for encrypted images only read it, and saw a plain image still return.

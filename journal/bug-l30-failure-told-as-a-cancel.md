@@ -17,3 +17,5 @@
 **Second fix.** The arriving QEMU ends in the same way whichever host is the cause, and the controller's cancel hides libvirt's error. So that case is now a failure of the kind `host`, as the source would call it, which blames neither host and names both logs.
 A cause that the destination knows is still told. After a cancel for [a silent destination](bug-l32-fallback-to-a-dead-agent.md), that host's later report no longer replaces the reason.
 It costs precision: `virsh domjobabort` counts as a failure, with a failure's short backoff. The test above and `l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent` have these cases, and failed before.
+
+**A tester** of the fix, the second one, found no fault: after `virsh domjobabort` or the death of the source's libvirtd the destination was not blamed, and decant's cancel was told as a cancel.

@@ -15,3 +15,5 @@ And a request to move a VM with the key `to`, for `destination`, started a move 
 
 **A tester** of the fix booted and moved VMs with the commands of c4d8218 and 1d217ea, which were not refused, and found one wrong choice that is new. Once its hosts have rebooted and the controller has restarted, the completed move of a destroyed namesake can have a higher epoch than a later move, and `watch` exits with 0 for it (`clients/namesake-of-old.sh`).
 That is mended: a move's epoch is now compared only with its VM's, and no longer with other moves' (`n10_a_destroyed_namesakes_move_…`).
+
+**A tester** of the fix, the second one, got the latest move after a cancel, a restart of the guest and its destruction. But with a wrong clock and a restarted controller, a VM that is no longer listed has no epoch to compare with, and `watch` exits with 0 for the move before a cancelled one (`clients/latest-of-a-stopped-vm.sh`), as it did before.
