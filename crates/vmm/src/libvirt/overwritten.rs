@@ -2,6 +2,7 @@
 //! variables. libvirt does not ask whose they are.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -56,15 +57,23 @@ impl Reservation {
 /// Where a path leads, and the file there if there is one.
 type Target = (PathBuf, Option<Stat>);
 
-/// A path that cannot be followed stands for itself.
+/// A path that leads nowhere stands for itself. One that hangs may lead anywhere.
 fn targets(paths: &[&PathBuf]) -> Result<Vec<Target>, String> {
     let mut targets = Vec::new();
     for paths in paths.chunks(PATHS_PER_HELPER) {
         let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        targets.extend(paths.iter().map(|&path| {
-            let (real, file) = follow(&storage, path).unwrap_or_else(|_| (path.clone(), None));
-            (real, file.and_then(|it| storage.cached_stat(it).ok()))
-        }));
+        for &path in paths {
+            let target = follow(&storage, path).and_then(|(real, file)| {
+                Ok((real, file.map(|it| storage.cached_stat(it)).transpose()?))
+            });
+            targets.push(match target {
+                Err(error) if error.kind() == ErrorKind::TimedOut => {
+                    let path = path.display();
+                    return Err(format!("cannot tell whether it would overwrite {path}: {error}"));
+                }
+                target => target.unwrap_or_else(|_| (path.clone(), None)),
+            });
+        }
     }
     Ok(targets)
 }
