@@ -113,7 +113,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
 - [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused. *Open.*
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
-- [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`.
+- [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`. *Open.*
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.

@@ -14,3 +14,5 @@ A finite wait at the source was the other choice. A held copy does not repeat it
 **Test.** `c22_…` in `core/src/source/machine/tests.rs`, `fleet/src/state/status_tests.rs` and `agent/tests/committed`; `host/forever-unresolvable.sh`.
 
 **A tester** of the fix had a live destination removed and added again, or missing from a restored store, with its agent frozen or killed for 25 to 50 s, and with the source's agent restarted. Each time the source held its copy, and the move then completed with the same memory. The agent's `c22_…` failed 4 of 157 runs under load, and none of 707 once it killed the destination's agent before its VMM.
+
+That test now kills the destination's agent before its VMM, as the tester did in 707 runs that all passed.

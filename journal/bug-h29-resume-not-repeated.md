@@ -7,10 +7,11 @@ A copy that a new agent resumes because the record of its move is lost goes the 
 
 **Cause.** Only the command, and the agent's start, tried to resume.
 
-**Fix.** The agent tries again each second, with one thread for each such copy.
+**Tried, and undone.** The agent tried again each second.
 
-**Cost.** A guest can resume after `vm resolve --resume` has failed, as it could at the agent's next start.
+**A tester** of that found that it can run a second copy: if `vm resolve --resume` fails on a frozen QEMU, and the removed destination is then added again with the guest running, the source resumes all the same once it thaws, and cannot be discarded meanwhile (`host/resume-not-taken-back.sh`, 3 of 3, on storage whose locks do not reach). A copy that had been destroyed, or had moved on, was not resumed.
 
-**Test.** `h29_…` in `agent/tests/committed`.
+**Still open.** A second copy is worse than this bug, so that fix is gone. The controller checks once that no other copy can run, and the agent cannot repeat that check.
+Say `vm resolve --resume` again. The agent's next start also resumes such a copy, with no new check.
 
-**A tester** of the fix found that it can run a second copy: if `vm resolve --resume` fails on a frozen QEMU, and the removed destination is then added again with the guest running, the source resumes all the same once it thaws, and cannot be discarded meanwhile (`host/resume-not-taken-back.sh`, 3 of 3, on storage whose locks do not reach). A copy that had been destroyed, or had moved on, was not resumed.
+**Test.** `known_issue_h29_…` in `agent/tests/committed`, which is expected to fail.

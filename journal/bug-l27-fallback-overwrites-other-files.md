@@ -34,3 +34,6 @@ To refuse all those moves would stop nearly every one to a host with no agent, s
 
 **A tester** of the fix, the second one, moved UEFI domains after a cancel, to and fro, eight in a drain, in a namesake's place, and by the proxy to a host with 300 domains and no agent. None was refused; no TPM was tried.
 But storage outside `directories` that hangs under another domain's console file delays an arrival by 15 s, which the proxy's source takes for a missing agent. The paths after it are then not followed, so variables behind a link are overwritten (`nvram-behind-a-hang.sh`).
+
+**That is mended:** a path whose storage does not answer refuses the arrival, and the message names it. `libvirt/nvram-behind-a-hang.sh` failed before.
+It costs such moves: while another domain's UEFI variables or console's file hang, no domain with a file of those kinds can arrive.

@@ -8,7 +8,7 @@ mod proxied;
 mod rehearsal;
 mod stop;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -59,8 +59,6 @@ pub struct Agent {
     /// Whether the last [`Libvirt::prime`](decant_vmm::libvirt::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
-    /// The VMs for which [`Self::start_resumes`] has a thread. Lock it last.
-    resuming: Mutex<BTreeSet<String>>,
     strangers: Strangers,
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
@@ -104,7 +102,6 @@ impl Agent {
             scanned_us: Default::default(),
             is_primed: false.into(),
             vm_locks,
-            resuming: Default::default(),
             memory_stats,
             totals,
             gate,
@@ -123,28 +120,17 @@ impl Agent {
                     self.totals.lock().update();
                     self.expire_marks();
                     BACKGROUND.retry();
-                    self.start_resumes();
                 }
             }
         }
     }
 
-    /// Resumes the copies that recovery left [`CopyState::Resuming`], and waits a moment for them.
+    /// Resumes the copies that recovery left [`CopyState::Resuming`], each on its own thread,
+    /// since a VMM may not answer.
     pub async fn resume_resolved(self: &Arc<Self>) {
-        let resumes = futures_util::future::join_all(self.start_resumes());
-        _ = tokio::time::timeout(RESUME_TIMEOUT, resumes).await;
-    }
-
-    /// Resumes the copies that are [`CopyState::Resuming`], each on its own thread, since a VMM may not
-    /// answer. One that fails stays so, and the next call tries again.
-    fn start_resumes(self: &Arc<Self>) -> Vec<oneshot::Receiver<()>> {
-        let mut released = Vec::from_iter(
-            (self.host.lock().inventory.entries.iter())
-                .filter(|(_, entry)| entry.state == CopyState::Resuming)
-                .map(|(vm, entry)| (vm.clone(), entry.epoch)),
-        );
-        released.retain(|(vm, _)| self.resuming.lock().insert(vm.clone()));
-        let resumes = released.into_iter().map(|(vm, epoch)| {
+        let entries = self.host.lock().inventory.entries.clone();
+        let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
+        let resumes = released.map(|(vm, Entry { epoch, .. })| {
             let (agent, (done, is_done)) = (self.clone(), oneshot::channel());
             BACKGROUND.run("resume", move || {
                 if let Err(error) =
@@ -152,12 +138,11 @@ impl Agent {
                 {
                     tracing::warn!(vm, %error, "cannot resume a released VM");
                 }
-                agent.resuming.lock().remove(&vm);
                 _ = done.send(());
             });
             is_done
         });
-        resumes.collect()
+        _ = tokio::time::timeout(RESUME_TIMEOUT, futures_util::future::join_all(resumes)).await;
     }
 
     /// Frees the VMMs' old output for as long as the agent exists.

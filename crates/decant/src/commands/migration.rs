@@ -76,9 +76,18 @@ impl Which {
         };
         // The list goes by the hosts' clocks, which may be wrong. But a VM has its latest move's epoch.
         let is_current = |it: &Migration| moved_vm(it, vms).is_some_and(|vm| it.epoch >= vm.epoch);
-        let meant = all.into_iter().filter(is_meant);
-        let found = meant.max_by_key(|it| (!it.phase.is_over(), is_current(it)));
-        found.ok_or(Error::Usage("no migration has that id or VM; see `decant migration list`"))
+        let meant: Vec<_> = all.iter().filter(|it| is_meant(it)).collect();
+        let found = meant.iter().max_by_key(|it| (!it.phase.is_over(), is_current(it)));
+        let &found = found
+            .ok_or(Error::Usage("no migration has that id or VM; see `decant migration list`"))?;
+        let is_in_doubt = found.phase.is_over() && moved_vm(found, vms).is_none();
+        match is_in_doubt && meant.iter().any(|it| it.epoch > found.epoch) {
+            true => Err(Error::Blocked(format!(
+                "`{words}` is gone, and it is not clear which of its migrations was the last; \
+                 give an id from `decant migration list`"
+            ))),
+            false => Ok(found.clone()),
+        }
     }
 }
 
@@ -194,6 +203,17 @@ mod tests {
         let latest = Migration { phase: Phase::Cancelled, ..latest };
         let (all, vms) = (vec![gone, latest.clone()], [Vm { epoch: 2, ..vm }]);
         assert_eq!(Which { name: "web".into() }.choose(all, &vms).unwrap().id, latest.id);
+    }
+
+    #[test]
+    fn n10_the_moves_of_a_vm_that_is_gone_need_an_id_if_clocks_and_epochs_disagree() {
+        let first = Migration { phase: Phase::Completed, ..moving("1", "a", "b").0 };
+        let second = Migration { phase: Phase::Cancelled, epoch: 3, ..moving("2", "b", "c").0 };
+        let choose = |all: [&Migration; 2]| {
+            Which { name: "web".into() }.choose(all.map(Clone::clone).into(), &[])
+        };
+        assert_eq!(choose([&first, &second]).unwrap().id, second.id);
+        assert!(matches!(choose([&second, &first]), Err(Error::Blocked(_))));
     }
 
     #[test]
