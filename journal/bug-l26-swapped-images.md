@@ -18,9 +18,23 @@ All that QEMU tells of a node's own descriptor is its allocated size, which is t
 **Test.** `l26_…` in `crates/vmm`, and `swapped-disks.sh` in `checks/findings/host` and `libvirt`. With `unseen`, the latter is expected to fail.
 
 **A tester** of the fix found nothing refused in vain: by both engines after hot-plug, restarts of the agent and libvirtd, snapshots, commit, pull, a managed save and a new start on swapped files; nor for decant's own QEMUs with a backing chain, also from 1d217ea. `restart` and `unseen` gave the same verdict 8 times each under load.
-Hung storage adds 2 s for each of its domains to the first survey, and a look that it fails is not repeated until the agent restarts or the domain's images change.
+Hung storage adds 2 s for each of its domains to the first survey. A look that it failed was never repeated, so the record stayed empty. Each survey now tries again (`libvirt/survey-on-hung-storage.sh`).
 
-**Still open,** as that tester found: nothing looks again after the move has begun. If two qcow2 images swap names in the precopy, QEMU reopens them by path at the handover (`libvirt/swapped-in-move.sh`).
-The engine's move fails, and the guest is on its source with the other disk, paused or running. The fallback leaves it so on the destination, paused. Raw images kept their files.
+## A swap during the move
 
-That tester also saw one domain on hung storage stop the whole survey, as it did before this fix: the survey's Begin hangs with that domain's job (`libvirt/survey-on-hung-storage.sh`).
+**Showed,** to that tester: two qcow2 images swapped names in the precopy (`libvirt/swapped-in-move.sh`). The engine's move failed, and the guest was on its source with the other disk, paused or running. The fallback left it so on the destination, paused. Raw images kept their files.
+
+**Cause.** QEMU opens the paths again as it lets go of its images, and nothing looked after the move had begun.
+
+**Fix.** The engine looks once more before the pause, while the guest runs. In the fallback the source looks twice a second while the guest runs, and aborts the migration.
+A move ends if a path leads to another of the domain's images, or if one that the guest writes to leads to a file that is neither the recorded one nor open in QEMU. The start of a move refuses both as well.
+A look that fails or hangs ends no move, and none is made in the pause.
+
+**Cost.** A connection to libvirtd and a helper process before the pause, for which the engine waits up to 5 s. In the fallback, a helper for each look. A swap of raw images now ends a move too.
+
+**Still open.** A swap after the last look (`swapped-in-move.sh engine late`), and a move that the proxy leaves to libvirt. Only QEMU could close that, by opening its own descriptor again in place of the path.
+In the fallback, an abort that meets the handover could resume the source on the other file, where the guest would have stayed paused.
+
+**Test.** `swapped-in-move.sh engine` and `fallback slow` failed before. `l26_…` tests the rule for a replaced file.
+
+That tester also found [L36](bug-l36-hung-storage-stops-the-survey.md).

@@ -62,6 +62,11 @@ impl Error {
         matches!(self, Self::Refused { code: 42, .. })
     }
 
+    /// Whether libvirt has given up waiting for the domain's job (`VIR_ERR_OPERATION_TIMEOUT`).
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::Refused { code: 68, .. })
+    }
+
     /// Whether libvirt says that the domain's state forbids the call (`VIR_ERR_OPERATION_INVALID`).
     pub fn is_invalid(&self) -> bool {
         matches!(self, Self::Refused { code: 55, .. })

@@ -19,6 +19,7 @@ use super::definition::{self, Stamp};
 use super::disk_owners::DiskOwner;
 use super::job::{JOB, Job};
 use super::layout::Layout;
+use super::opened::ImageWatch;
 use super::record::{Pause, Record, Side};
 use super::saver::Saver;
 use super::steps::{RUN_AGAIN, STOP, Step};
@@ -417,6 +418,9 @@ impl Vmm for Departure {
 
     fn check_before_pause(&self) -> Result<(), Error> {
         const ACTION: &str = "hand its disks over";
+        if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
+            return Err(Error::failed(ACTION, refusal));
+        }
         if let Disks::Drain = self.disks {
             await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
         }

@@ -61,7 +61,7 @@ pub use self::disk_owners::DiskOwner;
 pub use self::disks::{DiskPlan, Purpose, check_for_bitmaps};
 pub use self::job::JOB_AGAIN;
 pub(crate) use self::job::job_label;
-pub use self::opened::check_not_swapped;
+pub use self::opened::{ImageWatch, check_not_swapped};
 pub use self::overwritten::{Reservation, check_no_mapped_file, overwritten_files};
 pub use self::places::watch_for_end;
 use self::record::{Record, Side};

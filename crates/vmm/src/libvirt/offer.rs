@@ -161,13 +161,14 @@ fn is_same_or_rotated(one: &Path, other: &Path) -> bool {
     one == other || is_rotated(one, other) || is_rotated(other, one)
 }
 
+pub const HANGS: &str = "its storage does not answer";
+
 /// On a source: why any destination would refuse the domain's files, if it would.
 pub fn check_files(
     directories: &[PathBuf],
     domain: &Domain,
     [live, defined]: [Vec<NamedFile>; 2],
 ) -> Result<(), String> {
-    const HANGS: &str = "its storage does not answer";
     static HUNG: Mutex<BTreeMap<Uuid, JoinHandle<()>>> = Mutex::new(BTreeMap::new());
     HUNG.lock().retain(|_, thread| !thread.is_finished());
     if HUNG.lock().contains_key(&domain.uuid) {

@@ -3,8 +3,8 @@
 //! QEMU does not tell which of its descriptors is whose, and the names in `/proc` follow a rename.
 //! So where each path leads is recorded when the agent first sees that image in the domain.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, io};
@@ -12,7 +12,7 @@ use std::{fs, io};
 use decant_libvirt::{Connection, Domain, Uuid};
 use serde::{Deserialize, Serialize};
 
-use super::{find_qemu, install};
+use super::{Libvirt, find_qemu, install};
 use crate::disks::{Marks, SWAPPED, find_image};
 use crate::storage::{Stat, Storage};
 
@@ -22,6 +22,12 @@ const DIRECTORY: &str = "/run/libvirt/decant-images";
 /// Storage that hangs must not hide the host's other domains for long.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a move's guest runs on while its images are looked at, before it is paused regardless.
+/// It is well below the wait for a disk that ends a move.
+const LAST_LOOK_TIMEOUT: Duration = Duration::from_secs(5);
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The images of one QEMU.
 #[derive(Clone, PartialEq)]
 struct Images {
@@ -29,6 +35,8 @@ struct Images {
     qemu: String,
     /// By libvirt's number for each.
     paths: BTreeMap<u32, PathBuf>,
+    /// The numbers of those that the guest writes to.
+    written: BTreeSet<u32>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,24 +46,38 @@ struct Record {
     files: BTreeMap<u32, (u64, u64)>,
 }
 
-/// Keeps the records. It touches storage only when a domain has gained or lost an image.
+/// Keeps the records. It touches storage only when a domain has gained or lost an image, or
+/// until storage that hung has answered.
 #[derive(Default)]
-pub struct Recorder(BTreeMap<Uuid, Images>);
+pub struct Recorder(BTreeMap<Uuid, Recording>);
+
+struct Recording {
+    images: Images,
+    /// Has a message once the recording has failed.
+    failure: mpsc::Receiver<io::Error>,
+}
 
 impl Recorder {
     pub fn look_at(&mut self, libvirt: &mut Connection, domain: &Domain) -> Result<(), String> {
         let Some(images) = Images::of(libvirt, domain)? else { return Ok(()) };
-        if self.0.insert(domain.uuid, images.clone()).as_ref() == Some(&images) {
+        let is_in_hand = |it: &Recording| it.images == images && it.failure.try_recv().is_err();
+        if self.0.get(&domain.uuid).is_some_and(is_in_hand) {
             return Ok(());
         }
         let (file, (sender, outcome)) = (file_of(domain.uuid), mpsc::channel());
-        let record = move || _ = sender.send(images.record(&file));
+        let (failed, failure) = mpsc::channel();
+        self.0.insert(domain.uuid, Recording { images: images.clone(), failure });
+        let record = move || {
+            let recorded = images.record(&file);
+            _ = sender.send(recorded.as_ref().map_err(text).copied());
+            _ = recorded.map_err(|error| failed.send(error));
+        };
         std::thread::Builder::new().name("record-images".into()).spawn(record).map_err(text)?;
-        outcome.recv_timeout(STORAGE_TIMEOUT).map_err(text)?.map_err(text)
+        outcome.recv_timeout(STORAGE_TIMEOUT).map_err(text)?
     }
 
     pub fn forget_all_but(&mut self, active: &[Domain]) {
-        let has_gone = |uuid: &Uuid, _: &mut Images| active.iter().all(|it| it.uuid != *uuid);
+        let has_gone = |uuid: &Uuid, _: &mut Recording| active.iter().all(|it| it.uuid != *uuid);
         self.0.extract_if(.., has_gone).for_each(|(uuid, _)| _ = fs::remove_file(file_of(uuid)));
     }
 }
@@ -63,6 +85,66 @@ impl Recorder {
 /// Fails if the path of one of a domain's images has come to lead to another of them.
 pub fn check_not_swapped(libvirt: &mut Connection, domain: &Domain) -> Result<(), String> {
     Images::of(libvirt, domain)?.map_or(Ok(()), |it| it.check(&file_of(domain.uuid)))
+}
+
+/// Whether one of a domain's images does not answer. Only the first call waits to find that out.
+pub fn has_hung_image(libvirt: &mut Connection, domain: &Domain) -> bool {
+    let Ok(Some(images)) = Images::of(libvirt, domain) else { return false };
+    let Ok(storage) = Storage::spawn() else { return false };
+    let mut errors = images.paths.values().filter_map(|it| find_image(&storage, it).err());
+    errors.any(|it| it.kind() == io::ErrorKind::TimedOut)
+}
+
+/// Looks at the images of a domain that is leaving. QEMU opens their paths again as it lets go of
+/// them, so it must not get that far once one leads to another file.
+///
+/// Only the sight of such a file ends a move. A look that fails or hangs does not.
+pub struct ImageWatch {
+    refusal: mpsc::Receiver<String>,
+    /// Dropping it ends the looks.
+    _wanted: mpsc::Sender<()>,
+}
+
+impl ImageWatch {
+    /// Keeps looking, on a thread of its own.
+    pub fn start(libvirt: &Libvirt, domain: &Domain) -> Self {
+        Self::spawn(libvirt, domain, true)
+    }
+
+    /// Why the move must end, if that has been seen. It does not block.
+    pub fn refusal(&self) -> Option<String> {
+        self.refusal.try_recv().ok()
+    }
+
+    /// Looks once.
+    pub(super) fn look(libvirt: &Libvirt, domain: &Domain) -> Option<String> {
+        Self::spawn(libvirt, domain, false).refusal.recv_timeout(LAST_LOOK_TIMEOUT).ok()
+    }
+
+    fn spawn(libvirt: &Libvirt, domain: &Domain, repeats: bool) -> Self {
+        let ((sender, refusal), (_wanted, wanted)) = (mpsc::channel(), mpsc::channel());
+        let (libvirt, domain) = (libvirt.clone(), domain.clone());
+        let goes_on = move || {
+            repeats && wanted.recv_timeout(WATCH_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
+        };
+        let warn = |error| tracing::warn!(error, "cannot look at a leaving domain's images");
+        let watch = move || {
+            // The move's job keeps the domain from gaining or losing any.
+            let images = Images::of(&mut libvirt.connect().map_err(text)?, &domain)?;
+            let Some(images) = images else { return Ok(()) };
+            loop {
+                match images.find_replaced(&file_of(domain.uuid)).map_err(text)? {
+                    Some(path) => _ = sender.send(swapped(path)),
+                    None if goes_on() => continue,
+                    None => {}
+                }
+                return Ok(());
+            }
+        };
+        let thread = std::thread::Builder::new().name("watch-images".into());
+        _ = thread.spawn(move || watch().map_err(warn)).map_err(text).map_err(warn);
+        Self { refusal, _wanted }
+    }
 }
 
 impl Images {
@@ -75,7 +157,11 @@ impl Images {
         let Some(qemu) = find_qemu(domain).map_err(text)?.filter(|_| !paths.is_empty()) else {
             return Ok(None);
         };
-        Ok(Some(Self { pid: qemu.pid(), qemu: qemu.identity().map_err(text)?, paths }))
+        let written = disks.iter().flat_map(|disk| {
+            disk.numbered.iter().filter(|it| disk.writes_to(&it.1)).map(|it| it.0)
+        });
+        let (pid, written) = (qemu.pid(), written.collect());
+        Ok(Some(Self { pid, qemu: qemu.identity().map_err(text)?, paths, written }))
     }
 
     /// What was recorded of those that the QEMU still has.
@@ -89,16 +175,20 @@ impl Images {
     fn record(&self, file: &str) -> io::Result<()> {
         let (mut files, marks) = (self.load(file), Marks::new(self.pid)?);
         let find = |path| {
-            let (handle, image) = find_image(&marks.storage, path).ok()?;
-            let is_open = marks.find_open(&marks.storage.real_path(handle).ok()?, &image).ok()?;
-            is_open.map(|_| id_of(&image))
+            let (handle, image) = find_image(&marks.storage, path)?;
+            let is_open = marks.find_open(&marks.storage.real_path(handle)?, &image)?;
+            io::Result::Ok(is_open.map(|_| id_of(&image)))
         };
+        let mut outcome = Ok(());
         for (index, path) in &self.paths {
             if !files.contains_key(index) {
-                files.extend(find(path).map(|id| (*index, id)));
+                match find(path) {
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => outcome = Err(error),
+                    found => files.extend(found.ok().flatten().map(|id| (*index, id))),
+                }
             }
         }
-        install(file, &serde_json::to_vec(&Record { qemu: self.qemu.clone(), files })?)
+        install(file, &serde_json::to_vec(&Record { qemu: self.qemu.clone(), files })?).and(outcome)
     }
 
     fn check(&self, file: &str) -> Result<(), String> {
@@ -111,11 +201,37 @@ impl Images {
             // The proof refuses a file that is missing or none of the domain's, where that matters.
             let Ok(id) = find_image(&storage, path).map(|it| id_of(&it.1)) else { continue };
             if files.get(index) != Some(&id) && files.values().any(|it| *it == id) {
-                return Err(format!("`{}` {SWAPPED}", path.display()));
+                return Err(swapped(path));
             }
         }
         Ok(())
     }
+
+    /// A path that has come to lead to another of them, or, if the guest writes to it, to a file
+    /// that QEMU does not have. The start of a move refuses both.
+    fn find_replaced(&self, file: &str) -> io::Result<Option<&Path>> {
+        let files = self.load(file);
+        if files.len() < 2 && self.written.is_empty() {
+            return Ok(None);
+        }
+        let marks = Marks::new(self.pid)?;
+        for (index, path) in &self.paths {
+            let Ok((handle, image)) = find_image(&marks.storage, path) else { continue };
+            let id = id_of(&image);
+            if files.get(index).is_some_and(|it| *it != id)
+                && (files.values().any(|it| *it == id)
+                    || self.written.contains(index)
+                        && marks.find_open(&marks.storage.real_path(handle)?, &image)?.is_none())
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn swapped(path: &Path) -> String {
+    format!("`{}` {SWAPPED}", path.display())
 }
 
 /// As [`Stat::is_same`] compares them.
@@ -149,7 +265,7 @@ mod tests {
         let (file, pid) = (file.to_str().unwrap(), qemu.id().cast_signed());
         let images = |index, qemu: &str| {
             let paths = [(1, one.clone()), (index, link.clone())].into();
-            Images { pid, qemu: qemu.into(), paths }
+            Images { pid, qemu: qemu.into(), paths, written: [1].into() }
         };
         symlink(&two, &link).and_then(|()| images(2, "a").record(file)).unwrap();
         images(2, "a").check(file).unwrap();
@@ -162,6 +278,16 @@ mod tests {
         for images in [images(3, "a"), images(2, "b")] {
             images.record(file).unwrap();
             images.check(file).unwrap();
+        }
+
+        // During a move, a new file matters only where QEMU will open the path again.
+        let (images, new) = (images(2, "c"), home.path().join("new"));
+        fs::remove_file(&link).and_then(|()| symlink(&two, &link)).unwrap();
+        images.record(file).unwrap();
+        for (path, replaced) in [(&two, None), (&one, Some(&*one))] {
+            assert_eq!(images.find_replaced(file).unwrap(), None);
+            fs::write(&new, "").and_then(|()| fs::rename(&new, path)).unwrap();
+            assert_eq!(images.find_replaced(file).unwrap(), replaced);
         }
         qemu.wait().unwrap();
     }

@@ -13,8 +13,8 @@ use decant_libvirt::{
 use serde_json::json;
 
 use super::layout::{Layout, check_small};
-use super::offer::check_files;
-use super::opened::Recorder;
+use super::offer::{HANGS, check_files};
+use super::opened::{Recorder, has_hung_image};
 use super::{
     Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, interrupts, nesting,
     phantom, read_status, veto,
@@ -33,6 +33,8 @@ const RESUME_TIME: Duration = Duration::from_secs(10);
 
 /// A reason may quote the XML, and a controller rejects a report with settings that are too long.
 const MAX_REASON_CHARS: usize = 1000;
+
+const BUSY: &str = "a call of libvirt's on it does not return, as when its storage hangs";
 
 const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
 
@@ -183,16 +185,25 @@ impl Survey {
         {
             interrupts::repeat(&mut self.connection, domain)?;
         }
+        // A controller rejects a whole report for one such name.
+        let is_printable = !domain.name.contains(char::is_control);
+        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
+        let xml = match self.connection.xml(domain, XmlView::Live) {
+            // It is still listed, so that its host is not taken for empty.
+            Err(error) if error.is_timeout() => {
+                let why = Some(format!("{BUSY}; {error}").chars().take(MAX_REASON_CHARS).collect());
+                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
+                let memory_mib = self.connection.memory_mib(domain)?;
+                return Ok(Some(Found { name, memory_mib, settings, activity }));
+            }
+            xml => xml?,
+        };
         if !matches!(activity, Activity::Starting | Activity::Incoming)
             && let Err(error) = self.recorder.look_at(&mut self.connection, domain)
         {
             tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
         }
-        let xml = self.connection.xml(domain, XmlView::Live)?;
         let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));
-        // A controller rejects a whole report for one such name.
-        let is_printable = !domain.name.contains(char::is_control);
-        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
         let (memory_mib, cloud) = match facts {
             Ok(facts) if is_printable => facts,
             facts => {
@@ -240,6 +251,8 @@ impl Survey {
         }
         match self.judge(domain, xml.clone(), activity) {
             Ok(None) => (Some(MigrationEngine::Decant), None),
+            // Begin would hang too, and hold the domain's job against every other caller.
+            Ok(Some(why)) if why == HANGS => (None, Some(why)),
             Ok(why) if self.libvirt.fallback_uri.is_some() => {
                 match self.libvirt.check_fallback_tls() {
                     Ok(()) => match self.ask_libvirt(domain, xml, activity) {
@@ -262,6 +275,9 @@ impl Survey {
         let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
         if last.is_some_and(is_current) || *activity != Activity::Running || !is_idle() {
             return last?.refusal.clone();
+        }
+        if has_hung_image(&mut self.connection, domain) {
+            return Some(HANGS.into());
         }
         let begun = self.libvirt.connect().and_then(|mut connection| {
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;

@@ -8,7 +8,9 @@ use decant_api::FailureKind;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::{JobStats, State};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{DiskOwner, DomainQemu, Libvirt, bar, definition, interrupts};
+use decant_vmm::libvirt::{
+    DiskOwner, DomainQemu, ImageWatch, Libvirt, bar, definition, interrupts,
+};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
@@ -29,6 +31,8 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call:
     let (is_recovered, now) = (call.is_none(), Instant::now());
     let mut sender = Sender {
         fallback: fallback.clone(),
+        libvirt: libvirt.clone(),
+        images: None,
         has_leases: libvirt.has_lock_manager(),
         progress: Progress::new(now),
         call,
@@ -40,6 +44,9 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call:
 
 struct Sender {
     fallback: Arc<Fallback>,
+    libvirt: Libvirt,
+    /// While libvirt's migration copies a running guest.
+    images: Option<ImageWatch>,
     has_leases: bool,
     progress: Progress,
     call: Option<Call>,
@@ -73,6 +80,7 @@ impl Sender {
             (self.call, self.answer) = (None, Some(answer));
         }
         let notes = self.fallback.notes();
+        let images = self.images.take();
         // Any migration that libvirt shows is someone else's.
         if notes.is_untouched {
             return Ok(if self.call.is_some() { Seen::Migrating } else { Seen::Intact });
@@ -99,6 +107,13 @@ impl Sender {
         if stage == Stage::Sending {
             let job = local.connection.job(&local.domain, false)?;
             if let Some(job) = job.filter(JobStats::is_outgoing_migration) {
+                // Once the guest is paused, an abort could resume it here on the other file.
+                if state == Some(State::Running) {
+                    let start = || ImageWatch::start(&self.libvirt, &local.domain);
+                    if let Some(why) = self.images.insert(images.unwrap_or_else(start)).refusal() {
+                        self.fallback.ask_to_abort(FailureKind::Host, &why);
+                    }
+                }
                 self.steer(local, &job)?;
                 return Ok(Seen::Migrating);
             }
