@@ -27,3 +27,5 @@ The search for other guests reads only the map and command line of a process tha
 
 **A network namespace's number is reused,** and a QEMU does not keep its host's alive. So an orphan could keep a later host of that name from starting. No test can meet that, by reading: hosts with network namespaces of their own
 live in a PID namespace that ends with their test, and a faked reboot kills the host's QEMUs.
+
+**A tester** of the fix emptied and changed both directories under a running QEMU, and the agent still refused to start.

@@ -20,3 +20,6 @@ The lab and most scripts fake a reboot in just this way, on one kernel, so each 
 **A tester** of the first fix found two more false reboots: that of the upgrade, and a `state_dir` put back to before the last reboot, when the copy was not consulted (`fleet/h17-boot-id-put-back.sh`).
 That fix also restored the whole ID, so a controller took lost records for kept: by reading, it could have called a move `stayed` that had begun, or a lost domain shut off. Hence the two parts.
 A second field would have needed one in the store too. This way controllers of every release see the loss.
+
+**A tester** of the fix gave two-part IDs to the controllers of both earlier releases, and upgraded those during a patch step. Moves and stores worked, and the rollout waited for the reboot, and saw it though the ID was lost again just after.
+The agent's test is as strict as it was: it still wants the same boot after each loss, and now a new second part too.

@@ -22,3 +22,5 @@ Killing the waiting QEMU would be quicker. But Finish can succeed between the lo
 But without `--p2p`, a stopping source exited between Perform and Finish, since it took Perform's reply for the end. If Finish then failed, the guest stayed paused behind the bar.
 It now waits for that move's end too, but only for the first 40 s of the stop, since the caller may never go on. A Finish that fails later than that still leaves the guest paused.
 The tests are `h18_…` in `crates/agent/src/domains/fallback/escort.rs`, and `checks/findings/proxy/stopped-before-confirm.py`.
+
+**A tester** of the fix stopped the source between Perform and Finish. The agent ended within a second of a Finish that succeeded, and after 30 s, with the guest running again, if the caller never went on. `stopped-before-confirm.py` passed 4 times under load.

@@ -24,3 +24,6 @@ If the caller's XML had a disk at another path, only that was proven, and the ne
 Now only `persistent_xml` makes a definition the caller's. Without it, a move is refused if the caller's XML gives other images to a disk that the definition names.
 That costs a caller whose old path is right on the destination too: it must pass both XMLs, as Nova does. Where the move is left to libvirt, the same holds for a transient domain.
 The tests are `l24_…` in `crates/vmm/src/libvirt/uncopied.rs`, `proxy/redirected-definition.py` and `proxy/defined-disk.py libvirt xml`.
+
+**A tester** of the fix moved a domain with a backing file and an ISO as Nova does, and by `virsh migrate --persistent` with and without `--p2p` and `--xml`, also as a transient one, and the proxy refused none. `defined-disk.py` is as strict as it was.
+But only disks are compared: if `--xml` gives the UEFI variables another path, the next start has blank ones (`libvirt/redirected-nvram.sh`, 3 of 3 runs).

@@ -61,6 +61,9 @@ The fallback does not refuse in precopy: its destination could only kill QEMU, w
 `healthy-but-held.sh` failed before with `replaced`, `removed`, `hook`, `ejected` and `replaced engine`. It now wants the guest on b, and changes the ISO at a fixed step. `l6_only_another_file_…` tests the rule.
 **Given up:** a `migrate` hook that points a disk at another file is followed again (`mount-changes.sh hook`), since nothing tells that from another mount of the same storage without a second proof.
 
+**A tester** of the fix moved domains with a relative backing file, a linked disk, one ISO in two drives and an open tray by both engines, and none was held. The engine still refuses a hook's other file. `healthy-but-held.sh` is stricter than it was, and its listed cases passed 4 times each under load.
+But if a block copy pivots just before Perform, to a path at which the destination has another file, libvirt's own migration now moves the guest onto that, where the first check held it (`libvirt/pivoted-after-proof.sh`, 3 of 3 runs).
+
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
 That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.
