@@ -27,3 +27,5 @@ The tests are `l24_…` in `crates/vmm/src/libvirt/uncopied.rs`, `proxy/redirect
 
 **A tester** of the fix moved a domain with a backing file and an ISO as Nova does, and by `virsh migrate --persistent` with and without `--p2p` and `--xml`, also as a transient one, and the proxy refused none. `defined-disk.py` is as strict as it was.
 But only disks are compared: if `--xml` gives the UEFI variables another path, the next start has blank ones (`libvirt/redirected-nvram.sh`, 3 of 3 runs).
+
+That is mended: such a move is refused too if the caller's XML has another path for UEFI variables, a TPM's state or an NVDIMM. `libvirt/redirected-nvram.sh` failed before; it covers only the first, by libvirt's own migration.

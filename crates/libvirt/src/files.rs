@@ -128,16 +128,9 @@ impl DomainXml<'_> {
         named.map(|it| text_of(it).into()).chain(shared).collect()
     }
 
-    /// The files other than disks that a migration's destination overwrites: those that are mapped,
-    /// flash, a TPM's state, and what character devices write to. The XML need not have passed vetting.
+    /// The files other than disks that a migration's destination overwrites: those with the guest's state,
+    /// and what character devices write to. The XML need not have passed vetting.
     pub fn overwritten_files(&self) -> Vec<PathBuf> {
-        let is_written = |it: &Node<'_, '_>| {
-            it.attribute("type") == Some("pflash") && it.attribute("readonly") != Some("yes")
-        };
-        let flash = self.all("os/nvram").chain(self.all("os/loader").filter(is_written));
-        let nvram = self.all("os/nvram/source");
-        let nvram = nvram.filter_map(|it| it.attribute("file").or(it.attribute("dev")));
-        let tpm = self.all("devices/tpm/backend/source").filter_map(|it| it.attribute("path"));
         let output = self.all("devices").flat_map(|it| it.descendants()).filter_map(|it| {
             match (it.tag_name().name(), it.parent()?.attribute("type")) {
                 ("log", _) => it.attribute("file"),
@@ -147,7 +140,20 @@ impl DomainXml<'_> {
         });
         // Any number of domains may write to `/dev/null`.
         let output = output.filter(|it| !it.starts_with("/dev/"));
-        let named = nvram.chain(tpm).chain(output).map(PathBuf::from);
+        let output = output.map(PathBuf::from).filter(|it| it.is_absolute());
+        self.state_files().into_iter().chain(output).collect()
+    }
+
+    /// The files other than disks that hold the guest's state: those that are mapped, flash, and a TPM's.
+    pub fn state_files(&self) -> Vec<PathBuf> {
+        let is_written = |it: &Node<'_, '_>| {
+            it.attribute("type") == Some("pflash") && it.attribute("readonly") != Some("yes")
+        };
+        let flash = self.all("os/nvram").chain(self.all("os/loader").filter(is_written));
+        let nvram = self.all("os/nvram/source");
+        let nvram = nvram.filter_map(|it| it.attribute("file").or(it.attribute("dev")));
+        let tpm = self.all("devices/tpm/backend/source").filter_map(|it| it.attribute("path"));
+        let named = nvram.chain(tpm).map(PathBuf::from);
         let files = flash.map(|it| text_of(it).into()).chain(named).chain(self.mapped_files());
         files.filter(|it: &PathBuf| it.is_absolute()).collect()
     }
