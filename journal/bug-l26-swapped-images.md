@@ -15,7 +15,7 @@ A path that leads to the file of another index is refused. The source checks as 
 **Still open.** A swap before any agent has seen the image in that domain, and a QEMU that the first release launched, which has no `fdset`. A source of an earlier release makes no check.
 All that QEMU tells of a node's own descriptor is its allocated size, which is the same for two disks that are alike, as in the script, and for any two devices. Changing it to tell them apart would write to a customer's image.
 
-**Test.** `l26_…` in `crates/vmm`, and `swapped-disks.sh` in `checks/findings/host` and `libvirt`. With `unseen`, the latter is expected to fail.
+**Test.** `l26_…` in `crates/vmm`, and `swapped-disks.sh` in `checks/findings/host` and `libvirt`. With `unseen`, the latter is expected to fail, as is the former with `source` or `launched` and an earlier release.
 
 **A tester** of the fix found nothing refused in vain: by both engines after hot-plug, restarts of the agent and libvirtd, snapshots, commit, pull, a managed save and a new start on swapped files; nor for decant's own QEMUs with a backing chain, also from 1d217ea. `restart` and `unseen` gave the same verdict 8 times each under load.
 Hung storage adds 2 s for each of its domains to the first survey. A look that it failed was never repeated, so the record stayed empty. Each survey now tries again (`libvirt/survey-on-hung-storage.sh`).

@@ -29,7 +29,7 @@ A proxied move that never reaches Prepare keeps its files from other domains for
 
 **Its tests.** `l27_a_link_does_not_hide_whose_a_file_is`, `l27_an_arriving_domains_files_are_kept_for_it_until_it_is_done`, and those scripts, which failed before.
 
-**Open,** under the proxy with no agent of this release on the destination. libvirt has no call that follows a link there (`nvram-unseen.sh proxy link`) or reserves a file, and a caller that is not peer to peer gives no URI (`proxy direct`).
+**Open,** under the proxy with no agent of this release on the destination. libvirt has no call that follows a link there (`nvram-unseen.sh proxy link`) or reserves a file (`nvram-side-by-side.sh proxy`), and a caller that is not peer to peer gives no URI (`proxy direct`).
 To refuse all those moves would stop nearly every one to a host with no agent, since most domains have a console's file. A controller sends no domain to an earlier release.
 
 **A tester** of the fix, the second one, moved UEFI domains after a cancel, to and fro, eight in a drain, in a namesake's place, and by the proxy to a host with 300 domains and no agent. None was refused; no TPM was tried.

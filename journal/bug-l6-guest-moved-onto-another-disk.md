@@ -44,7 +44,7 @@ QEMU may have opened the wrong image for writing by then, but the guest has not 
 That costs a helper process during the move, and in the pause the start of another and a few `stat` calls for each image. A mount stays busy for up to 300 s if the controller goes away after the proof.
 `mount-changes.sh` failed before with no argument, and with `prepare`, `finish` and `fallback`.
 
-**Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`). Nor is anything held for a move that the proxy leaves to libvirt.
+**Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`). Nor is anything held for a move that the proxy leaves to libvirt (`mount-changes.sh proxy`).
 And where QEMU takes its disks over only as it resumes, one call to libvirt lies between the check and the open: by reading, under an older libvirt or QEMU, or in the fallback if an image has grown.
 
 **A tester** of the fix found that it freezes a healthy guest in the fallback, where the source's copy is gone by then (`libvirt/healthy-but-held.sh`): if its ISO is `replaced` or `removed` in precopy or `ejected` just before, or a `hook` points its disk at another mount of the same storage. All four moved before the fix; the engine gives the guest back if its ISO is replaced.

@@ -16,6 +16,6 @@
 **Still open.** The old proxy tells its agent nothing of a call that it does not serve: one that is not peer to peer, copies disks, or has other flags. Nor can it while the agent is down.
 Such a move has [L6](bug-l6-guest-moved-onto-another-disk.md) and [L1](bug-l1-fallback-runs-two-copies.md) as before, like one on libvirtd's own socket. None of this release's code takes part in it.
 The package could restart the proxy, but the old one has no stand-by, so Nova would record the wrong host for a move that was open ([X6](bug-x6-restart-gives-wrong-host.md)), and it cannot be asked whether one is.
-`proxy-left-running.py BINARY untold` shows it. `make test` does not run that, since the only earlier release that it builds has no proxy.
+`proxy-left-running.py BINARY untold` shows it, and is expected to fail. `make test` builds 1d217ea for that, beside the first release, which has no proxy.
 
 **A tester** of the fix moved a declined and a served domain back and forth under a current proxy, with restarts of the agents; the doctor passed that proxy, also once the same program was installed again, and only warned of a dead one. `proxy-left-running.py` fails without the fix, and asks as strictly as the first script that the guest stay; unlike that, it does not ask that the old proxy move it with its own disk, which is the cost above.
