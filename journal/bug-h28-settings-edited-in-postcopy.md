@@ -15,3 +15,6 @@ A change of the address in `listen` is not followed, and neither is a port that 
 **Test.** `h28_…` in `agent/tests/committed`.
 
 **A tester** of the fix found a new move between hosts with different `zero_pages` still refused, whichever had `literal`. A postcopy ended with the same memory when either side came back with `literal`, also beside an agent of 1d217ea, and when the destination changed its port twice.
+
+**`make test`** then found that a source which had been refused for its format was let in when it came to tell of that failure: `a_peer_with_another_zero_page_format_is_refused_before_any_page` failed in 66 runs of 150.
+A source whose guest has stayed now offers only its own format, as before.

@@ -96,7 +96,11 @@ impl Host {
     /// after the commit would kill the VM.
     pub fn format_for(&self, this: &Move) -> Format {
         let format = self.format.clone();
-        if this.has_begun_handover() { format.with_any_zero_pages() } else { format }
+        if this.has_begun_handover() && !this.has_stayed() {
+            format.with_any_zero_pages()
+        } else {
+            format
+        }
     }
 
     /// Revoking the peer's certificate ends a migration, unless its handover has begun. From then

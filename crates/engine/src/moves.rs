@@ -214,6 +214,10 @@ impl Move {
             && matches!(state.record.migration.phase, Phase::Setup | Phase::Queued | Phase::Active))
     }
 
+    pub(crate) fn has_stayed(&self) -> bool {
+        self.0.state.lock().step == Step::Source(source::Step::Stayed)
+    }
+
     /// The attempt's parameters, with the limits that have been changed since.
     pub(crate) fn parameters(&self) -> Parameters {
         self.0.state.lock().record.migration.parameters
