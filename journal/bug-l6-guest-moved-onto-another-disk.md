@@ -64,6 +64,12 @@ The fallback does not refuse in precopy: its destination could only kill QEMU, w
 **A tester** of the fix moved domains with a relative backing file, a linked disk, one ISO in two drives and an open tray by both engines, and none was held. The engine still refuses a hook's other file. `healthy-but-held.sh` is stricter than it was, and its listed cases passed 4 times each under load.
 But if a block copy pivots just before Perform, to a path at which the destination has another file, libvirt's own migration now moves the guest onto that, where the first check held it (`libvirt/pivoted-after-proof.sh`, 3 of 3 runs).
 
+**The pivot.** **Found by** that tester. The source compared its disks before Perform, and libvirt's job, which bars changes, opens only within that call. The destination skips a proven path that the XML no longer names.
+The source now reads the XML once more when it first sees the job, and aborts if a disk reads or writes an image that it did not. An eject and a mirror add none. A query that fails is asked again at the next look, and fails no move.
+That costs two queries for the XML, which wait for no job, and none in the pause. `pivoted-after-proof.sh slow` failed before, and `l6_a_pivot_…` tests the rule.
+**Still open:** a precopy can end before that look (`pivoted-after-proof.sh outrun`). The source cannot hold libvirt's migration for it without delaying every move, and the destination cannot tell the new path from a hook's.
+An agent that restarts has forgotten the disks. Nothing looks at a move that the proxy leaves to libvirt while its call is open, so that is not compared again.
+
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
 That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.

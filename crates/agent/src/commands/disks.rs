@@ -254,23 +254,22 @@ impl Agent {
     }
 
     /// Fails if a domain has other disks or sizes by now than those that its destination has seen.
-    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<(), Problem> {
+    /// Gives the disks that it has found unchanged.
+    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<Vec<Disk>, Problem> {
         let marked = self.disks.marked.lock().remove(&attempt.vm.name);
         let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
         let marked = marked.ok_or_else(|| refusal(UNPROVEN.into()))?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
-        let now = libvirt.connect().and_then(|mut connection| {
-            libvirt.plan_disks(&mut connection, &domain)?.measured(&mut connection, &domain)
-        });
-        match now.map_err(internal)? {
+        let mut connection = libvirt.connect().map_err(internal)?;
+        // Before the plan, so that they hold no change that the comparison has missed.
+        let disks = connection.disks(&domain, false).map_err(internal)?;
+        let now = libvirt.plan_disks(&mut connection, &domain);
+        match now.and_then(|it| it.measured(&mut connection, &domain)).map_err(internal)? {
             DiskPlan { refusal: Some(reason), .. } => Err(refusal(reason)),
             now if now != marked => {
                 Err(refusal("they were changed while the destination was being prepared".into()))
             }
-            _ => {
-                let mut connection = libvirt.connect().map_err(internal)?;
-                check_not_swapped(&mut connection, &domain).map_err(refusal)
-            }
+            _ => check_not_swapped(&mut connection, &domain).map(|()| disks).map_err(refusal),
         }
     }
 }

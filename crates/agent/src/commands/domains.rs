@@ -264,7 +264,7 @@ impl Agent {
                 return Err(Problem::new(ProblemKind::Invalid, why));
             }
         };
-        self.check_disks_unchanged(attempt)?;
+        let disks = self.check_disks_unchanged(attempt)?;
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
@@ -275,10 +275,10 @@ impl Agent {
                 (self.engine.send(outgoing.clone(), guest).map_err(from_engine))
                     .map(|moving| self.follow_domain(name, moving, mover, true))
             }
-            None => {
-                (self.fallbacks().and_then(|it| it.send(outgoing, offer.ok_or_else(unoffered)?)))
-                    .map(|moving| self.follow(name, moving))
-            }
+            None => (self
+                .fallbacks()
+                .and_then(|it| it.send(outgoing, offer.ok_or_else(unoffered)?, disks)))
+            .map(|moving| self.follow(name, moving)),
         };
         started.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))
     }

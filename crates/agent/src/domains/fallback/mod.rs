@@ -23,6 +23,7 @@ use std::{fs, io};
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{FailureKind, MigrationId, Problem, ProblemKind};
 use decant_libvirt::Domain;
+use decant_libvirt::disks::Disk;
 use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
 use decant_vmm::libvirt::{Libvirt, Reservation, check_for_bitmaps};
@@ -160,6 +161,7 @@ impl Fallbacks {
         &self,
         Outgoing { attempt, address }: &Outgoing,
         offer: &FallbackOffer,
+        proven: Vec<Disk>,
     ) -> Result<Arc<Fallback>, Problem> {
         let forbidden = || Problem::new(ProblemKind::Invalid, "`fallback_uri` is not set");
         let uris = self.libvirt.fallback_uris(&attempt.destination, address.ip());
@@ -179,7 +181,7 @@ impl Fallbacks {
         caller.run(move || {
             _ = answer.send(perform::perform(&libvirt, &sent, (&attempt, &offer), uris));
         });
-        sender::spawn(watcher, &self.libvirt, fallback.clone(), Some(call));
+        sender::spawn(watcher, &self.libvirt, fallback.clone(), Some((call, proven)));
         Ok(fallback)
     }
 

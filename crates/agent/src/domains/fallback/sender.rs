@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::FailureKind;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
+use decant_libvirt::disks::Disk;
 use decant_libvirt::{JobStats, State};
 use decant_threads::Reserved;
 use decant_vmm::libvirt::{
@@ -26,8 +27,14 @@ const QUEUED_CALL: Duration = Duration::from_secs(1);
 /// The answer of the thread that prepares the domain and calls Perform.
 type Call = Receiver<Result<(), Trouble>>;
 
-/// A later agent has no `call`.
-pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call: Option<Call>) {
+/// `begun` has the disks that were proven. A later agent has neither those nor the call.
+pub fn spawn(
+    thread: Reserved,
+    libvirt: &Libvirt,
+    fallback: Arc<Fallback>,
+    begun: Option<(Call, Vec<Disk>)>,
+) {
+    let (call, proven) = begun.unzip();
     let (is_recovered, now) = (call.is_none(), Instant::now());
     let mut sender = Sender {
         fallback: fallback.clone(),
@@ -36,6 +43,7 @@ pub fn spawn(thread: Reserved, libvirt: &Libvirt, fallback: Arc<Fallback>, call:
         has_leases: libvirt.has_lock_manager(),
         progress: Progress::new(now),
         call,
+        proven,
         answer: None,
         first_look: None,
     };
@@ -50,6 +58,8 @@ struct Sender {
     has_leases: bool,
     progress: Progress,
     call: Option<Call>,
+    /// The disks that the destination has proven, until they have been compared within the job.
+    proven: Option<Vec<Disk>>,
     answer: Option<Result<(), Trouble>>,
     first_look: Option<Instant>,
 }
@@ -114,6 +124,7 @@ impl Sender {
                         self.fallback.ask_to_abort(FailureKind::Host, &why);
                     }
                 }
+                self.compare_disks(local);
                 self.steer(local, &job)?;
                 return Ok(Seen::Migrating);
             }
@@ -129,6 +140,18 @@ impl Sender {
             "postmigrate" | "prelaunch" => Seen::Sent,
             _ => Seen::Intact,
         })
+    }
+
+    /// A disk can change until libvirt's job opens, which is only within Perform. The query waits
+    /// for no job. If it fails the move goes on, and the next look asks again.
+    fn compare_disks(&mut self, local: &mut Local) {
+        let Some(proven) = &self.proven else { return };
+        let Ok(disks) = local.connection.disks(&local.domain, false) else { return };
+        if let Some(Disk { target, .. }) = disks.iter().find(|it| it.has_new_source(proven)) {
+            let why = format!("its disk `{target}` was changed as the move began; try again");
+            self.fallback.ask_to_abort(FailureKind::Host, &why);
+        }
+        self.proven = None;
     }
 
     /// Shows the job's progress, and aborts it if it should not go on.
