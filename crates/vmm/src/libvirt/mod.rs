@@ -134,6 +134,9 @@ impl Default for Libvirt {
             // measured. Empty because a stale replica would pass too. List only what every host
             // mounts from one server. See journal/bug-l6-guest-moved-onto-another-disk.md.
             vouched_directories: Vec::new(),
+            // Lets a domain move whose disk comes from a server on its own host; the gain was not
+            // measured. Empty because the destination's may serve another disk. List only what
+            // serves the same disks on every host. See journal/bug-l25-disk-served-by-its-host.md.
             vouched_servers: Vec::new(),
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
