@@ -29,3 +29,6 @@ The tests are `l24_…` in `crates/vmm/src/libvirt/uncopied.rs`, `proxy/redirect
 But only disks are compared: if `--xml` gives the UEFI variables another path, the next start has blank ones (`libvirt/redirected-nvram.sh`, 3 of 3 runs).
 
 That is mended: such a move is refused too if the caller's XML has another path for UEFI variables, a TPM's state or an NVDIMM. `libvirt/redirected-nvram.sh` failed before; it covers only the first, by libvirt's own migration.
+
+**A tester** of the fix moved a UEFI domain whose `--xml` was unchanged or had another console log, and the proxy refused neither. `redirected-nvram.sh` passed 8 times under load.
+But if the variables have a path of their own and `--xml` gives none, libvirt chooses its default, and the next start has blank ones (`redirected-nvram.sh unnamed`, 3 of 3 runs).

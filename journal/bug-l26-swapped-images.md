@@ -37,4 +37,8 @@ In the fallback, an abort that meets the handover could resume the source on the
 
 **Test.** `swapped-in-move.sh engine` and `fallback slow` failed before. `l26_…` tests the rule for a replaced file.
 
+**A tester** of the fix moved domains by both engines after snapshots and a commit, with a linked disk, and with an ISO that was replaced in the precopy. `swapped-in-move.sh` is as strict as it was, and its three listed cases gave the same verdict 8 times each under load.
+But the engine's look follows its forecast: if an ISO's storage hangs, a pause with a goal of 100 ms and no postcopy took 2.3 to 2.7 s, against 0.2 s before (`libvirt/slow-last-look.sh`).
+And the start of a move does not refuse a copied disk whose file was replaced, so the fallback now aborts a move that the dry run promised, and that used to arrive with the right data (`libvirt/replaced-local-disk.sh`).
+
 That tester also found [L36](bug-l36-hung-storage-stops-the-survey.md).

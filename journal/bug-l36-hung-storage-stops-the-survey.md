@@ -15,3 +15,5 @@ A domain whose job libvirt gives up waiting for is listed so too, and the scan g
 **Still open.** If a call hangs with a domain's job all the same, as another caller's can, each of the survey's calls for that XML waits 30 s. With such a job, a new domain was not found within 70 s.
 
 **Test.** `libvirt/survey-on-hung-storage.sh`, with no argument and with `fallback`. Both failed before. With `held` it is expected to fail.
+
+**A tester** of the fix found that script stricter than it was. With no argument and with `held` it gave the same verdict 8 times each under load, and `fallback` passed once.

@@ -70,6 +70,9 @@ That costs two queries for the XML, which wait for no job, and none in the pause
 **Still open:** a precopy can end before that look (`pivoted-after-proof.sh outrun`). The source cannot hold libvirt's migration for it without delaying every move, and the destination cannot tell the new path from a hook's.
 An agent that restarts has forgotten the disks. Nothing looks at a move that the proxy leaves to libvirt while its call is open, so that is not compared again.
 
+**A tester** of the fix moved a domain with a copied disk, a relative backing file and an empty drive there and back, also with an eject or a block pull just before Perform, and no move was aborted.
+`pivoted-after-proof.sh` is as strict as it was, and `slow` and `outrun` gave the same verdict 8 times each under load.
+
 **Dry runs** planned from reports alone, and so promised a move to a host that lacked the mount (`libvirt/promised-in-vain.sh storage`). The controller now has both hosts of each planned move go through the proof, with nothing made or claimed,
 and plans again without what they refuse (`controller/rehearsal.rs`). The doctor makes that dry run for each host. Where a host is old or slow, the answer says that it is not known.
 That costs two routes, three requests for each planned move, a marker for a moment, and up to 60 s. A rollout's second move of a VM is proven from the host that has it now.
