@@ -229,6 +229,7 @@ fn an_agent_is_as_its_document_says() {
         // Nobody listens there, so it is still trying to connect.
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
         api.call("POST /v2/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
+        api.call("POST /v2/migrations/2/stop-waiting", NONE);
         api.call("POST /v2/migrations/2/postcopy", NONE);
         api.call("DELETE /v2/vms/vm", NONE);
         other["name"] = "third".into();
