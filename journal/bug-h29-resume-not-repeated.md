@@ -15,3 +15,6 @@ A copy that a new agent resumes because the record of its move is lost goes the 
 Say `vm resolve --resume` again. The agent's next start also resumes such a copy, with no new check.
 
 **Test.** `known_issue_h29_…` in `agent/tests/committed`, which is expected to fail.
+
+**A second reader** found the undoing complete, and one copy running in that script. But the agent's next start does run the second copy, as it would have before that fix, and the fleet then lists only the stale one
+(`host/resume-not-taken-back.sh restart`, which is expected to fail). No fix for that has been tried. The script could not see that copy run, and now goes by the sizes of all of a QEMU's files.

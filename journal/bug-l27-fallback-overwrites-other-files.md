@@ -37,3 +37,7 @@ But storage outside `directories` that hangs under another domain's console file
 
 **That is mended:** a path whose storage does not answer refuses the arrival, and the message names it. `libvirt/nvram-behind-a-hang.sh` failed before.
 It costs such moves: while another domain's UEFI variables or console's file hang, no domain with a file of those kinds can arrive.
+
+**A second reader** of that found the variables still overwritten under the proxy (`nvram-behind-a-hang.sh proxy`). An agent closes a host's connection after 10 s, so the refusal never reached the source, which went on as if there were no agent.
+The source now refuses a domain with such a file if it has reached the destination's agent and got no answer. That script failed before.
+It costs such a move if that agent is slower than 10 s, dies just then, or rejects the source's certificate.

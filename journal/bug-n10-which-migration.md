@@ -19,3 +19,5 @@ That is mended: a move's epoch is now compared only with its VM's, and no longer
 **A tester** of the fix, the second one, got the latest move after a cancel, a restart of the guest and its destruction. But with a wrong clock and a restarted controller, a VM that is no longer listed has no epoch to compare with, and `watch` exits with 0 for the move before a cancelled one (`clients/latest-of-a-stopped-vm.sh`), as it did before.
 
 For a VM that is gone, the command now asks for an id if the clocks and the epochs disagree (`n10_the_moves_of_a_vm_that_is_gone_…`).
+
+**A second reader** of that ran the four scripts of N10 three times each, and found nothing.

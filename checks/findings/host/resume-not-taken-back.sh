@@ -1,8 +1,11 @@
 #!/bin/bash
-# usage: resume-not-taken-back.sh [control].  b runs the guest in postcopy, falls silent and is removed. `vm resolve --resume` on a fails, as its QEMU is frozen.
+# usage: resume-not-taken-back.sh [control|restart].  b runs the guest in postcopy, falls silent and is removed. `vm resolve --resume` on a fails, as its QEMU is frozen.
 # b is added again, still cut off from a, and the fleet lists the guest there. a's stale copy must not run once it thaws. With `control` nobody tries to resume it.
+# With `restart` a's agent is restarted after the thaw.
 . "$(dirname "$0")/lib.sh"
-runs() { local console=$(find /proc/$1/fd -lname '*/console' 2>/dev/null | head -1); [ "$console" ] && [ "$(stat -Lc %s $console; sleep 1)" != "$(stat -Lc %s $console)" ]; }
+# By its console's size. That file may have no name to be found by.
+written() { find -L /proc/$1/fd -maxdepth 1 -type f -printf '%s ' 2>/dev/null; }
+runs() { [ "$(written $1; sleep 1)" != "$(written $1)" ]; }
 ticker_disk "$W/disk"; storage "$W/disk" # Where locks reach, QEMU's own would refuse the resume.
 TOP='bandwidth = "10mbit"' TABLES="vouched_directories = ['$W/vms/shared']" start_fleet
 boot web a 32MiB "{\"path\":\"$W/vms/shared/disk\",\"cache\":\"writeback\"}"; fill web 20; SOURCE=$(qemus web)
@@ -14,7 +17,8 @@ within 40 decant host remove b &>/dev/null && within 40 state_is web held || set
 kill -STOP $SOURCE
 [ "$1" = control ] || ! decant vm resolve web --resume || setup_failed "it resumed"
 kill -CONT $PID_b; within 20 decant host add b 127.0.0.3:7401 &>/dev/null
-within 20 hosts_answer && runs $DESTINATION || setup_failed "b does not run the guest: $(vm_list)"
+within 20 hosts_answer && within 10 runs $DESTINATION || setup_failed "b does not run the guest: $(vm_list)"
 vm_list; kill -CONT $SOURCE
-within 10 runs $SOURCE && runs $DESTINATION && { vm_list; bug "two copies run, though the resume failed, and b was back before it was repeated"; }
+[ "$1" != restart ] || { stop a; agent a; }
+within 10 runs $SOURCE && within 10 runs $DESTINATION && { vm_list; bug "two copies run, though the resume failed, and b was back before the next try"; }
 fixed "one copy runs"

@@ -4,6 +4,7 @@
 //! the source raises the [bar] first. If the guest was sent whole and the migration failed, the
 //! destination's libvirtd is asked whether it has the guest, and [`next`] says what follows.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -273,6 +274,7 @@ impl Escorts {
             Some(uri) => Some(self.peers.virsh.hostname(uri)?),
             None => call.destination.clone(),
         };
+        let is_cut_short = Cell::new(false);
         let examine = |images, watch, overwritten_files| {
             let (Some(host), Some(destination)) = (&call.host, &destination) else {
                 return Err(NO_HOST.into());
@@ -281,7 +283,12 @@ impl Escorts {
             let request =
                 GrantedDisks { ticket, uuid: call.uuid.clone(), images, watch, overwritten_files };
             let grant = call.uri.as_deref().zip(request.ticket.as_deref());
-            let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
+            let ask = async |peer: AgentClient| {
+                let answer = peer.granted_disks(&request).await;
+                is_cut_short
+                    .set(matches!(answer, Err(decant_http::Error::Unanswered { sent: true, .. })));
+                answer
+            };
             self.peers.ask(destination, host, grant, ask)
         };
         let definition = match call.uri {
@@ -349,6 +356,14 @@ impl Escorts {
                 if let Some(why) = findings.into_iter().find_map(|it| it.difference) {
                     return Err(format!("`{destination}` refuses it: {why}").into());
                 }
+            }
+            // An agent closes a host's connection after 10 s, sooner than it gives up on its storage.
+            Err(error) if is_cut_short.get() && !files.is_empty() => {
+                return Err(format!(
+                    "`{destination}` did not say whose files the move would overwrite; see whether \
+                     its storage hangs, and try again: {error}"
+                )
+                .into());
             }
             Err(error) => {
                 if let Some(uri) = call.uri.as_ref().filter(|_| !files.is_empty()) {
