@@ -32,3 +32,5 @@ That is mended: such a move is refused too if the caller's XML has another path 
 
 **A tester** of the fix moved a UEFI domain whose `--xml` was unchanged or had another console log, and the proxy refused neither. `redirected-nvram.sh` passed 8 times under load.
 But if the variables have a path of their own and `--xml` gives none, libvirt chooses its default, and the next start has blank ones (`redirected-nvram.sh unnamed`, 3 of 3 runs).
+
+That is mended too: an XML with no such path passes only if the domain has libvirt's default one (`redirected-nvram.sh unnamed`, which failed before).

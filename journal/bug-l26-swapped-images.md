@@ -42,3 +42,6 @@ But the engine's look follows its forecast: if an ISO's storage hangs, a pause w
 And the start of a move does not refuse a copied disk whose file was replaced, so the fallback now aborts a move that the dry run promised, and that used to arrive with the right data (`libvirt/replaced-local-disk.sh`).
 
 That tester also found [L36](bug-l36-hung-storage-stops-the-survey.md).
+
+Both are mended. The look before the pause now waits only for the images that the guest writes to, and takes what is known by then of the others. So two read-only images that swap names between the proof and the destination's start can escape the engine.
+A copied disk whose file was replaced ends no move. `libvirt/replaced-local-disk.sh` is in `make test`; `libvirt/slow-last-look.sh` judges by time, so only `make findings` runs it. Slow storage under a written image still adds to the pause.

@@ -13,7 +13,7 @@ use decant_libvirt::{Connection, Domain, Uuid};
 use serde::{Deserialize, Serialize};
 
 use super::{Libvirt, find_qemu, install};
-use crate::disks::{Marks, SWAPPED, find_image};
+use crate::disks::{Marks, SWAPPED, find_image, is_within};
 use crate::storage::{Stat, Storage};
 
 /// Has a file for each domain. It outlasts the agent, but not the host's QEMUs.
@@ -105,10 +105,18 @@ pub struct ImageWatch {
     _wanted: mpsc::Sender<()>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Looks {
+    Repeatedly,
+    Once,
+    /// Once, and only at the images that the guest writes to.
+    AtWritten,
+}
+
 impl ImageWatch {
     /// Keeps looking, on a thread of its own.
     pub fn start(libvirt: &Libvirt, domain: &Domain) -> Self {
-        Self::spawn(libvirt, domain, true)
+        Self::spawn(libvirt, domain, Looks::Repeatedly)
     }
 
     /// Why the move must end, if that has been seen. It does not block.
@@ -116,24 +124,34 @@ impl ImageWatch {
         self.refusal.try_recv().ok()
     }
 
-    /// Looks once.
+    /// Looks once. It waits only for the images that a pause would wait for too, since the guest
+    /// meanwhile dirties pages that no forecast has counted.
     pub(super) fn look(libvirt: &Libvirt, domain: &Domain) -> Option<String> {
-        Self::spawn(libvirt, domain, false).refusal.recv_timeout(LAST_LOOK_TIMEOUT).ok()
+        let [all, written] =
+            [Looks::Once, Looks::AtWritten].map(|looks| Self::spawn(libvirt, domain, looks));
+        written.refusal.recv_timeout(LAST_LOOK_TIMEOUT).ok().or_else(|| all.refusal())
     }
 
-    fn spawn(libvirt: &Libvirt, domain: &Domain, repeats: bool) -> Self {
+    fn spawn(libvirt: &Libvirt, domain: &Domain, looks: Looks) -> Self {
         let ((sender, refusal), (_wanted, wanted)) = (mpsc::channel(), mpsc::channel());
         let (libvirt, domain) = (libvirt.clone(), domain.clone());
         let goes_on = move || {
-            repeats && wanted.recv_timeout(WATCH_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
+            looks == Looks::Repeatedly
+                && wanted.recv_timeout(WATCH_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
         };
         let warn = |error| tracing::warn!(error, "cannot look at a leaving domain's images");
         let watch = move || {
             // The move's job keeps the domain from gaining or losing any.
             let images = Images::of(&mut libvirt.connect().map_err(text)?, &domain)?;
-            let Some(images) = images else { return Ok(()) };
+            let Some(mut images) = images else { return Ok(()) };
+            let written = images.written.clone();
+            let is_wanted = |index| looks != Looks::AtWritten || written.contains(&index);
+            // A disk that is copied is read through QEMU's descriptor, wherever its path leads.
+            images.written.retain(|it| {
+                images.paths.get(it).is_some_and(|it| !is_within(it, &libvirt.local_directories))
+            });
             loop {
-                match images.find_replaced(&file_of(domain.uuid)).map_err(text)? {
+                match images.find_replaced(&file_of(domain.uuid), is_wanted).map_err(text)? {
                     Some(path) => _ = sender.send(swapped(path)),
                     None if goes_on() => continue,
                     None => {}
@@ -209,13 +227,17 @@ impl Images {
 
     /// A path that has come to lead to another of them, or, if the guest writes to it, to a file
     /// that QEMU does not have. The start of a move refuses both.
-    fn find_replaced(&self, file: &str) -> io::Result<Option<&Path>> {
+    fn find_replaced(
+        &self,
+        file: &str,
+        is_wanted: impl Fn(u32) -> bool,
+    ) -> io::Result<Option<&Path>> {
         let files = self.load(file);
         if files.len() < 2 && self.written.is_empty() {
             return Ok(None);
         }
         let marks = Marks::new(self.pid)?;
-        for (index, path) in &self.paths {
+        for (index, path) in self.paths.iter().filter(|it| is_wanted(*it.0)) {
             let Ok((handle, image)) = find_image(&marks.storage, path) else { continue };
             let id = id_of(&image);
             if files.get(index).is_some_and(|it| *it != id)
@@ -285,9 +307,9 @@ mod tests {
         fs::remove_file(&link).and_then(|()| symlink(&two, &link)).unwrap();
         images.record(file).unwrap();
         for (path, replaced) in [(&two, None), (&one, Some(&*one))] {
-            assert_eq!(images.find_replaced(file).unwrap(), None);
+            assert_eq!(images.find_replaced(file, |_| true).unwrap(), None);
             fs::write(&new, "").and_then(|()| fs::rename(&new, path)).unwrap();
-            assert_eq!(images.find_replaced(file).unwrap(), replaced);
+            assert_eq!(images.find_replaced(file, |_| true).unwrap(), replaced);
         }
         qemu.wait().unwrap();
     }

@@ -57,7 +57,7 @@ impl Libvirt {
         }
         let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         if let Some(theirs) = destination_xml.filter(|_| definition != Definition::Stays) {
-            check_state_kept(&xml, theirs, libvirt.definition(domain).map_err(text)?)?;
+            check_state_kept(domain, &xml, theirs, libvirt.definition(domain).map_err(text)?)?;
         }
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
         local_servers(&own, theirs.as_deref(), &defined, copies)
@@ -160,7 +160,7 @@ impl Libvirt {
         let defined = libvirt.disks(domain, true).map_err(text)?;
         let theirs = Disk::all_in(xml).map_err(text)?;
         let live = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-        check_state_kept(&live, xml, libvirt.definition(domain).map_err(text)?)?;
+        check_state_kept(domain, &live, xml, libvirt.definition(domain).map_err(text)?)?;
         check_paths_kept(&own, &theirs, &defined, |it| libvirt.path_of(it).ok()?)
     }
 
@@ -263,13 +263,21 @@ fn check_paths_kept(
     Ok(())
 }
 
-/// Likewise for UEFI variables and the like. Where the caller's XML has no path, libvirt chooses the same.
-fn check_state_kept(own: &str, theirs: &str, defined: Option<String>) -> Result<(), String> {
+/// Likewise for UEFI variables and the like. Where the caller's XML has no path, libvirt chooses its default.
+fn check_state_kept(
+    domain: &Domain,
+    own: &str,
+    theirs: &str,
+    defined: Option<String>,
+) -> Result<(), String> {
     let Some(defined) = defined else { return Ok(()) };
     let files = |xml: &str| DomainXml::parse(xml).map(|it| it.state_files()).map_err(text);
     let (own, theirs, defined) = (files(own)?, files(theirs)?, files(&defined)?);
     let has_new_path = theirs.iter().any(|it| !own.contains(it));
-    let left = own.iter().find(|it| has_new_path && defined.contains(it) && !theirs.contains(it));
+    let default = format!("qemu/nvram/{}_VARS", domain.name);
+    let is_chosen_again = |it: &PathBuf| !has_new_path && it.with_extension("").ends_with(&default);
+    let left =
+        own.iter().find(|it| defined.contains(it) && !theirs.contains(it) && !is_chosen_again(it));
     left.map_or(Ok(()), |path| {
         Err(format!(
             "the XML for the destination has another path for {}, but the definition that would go \
