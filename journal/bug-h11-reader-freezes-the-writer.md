@@ -18,3 +18,6 @@ so at least one of the two finds the other. Only a file that is open for writing
 A reader that no agent of this release boots knows nothing of claims: that is [K26](bug-k26-disk-locked-in-the-handover.md).
 
 **Second reader.** Before the claim was added, the tests were read and rerun under load, and pass. The claim was read later: its bytes are clear of those by which a destination proves its disks. K26 has what was found.
+
+**A hunt for flaky tests** saw `h11_a_reader_that_starts_in_the_pause_…` fail once in six runs of its program, at a load of 150. By reading, a reader that had waited in vain still took its locks,
+and its helper kept them until it had exited, just as the writer resumed. Such a reader is now refused before it takes any. No test forces that race.

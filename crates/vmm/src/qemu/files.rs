@@ -95,14 +95,19 @@ impl<'a> Checked<'a> {
         flags.set(OFlags::DIRECT, direct);
         self.with_open(flags, |file| {
             let deadline = Instant::now() + WRITER_TIMEOUT;
-            while boots && self.is_taken(file, writable)? && Instant::now() < deadline {
+            let taken = || io::Error::other("another VM writes to it, and has its lock");
+            while boots && self.is_taken(file, writable)? {
+                // Before any lock is taken: the helper would keep it a moment after the refusal.
+                if Instant::now() >= deadline {
+                    return Err(taken());
+                }
                 std::thread::sleep(Duration::from_millis(10));
             }
             if !writable {
                 self.lock_out_writers(file)?;
             }
             if boots && self.is_taken(file, writable)? {
-                return Err(io::Error::other("another VM writes to it, and has its lock"));
+                return Err(taken());
             }
             self.storage.send(file, number)
         })
