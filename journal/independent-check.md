@@ -852,6 +852,28 @@ three the destination's VMM just after the commit, and two its records. The doma
 
 Promise 9 is now broken, by (a); the others that these break were broken already. Not run: the lab's soaks, the simulator, `make paging`, and any fix that followed. No run tried promise 47, and only one lacked a quorum for over 5 s.
 
+## At be02e22
+
+A tester who wrote none of the product repeated the check on release builds and fresh seeds, at a load of 43 to 211 on 32 shared cores. The domains' and the proxy's soaks ran at `6df1854`.
+**No run showed a wrong page, a second copy, or a VM lost without an excuse. Three of 24 failed, all for time.** None was repeated, and no judge was changed.
+
+| check | seeds | result |
+| --- | --- | --- |
+| Outsider, every profile, 80 s each. With the next row: 1,643 moves and 368 faults | `all` 3280299; `calm` 8163759; `crawl` 1037410; `disks` 1533324; `flows` 1986611; `hosts` 1090506; `mixed` 1594031; `never` 1702019; `races` 6949892; `races-faults` 4432120; `rollouts` 2161720; `silences` 4167813; `storm` 6245434; `trickle` 2012756 | Held |
+| | `drains` 8311532; `narrow` 4187215; `short` 5779519 | **Failed** (a); **failed** (b, c); **failed** (b) |
+| Domains, 240 s, with `POWER_CUTS WRITES`, and `LONG_FAULTS`; or `OTHER_STORAGE` | 9175049; 8425941 | Held. In the second, two moves were `lost` when their source lost power. |
+| `proxy/soak.py`, 240 s | 6703100 | Held |
+| `pages/soak.sh`, 180 s, without regions | 2040105 | Held: 74 guests, no wrong page |
+| `fleet/soak-status.sh` and `soak-rollouts.sh`, 180 s each | 8294083; 9645860 | Held |
+| Domains, 90 s, with `POWER_CUTS WRITES`, at `9c44fd9`, after more fixes for L24, L26 and H11 | 4332317 | Held |
+
+- **(a)** A `STALL` of 3.6 s, in a move that its source was never told to start: the leader was killed just after its order to the destination. The next led 4.5 s later, and cancelled the move 2.4 s after that.
+  Why it took those 2.4 s **was not traced.** The guest never paused.
+- **(b)** Three guests stayed paused for 3.8 to 8.7 s, at a load of about 200. Each was waiting at a step for the checker, which took 3.1 to 8.3 s to put its fault in place. Each ran within a second of that.
+- **(c)** With no fault, a move stayed because its order "came too late", at a load of 195. By reading, the controller had taken in the source's last report about 4 s late, so that the order's time was up as it left. That is inferred.
+
+The outsider's excused deaths were not read. Not run: `disks --etcd`, `proxy/soak-lost.py`, the upgrades' and the lab's soaks, the simulator, `make paging`, and the judge's self-test.
+
 ## What is left
 
 - Admission counts a sparse guest's holes, but does not reserve them against other files on the tmpfs.
