@@ -21,3 +21,5 @@ A reader that no agent of this release boots knows nothing of claims: that is [K
 
 **A hunt for flaky tests** saw `h11_a_reader_that_starts_in_the_pause_…` fail once in six runs of its program, at a load of 150. By reading, a reader that had waited in vain still took its locks,
 and its helper kept them until it had exited, just as the writer resumed. Such a reader is now refused before it takes any. No test forces that race.
+
+**A tester** of the fix ran `h11-reader-freezes-writer.sh` and both cases of `claim-keepers.sh` once, and they pass. The race was only read: a reader that finds the claim only after it has locked still keeps its locks for that moment.

@@ -18,3 +18,5 @@ A change of the address in `listen` is not followed, and neither is a port that 
 
 **`make test`** then found that a source which had been refused for its format was let in when it came to tell of that failure: `a_peer_with_another_zero_page_format_is_refused_before_any_page` failed in 66 runs of 150.
 A source whose guest has stayed now offers only its own format, as before.
+
+**A tester** of the fix for a source that has stayed only read it, and found nothing.

@@ -18,3 +18,5 @@ Say `vm resolve --resume` again. The agent's next start also resumes such a copy
 
 **A second reader** found the undoing complete, and one copy running in that script. But the agent's next start does run the second copy, as it would have before that fix, and the fleet then lists only the stale one
 (`host/resume-not-taken-back.sh restart`, which is expected to fail). No fix for that has been tried. The script could not see that copy run, and now goes by the sizes of all of a QEMU's files.
+
+**A tester** read the change to `resume-not-taken-back.sh`, and ran its plain case once, which passes. Its verdict is no weaker. Its set-up now takes a change in the size of any of a QEMU's files for a running guest.

@@ -45,3 +45,5 @@ That tester also found [L36](bug-l36-hung-storage-stops-the-survey.md).
 
 Both are mended. The look before the pause now waits only for the images that the guest writes to, and takes what is known by then of the others. So two read-only images that swap names between the proof and the destination's start can escape the engine.
 A copied disk whose file was replaced ends no move. `libvirt/replaced-local-disk.sh` is in `make test`; `libvirt/slow-last-look.sh` judges by time, so only `make findings` runs it. Slow storage under a written image still adds to the pause.
+
+**A tester** of the fix ran `replaced-local-disk.sh`, `slow-last-look.sh` (a pause of 126 ms) and `swapped-in-move.sh` with `engine` and `fallback slow` once each, and they pass. Plain `fallback`, which swaps just before the precopy ends, showed the swap that is still open. The rest was only read.

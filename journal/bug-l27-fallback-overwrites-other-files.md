@@ -41,3 +41,5 @@ It costs such moves: while another domain's UEFI variables or console's file han
 **A second reader** of that found the variables still overwritten under the proxy (`nvram-behind-a-hang.sh proxy`). An agent closes a host's connection after 10 s, so the refusal never reached the source, which went on as if there were no agent.
 The source now refuses a domain with such a file if it has reached the destination's agent and got no answer. That script failed before.
 It costs such a move if that agent is slower than 10 s, dies just then, or rejects the source's certificate.
+
+**A tester** of the fix saw `nvram-behind-a-hang.sh proxy` refused with the new message, and `nvram.sh proxy` pass, once each. By reading, the former script is as strict as it was, but it passes whatever the reason for a refusal.
