@@ -12,6 +12,8 @@
 
 **Test.** `l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent`; `libvirt/fallback-destination-agent-dies.sh`.
 
+The five `deleted-` cases of `fallback-faults.sh` need the move to go on with no agent, so they now freeze the controller meanwhile. Their assertions are unchanged.
+
 **Still open.** The guest waits for the agent if it arrives before that cancel, or if there is no controller (`libvirt/arrives-with-no-agent.sh`, which is expected to fail).
 Once the source's QEMU has ended, only the destination can run the guest, and to let libvirt resume it there is L1.
 

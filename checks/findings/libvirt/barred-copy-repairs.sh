@@ -2,6 +2,8 @@
 # The engine moves a qcow2 file with lazy refcounts, whose locks stay on each host as with NFS's `nolock`. a's agent dies in postcopy, and
 # root tries `virsh resume` there. The bar refuses that, but QEMU has opened the image first, and must not repair it under the guest.
 . "$(dirname "$0")/lib/hosts.sh"
+# The overlays share their upper layer, which decant cannot see.
+COMMON="vouched_directories = ['/srv/vms/unlocked']"
 host a; host b
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
 on a qemu-img create -q -f qcow2 -o lazy_refcounts=on "$image" 16M; truncate -s 32M "$image"; chown 64055:64055 "$image"

@@ -3,6 +3,8 @@
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and must not store it as it ends.
 # With `destroy`, root ends that copy with `virsh destroy` before the agent is back.
 . "$(dirname "$0")/lib/hosts.sh"
+# The overlays share their upper layer, which decant cannot see.
+COMMON="vouched_directories = ['/srv/vms/unlocked']"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk

@@ -18,6 +18,7 @@
 #   deleted-crashed as deleted-deaf, but that QEMU is killed
 #   deleted-shown   as deleted-unseen, but that QEMU is killed, and libvirt still shows it when the agent is back
 #   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
+# While b's agent is away in the `deleted-` cases, the controller stands still too, or it would cancel the move.
 CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 mkdir -p "$W/a/etc/libvirt/hooks"
@@ -66,18 +67,18 @@ edit)
     copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
     home=a ;;
 deleted-shown)
-    copying; end "${AGENT[b]}"; v a migrate-setspeed web 10000; struck
+    copying; kill -STOP $CONTROLLER; end "${AGENT[b]}"; v a migrate-setspeed web 10000; struck
     v b resume web; await 60 runs b web || fail "it does not run on b"
     python3 "$LIB/outlive.py" "$(cat "$W/b/run/libvirt/qemu/web.pid")" "$W/killed" & holder=$!
     await 60 test -e "$W/killed" || fail "that QEMU was not killed"
     start_agent b; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/b-agent.log) = 2 ]" || fail "no agent"
-    sleep 2; runs b web || fail "libvirt has seen the end"
+    kill -CONT $CONTROLLER; sleep 2; runs b web || fail "libvirt has seen the end"
     kill $holder $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
     decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"
     fine "a's stale copy does not run" ;;
 deleted*)
-    away() { if [ "$CASE" != deleted-unseen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
-    back() { if [ "$CASE" != deleted-unseen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; }
+    away() { kill -STOP $CONTROLLER; if [ "$CASE" != deleted-unseen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
+    back() { if [ "$CASE" != deleted-unseen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; kill -CONT $CONTROLLER; }
     [ "$CASE" = deleted ] || { copying; away; v a migrate-setspeed web 10000; struck; }
     case $CASE in deleted-deaf | deleted-crashed) end "${LIBVIRTD[b]}"; start_libvirtd b ;; esac
     stop() {

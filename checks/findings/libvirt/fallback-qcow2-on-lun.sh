@@ -6,6 +6,8 @@
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
 CASE=$1 KIND=${2:-$1} FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
+# The overlays share their upper layer, which decant cannot see.
+COMMON="vouched_directories = ['/srv/vms/unlocked']"
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
 host a; TABLE=; host b
 case $CASE in

@@ -385,6 +385,7 @@ fn compare(
     }
     // A marker shows through from a lower layer. A lock shows only within one overlay.
     if let Expected::Marked { lock, .. } = expected
+        && !is_vouched
         && is_on_overlay(storage, &stat)?
         && !sees(storage, file, *lock)
     {
