@@ -37,3 +37,5 @@ That is mended too: an XML with no such path passes only if the domain has libvi
 
 **A tester** of the fix saw `unnamed` refused, and a domain with the default path arrive with its variables. But the default is told by its ending alone, so with variables at `/var/x/qemu/nvram/web_VARS.fd` the same move passes, and the next start has blank ones (3 of 3 runs). That is still open; by reading, it was so before.
 `redirected-nvram.sh` is as strict as it was; that was only read.
+
+The whole default path is now compared.

@@ -9,7 +9,7 @@
 **Fix.** On an overlay, the destination must also see the source's lock, which shows only within one overlay. The source takes that lock if its own image is on one.
 The proof is the same for domains, but only decant's own QEMU was tried. `fuse-overlayfs` is known by its name, and was not tried. Other union file systems are not known.
 
-`vouched_directories` waives that, for overlays that share their upper layer. Three of L1's scripts hide locks in that way, so they now vouch; their assertions are unchanged.
+`vouched_directories` waives that, for overlays that share their upper layer. Four scripts of L1 and L20 hide locks in that way, so they now vouch; their assertions are unchanged.
 
 **Cost.** One more look at the mount table for each image. An image that is only read is refused on such an overlay too.
 

@@ -17,6 +17,8 @@
 #   no-fault by-hand twice  the operator defines it twice in that time, and the later must stay
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
+# The overlays of `killed` share their upper layer, which decant cannot see.
+COMMON="vouched_directories = ['/srv/vms/unlocked']"
 [[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
 host a; TABLE=; [[ $1 = source || $1 = no-fault ]] || TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"

@@ -274,8 +274,8 @@ fn check_state_kept(
     let files = |xml: &str| DomainXml::parse(xml).map(|it| it.state_files()).map_err(text);
     let (own, theirs, defined) = (files(own)?, files(theirs)?, files(&defined)?);
     let has_new_path = theirs.iter().any(|it| !own.contains(it));
-    let default = format!("qemu/nvram/{}_VARS", domain.name);
-    let is_chosen_again = |it: &PathBuf| !has_new_path && it.with_extension("").ends_with(&default);
+    let default = PathBuf::from(format!("/var/lib/libvirt/qemu/nvram/{}_VARS", domain.name));
+    let is_chosen_again = |it: &PathBuf| !has_new_path && it.with_extension("") == default;
     let left =
         own.iter().find(|it| defined.contains(it) && !theirs.contains(it) && !is_chosen_again(it));
     left.map_or(Ok(()), |path| {
