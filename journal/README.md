@@ -170,7 +170,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
 - [L23](bug-l23-shared-local-disk-split.md). A move split a local disk that two domains shared.
-- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind.
+- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind. *Open.*
 - [L25](bug-l25-disk-served-by-its-host.md). A guest moved onto what another host served at its disk's socket.
 - [L26](bug-l26-swapped-images.md). A move swapped two images that had swapped names. *Open.*
 - [L27](bug-l27-fallback-overwrites-other-files.md). libvirt's own migration overwrote another domain's UEFI variables or NVDIMM.
@@ -180,7 +180,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
 - [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file. *Open.*
 - [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven. *Open.*
-- [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it.
+- [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
 - [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
@@ -226,7 +226,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [N9](bug-n9-small-ones-in-enroll.md). Three small ones in `enroll`.
 - [N10](bug-n10-which-migration.md). A command could mean the wrong migration, or the wrong host.
 - [N11](bug-n11-doctor-passes-a-refused-certificate.md). The doctor passed a host whose certificate had expired.
-- [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked.
+- [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked. *Open.*
 - [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.

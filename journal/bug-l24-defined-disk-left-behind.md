@@ -39,3 +39,5 @@ That is mended too: an XML with no such path passes only if the domain has libvi
 `redirected-nvram.sh` is as strict as it was; that was only read.
 
 The whole default path is now compared.
+
+**Still open.** A tester of that found that the extension is not compared: variables in libvirt's directory with the default name, but as `.bin`, are still left behind (`libvirt/redirected-nvram.sh lookalike`, which is expected to fail). No fix was tried.

@@ -1,10 +1,11 @@
 #!/bin/bash
-# redirected-nvram.sh [control|unnamed]: through the proxy, `virsh migrate --persistent --xml` gives the UEFI variables another path. The next start
+# redirected-nvram.sh [control|unnamed|lookalike]: through the proxy, `virsh migrate --persistent --xml` gives the UEFI variables another path. The next start
 # must find them. With `control`, `--persistent-xml` gives that path too.
-# With `unnamed` the domain has a path of its own, and that XML has none, so libvirt chooses its default.
+# With `unnamed` the domain has a path of its own, and that XML has none, so libvirt chooses its default. With `lookalike` only its extension is its own.
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE=$PROXY; host a; host b; old=/var/lib/libvirt/qemu/nvram/web_VARS.fd; new=/var/lib/libvirt/qemu/nvram/new_VARS.fd
 [ "$1" != unnamed ] || { new=$old; old=${old/web/own}; own=$old; }
+[ "$1" != lookalike ] || { new=$old; old=${old/.fd/.bin}; own=$old; set -- unnamed; }
 xml web "<panic model='isa'/>" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$own</nvram>|" >"$W/domain.xml"
 v a define "$W/domain.xml" >/dev/null && v a start web >/dev/null && v a destroy web >/dev/null || fail "start"
 echo "web's keys" | dd of="$W/a$old" bs=1k seek=200 conv=notrunc status=none; v a start web >/dev/null || fail "start"
