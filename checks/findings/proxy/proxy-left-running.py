@@ -3,11 +3,14 @@
 
 The agents are upgraded, and the proxy is the old one, as the package leaves it. The destination has a copy of the disk at its path.
 The guest must stay, and move once it has its own disk and a new proxy. With `untold` the old proxy passes the call on without asking its agent."""
+import shutil
 from rig import *
 
 def test():
     a, b = Host("a", proxy=False), Host("b")
-    a.start("proxy", before=("sh", "-c", 'shift; exec "$0" "$@"', os.path.realpath(sys.argv[1])))
+    # A host has a /var and a /run of its own, which may hide the checkout.
+    old = shutil.copy(sys.argv[1], f"{W}/old-decant")
+    a.start("proxy", before=("sh", "-c", 'shift; exec "$0" "$@"', old))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")
     migrate = lambda: a.virsh(f"migrate --live {'' if 'untold' in sys.argv else '--p2p'} web qemu+tcp://b/system", proxied=True, check=False)
