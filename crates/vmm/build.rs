@@ -6,7 +6,6 @@ use std::process::Command;
 
 fn main() {
     compile("src/qemu/preload.c", &["-shared", "-fPIC"], "preload.so");
-    compile("src/libvirt/align.c", &["-shared", "-fPIC"], "align.so");
     compile("src/throttle/tracer.c", &[], "tracer");
     compile("src/storage/helper.c", &[], "storage-helper");
 }

@@ -56,7 +56,7 @@ pub struct Agent {
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
     scanned_us: Mutex<Option<u64>>,
-    /// Whether the last [`Libvirt::prime`](decant_vmm::libvirt::Libvirt::prime) succeeded.
+    /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
     strangers: Strangers,

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use decant_api::{Bandwidth, LIBVIRT};
+use decant_domain::Libvirt;
 use decant_engine::ZeroPages;
 use decant_trust::{Identity, Principal};
 use decant_vmm::Launcher;
 use decant_vmm::cgroup::Cgroups;
-use decant_vmm::libvirt::Libvirt;
 use serde::Deserialize;
 
 use crate::Error;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use decant_domain::{Activity, Found};
 use decant_vmm::Kind;
-use decant_vmm::libvirt::{Activity, Found};
 
 use crate::epochs::now_ms;
 use crate::host::HostState;

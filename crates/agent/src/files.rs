@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::boot_of;
-use decant_vmm::libvirt::BELONGINGS_EXTENSION;
+use decant_domain::BELONGINGS_EXTENSION;
 use decant_vmm::{Process, cgroup, output};
 use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
 use serde::Serialize;

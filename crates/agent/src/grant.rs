@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use decant_api::agent::Attempt;
+use decant_domain::Libvirt;
 use decant_libvirt::{Connection, Domain, Uuid};
-use decant_vmm::libvirt::Libvirt;
 
 const PREFIX: &str = "decant-grant-";
 /// Far longer than a source waits for the answer to the request that a grant is for.

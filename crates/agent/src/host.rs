@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Vm, VmState};
+use decant_domain::{End, Mover};
 use decant_engine::{Engine, Guest, LocalState};
 use decant_threads::BACKGROUND;
-use decant_vmm::libvirt::{End, Mover};
 use decant_vmm::{Kind, Process, Vmm, cgroup};
 use rustix::io::Errno;
 use tokio::sync::watch;

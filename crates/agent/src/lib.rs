@@ -30,7 +30,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use decant_engine::guard::run as run_guard;
 use decant_engine::{Engine, Settings};
 use decant_threads::BACKGROUND;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -225,4 +224,12 @@ fn raise_descriptor_limit() {
 /// takes tens of milliseconds. Growing it now spares a migration that wait as it opens its streams.
 fn grow_descriptor_table() {
     _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1000);
+}
+
+/// The whole life of a move's guard: see [`decant_engine::guard`].
+pub fn run_guard() -> std::io::Result<()> {
+    decant_engine::guard::run(|socket, ram| {
+        let libvirt = decant_domain::Libvirt { socket: socket.into(), ..Default::default() };
+        Ok(libvirt.recover(ram)?.ok_or(decant_vmm::Error::Exited)?)
+    })
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use decant_domain::{End, Libvirt, Mover};
 use decant_engine::{Engine, Guest, LocalState, Move};
 use decant_threads::BACKGROUND;
-use decant_vmm::libvirt::{End, Libvirt, Mover};
 use decant_vmm::{Kind, Process};
 use tokio::sync::watch;
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use decant_vmm::libvirt::{Libvirt, STATUS_DIR};
+use decant_domain::{Libvirt, STATUS_DIR};
 use parking_lot::Mutex;
 
 /// How often libvirtd is asked whether it is there.

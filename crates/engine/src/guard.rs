@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_core::recovery::Absence;
-use decant_vmm::{Process, Vmm, Whereabouts};
+use decant_vmm::{FindDomain, Process, Vmm, Whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::marker;
@@ -107,7 +107,7 @@ pub fn dismiss(ram: &Path) -> io::Result<()> {
 }
 
 /// The guard's whole life. It returns when the agent has died, and the guest needs nothing more.
-pub fn run() -> io::Result<()> {
+pub fn run(find_domain: FindDomain) -> io::Result<()> {
     let orders = std::env::var(ORDERS).map_err(|_| io::Error::other("only an agent starts it"))?;
     let orders: Orders = serde_json::from_str(&orders)?;
     _ = std::fs::write("/proc/self/comm", "decant-guard");
@@ -128,7 +128,7 @@ pub fn run() -> io::Result<()> {
             }
             Err(_) => Absence::Silent,
         };
-        match orders.step_in(absence) {
+        match orders.step_in(absence, find_domain) {
             Ok(_) if absence == Absence::Dead => return Ok(()),
             Ok(has_resumed) => is_done = has_resumed,
             Err(error) => {
@@ -143,7 +143,7 @@ pub fn run() -> io::Result<()> {
 
 impl Orders {
     /// Says whether the guest was the guard's to resume.
-    fn step_in(&self, absence: Absence) -> io::Result<bool> {
+    fn step_in(&self, absence: Absence, find_domain: FindDomain) -> io::Result<bool> {
         if !marker::take_back(&self.ram, self.epoch, absence)? {
             return Ok(false);
         }
@@ -160,7 +160,7 @@ impl Orders {
             }
             Ok(is_due)
         };
-        match self.whereabouts.reach(&self.ram).and_then(resume) {
+        match self.whereabouts.reach(&self.ram, find_domain).and_then(resume) {
             Err(decant_vmm::Error::Exited) => Ok(true),
             outcome => outcome.map_err(io::Error::other),
         }

@@ -34,7 +34,7 @@ pub enum Kind {
     Process,
     /// QEMU's monitor.
     Qemu,
-    /// None: it is a [domain](crate::libvirt), which libvirt launched.
+    /// None: it is a domain, which libvirt launched.
     Libvirt,
 }
 

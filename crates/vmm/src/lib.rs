@@ -8,13 +8,12 @@ pub mod cgroup;
 pub mod console;
 pub mod disks;
 mod launcher;
-pub mod libvirt;
 pub mod output;
 mod process;
-mod qemu;
+pub mod qemu;
 mod sandbox;
-mod socket;
-mod storage;
+pub mod socket;
+pub mod storage;
 mod threads;
 mod throttle;
 mod whereabouts;
@@ -28,7 +27,7 @@ pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu, with_backing};
 pub use throttle::Throttle;
-pub use whereabouts::Whereabouts;
+pub use whereabouts::{FindDomain, Whereabouts, job_label};
 
 /// Why a VMM did not do as asked.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -50,7 +49,8 @@ pub enum Error {
 }
 
 impl Error {
-    fn failed(action: &'static str, reason: impl ToString) -> Self {
+    /// The VMM is alive, and could not do `action`.
+    pub fn failed(action: &'static str, reason: impl ToString) -> Self {
         Self::Failed { action, reason: reason.to_string() }
     }
 }

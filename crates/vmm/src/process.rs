@@ -118,12 +118,14 @@ impl Process {
         })
     }
 
-    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+    /// Another handle on the same process.
+    pub fn try_clone(&self) -> io::Result<Self> {
         let (pidfd, directory) = (self.pidfd.try_clone()?, self.directory.clone());
         Ok(Self { pid: self.pid, pidfd, directory, killed: AtomicBool::new(false) })
     }
 
-    pub(crate) fn pid(&self) -> i32 {
+    /// The process's ID.
+    pub fn pid(&self) -> i32 {
         self.pid
     }
 
@@ -189,7 +191,7 @@ impl Process {
 
     /// Turns a failed call into `Exited` if the process is dying. It stops answering some time
     /// before it is gone.
-    pub(crate) fn blame(&self, action: &'static str, error: io::Error) -> Error {
+    pub fn blame(&self, action: &'static str, error: io::Error) -> Error {
         if self.all_threads_are_exiting() || self.exits_within(Duration::from_millis(100)) {
             return Error::Exited;
         }
@@ -235,7 +237,7 @@ impl Process {
     }
 
     /// Opens `path` for reading as the process sees it, which differs if it has a sandbox.
-    pub(crate) fn open_file(&self, path: &Path) -> io::Result<File> {
+    pub fn open_file(&self, path: &Path) -> io::Result<File> {
         let root = File::open(format!("/proc/{}/root", self.pid))?;
         // Open first and check after, in case the pid has been reused.
         if self.exits_within(Duration::ZERO) {

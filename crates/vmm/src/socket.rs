@@ -14,13 +14,14 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 
 /// One end of a connection between an agent and a VMM.
 #[derive(Debug)]
-pub(crate) struct Socket {
+pub struct Socket {
     stream: UnixStream,
     deadline: Option<Instant>,
     descriptor: Option<OwnedFd>,
 }
 
 impl Socket {
+    /// Wraps a connected stream.
     pub fn new(stream: UnixStream) -> Self {
         Self { stream, deadline: None, descriptor: None }
     }

@@ -12,8 +12,15 @@ use std::sync::Arc;
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
-use crate::libvirt::{Libvirt, job_label};
 use crate::{Error, Kind, Process, Vmm};
+
+/// How the local address of the connection that has a domain's job begins, by which another process can find and end it.
+pub fn job_label(uuid: &str) -> String {
+    format!("decant-job/{uuid}/")
+}
+
+/// Finds a leaving domain's VMM, given libvirtd's socket and the copy's stand-in for a RAM file.
+pub type FindDomain = fn(&Path, &Path) -> Result<Arc<dyn Vmm>, Error>;
 
 /// Where a VMM takes its orders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,13 +38,10 @@ pub enum Whereabouts {
 
 impl Whereabouts {
     /// Finds the VMM whose RAM file is `ram`, as a new agent would, and [waits for a turn](Vmm::await_turn).
-    pub fn reach(&self, ram: &Path) -> Result<Arc<dyn Vmm>, Error> {
+    pub fn reach(&self, ram: &Path, find_domain: FindDomain) -> Result<Arc<dyn Vmm>, Error> {
         let vmm: Arc<dyn Vmm> = match self {
             Self::Launched(kind, directory) => kind.reattach(directory, ram)?,
-            Self::Domain { socket, .. } => {
-                let libvirt = Libvirt { socket: socket.clone(), ..Libvirt::default() };
-                libvirt.recover(ram)?.ok_or(Error::Exited)?
-            }
+            Self::Domain { socket, .. } => find_domain(socket, ram)?,
         };
         vmm.await_turn()?;
         Ok(vmm)

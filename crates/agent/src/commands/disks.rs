@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain};
 use decant_api::disks::{Image, REFUSAL};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_domain::{DiskPlan, Libvirt, Purpose, check_not_swapped};
 use decant_libvirt::disks::Disk;
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
-use decant_vmm::libvirt::{DiskPlan, Libvirt, Purpose, check_not_swapped};
 use parking_lot::Mutex;
 
 use super::Agent;

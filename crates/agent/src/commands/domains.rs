@@ -8,13 +8,14 @@ use decant_api::agent::{
     Attempt, FallbackOffer, FallbackOrder, IncomingDomain, Offer, Outgoing, Resolve,
 };
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_domain::definition::Stamp;
+use decant_domain::{
+    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, definition, resume_blocker,
+    workarounds::interrupts,
+};
 use decant_engine::{Guest, Move};
 use decant_libvirt::flags;
 use decant_vmm::Kind;
-use decant_vmm::libvirt::definition::Stamp;
-use decant_vmm::libvirt::{
-    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, bar, definition, interrupts,
-};
 
 use super::Agent;
 use crate::config::Config;
@@ -329,9 +330,11 @@ impl Agent {
         let (domain, job) = (handle_of(&entry.spec)?, flags::CHANGE_PROTECTION | flags::UNSAFE);
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
-            (decant_libvirt::State::Paused(_), true) => bar::lower(&mut connection, &domain)
-                .and_then(|()| connection.resume(&domain))
-                .and_then(|()| interrupts::repeat(&mut connection, &domain)),
+            (decant_libvirt::State::Paused(_), true) => {
+                resume_blocker::lower(&mut connection, &domain)
+                    .and_then(|()| connection.resume(&domain))
+                    .and_then(|()| interrupts::repeat(&mut connection, &domain))
+            }
             (decant_libvirt::State::Paused(_), false) => connection
                 .begin(&domain, JOB_AGAIN)
                 .and_then(|_| connection.confirm(&domain, job, false)),

@@ -15,14 +15,14 @@ use decant_api::proxy::{Order, Steer};
 use decant_api::{
     Migration, MigrationId, Parameters, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
 };
+use decant_domain::definition::{self, Stamp};
+use decant_domain::{
+    ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose, overwritten_files,
+};
 use decant_engine::{DestinationStep, Guest};
 use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State};
 use decant_trust::{Identity, Principal};
-use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{
-    ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose, overwritten_files,
-};
 
 use super::Agent;
 use super::disks::refusal;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use decant_api::agent::{Consent, Needs, Rehearsal};
 use decant_api::{LIBVIRT, MigrationEngine, Problem, VmSpec};
-use decant_vmm::libvirt::{
+use decant_domain::{
     Arrival, Departure, Purpose, check_for_bitmaps, definition, overwritten_files,
 };
 

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use decant_api::{Migration, MigrationId, Problem};
+use decant_domain::{End, Mover};
 use decant_engine::{LocalState, Move};
-use decant_vmm::libvirt::{End, Mover};
 use tokio::sync::watch;
 
 use super::leftover;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::EngineRefusal;
-use decant_vmm::libvirt::Libvirt;
+use decant_domain::Libvirt;
 
 /// Only another try can show that the host has been mended.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(300);

@@ -13,9 +13,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_api::MigrationId;
+use decant_domain::Libvirt;
+use decant_domain::definition::{self, Stamp};
 use decant_libvirt::{Domain, State};
-use decant_vmm::libvirt::Libvirt;
-use decant_vmm::libvirt::definition::{self, Stamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use decant_api::MigrationEngine;
-use decant_vmm::libvirt::{Activity, Found, Libvirt, Survey};
+use decant_domain::{Activity, Found, Libvirt, Survey};
 
 use super::{Finding, Outcome, failed, ok, warning};
 use crate::show;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationId, Postcopy, VmState};
-use decant_vmm::libvirt::Libvirt;
+use decant_domain::Libvirt;
 
 use super::domain::LOCAL_DIRECTORY;
 use crate::clock::{self, Seconds};

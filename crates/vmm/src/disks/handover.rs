@@ -7,8 +7,11 @@ use rustix::fs::{FileType, OFlags};
 use crate::storage::{Locked, Stat, Storage, open_files};
 
 // QEMU locks a byte for each permission: see `RAW_LOCK_PERM_BASE` in its `block/file-posix.c`.
+/// The byte of the permission to read.
 pub const READS: i64 = 100;
+/// The byte of the permission to write.
 pub const WRITES: i64 = 101;
+/// The byte of the permission to resize.
 pub const RESIZES: i64 = 103;
 /// Added to a permission's byte, for the one that forbids it to others.
 pub const FORBIDS: i64 = 100;

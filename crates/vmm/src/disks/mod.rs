@@ -1,11 +1,11 @@
 //! Which disk is which, on two hosts that each know it only by a path.
 
 mod device;
-pub(crate) mod handover;
+pub mod handover;
 mod proof;
 
 pub use self::proof::{Marks, Proven, check_descriptors};
-pub(crate) use self::proof::{
+pub use self::proof::{
     READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
     verify, verify_unmarked,
 };

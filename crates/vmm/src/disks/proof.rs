@@ -26,15 +26,17 @@ const QCOW2: &[u8] = b"QFI\xfb";
 const VOUCH: &str = "if both hosts do mount it from one server, list its directory in this host's \
                      `vouched_directories`";
 
-pub(crate) const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
+/// Why an image whose path now leads to another file is refused. It follows that path.
+pub const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
                                   that name; put that back, or restart the VM";
 
 /// Seconds for reading an image to its end. The controller waits for 120.
-pub(crate) const READ_TIMEOUT: &str = "90";
+pub const READ_TIMEOUT: &str = "90";
 
 /// The source's markers and locks for one attempt. Dropping it removes them.
 pub struct Marks {
-    pub(crate) storage: Storage,
+    /// The helper that keeps the marks in place.
+    pub storage: Storage,
     pid: i32,
 }
 
@@ -52,11 +54,7 @@ impl Marks {
 
     /// As [`Self::add`] or [`Self::hash`], for a file that the VM will open at its next start.
     /// `None` if that is yet to be made.
-    pub(crate) fn add_unopened(
-        &self,
-        path: &Path,
-        is_compared: bool,
-    ) -> Result<Option<Expected>, String> {
+    pub fn add_unopened(&self, path: &Path, is_compared: bool) -> Result<Option<Expected>, String> {
         let expected = match find_image(&self.storage, path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => Err(error),
@@ -104,7 +102,7 @@ impl Marks {
     }
 
     /// As [`Self::add`], for a file that the VM only reads, and of which each host has its own.
-    pub(crate) fn hash(&self, path: &Path) -> Result<Expected, String> {
+    pub fn hash(&self, path: &Path) -> Result<Expected, String> {
         let hash = || {
             let (file, stat) = find_image(&self.storage, path)?;
             self.check_open(&self.storage.real_path(file)?, &stat)?;
@@ -131,7 +129,7 @@ impl Marks {
     }
 
     /// Whether the VM may write to an image, if it has that open.
-    pub(crate) fn find_open(&self, real: &Path, image: &Stat) -> io::Result<Option<bool>> {
+    pub fn find_open(&self, real: &Path, image: &Stat) -> io::Result<Option<bool>> {
         let (mut files, mut is_open) = (open_files(self.pid)?, false);
         files.sort_by_key(|(_, path)| path != real);
         for (fd, path) in files {
@@ -154,13 +152,15 @@ impl Marks {
 
 /// The files that a destination has proven. They are held open, so that no other gets their numbers.
 pub struct Proven {
-    pub(crate) storage: Storage,
-    pub(crate) images: Vec<(PathBuf, Stat)>,
+    /// The helper that keeps the images open.
+    pub storage: Storage,
+    /// Each image's path, and the file that was proven there.
+    pub images: Vec<(PathBuf, Stat)>,
 }
 
 impl Proven {
     /// Holds `images` in a helper of their own, which has none of the proof's locks or scratch files.
-    pub(crate) fn hold(images: Vec<(PathBuf, Stat)>) -> Result<Self, String> {
+    pub fn hold(images: Vec<(PathBuf, Stat)>) -> Result<Self, String> {
         let this = Self { storage: Storage::spawn().map_err(|it| it.to_string())?, images };
         for (path, image) in &this.images {
             if !leads_to(&this.storage, path, image).map_err(|it| unusable(path, &it))? {
@@ -172,11 +172,7 @@ impl Proven {
 
     /// A proven path by which a domain's QEMU, the process `pid`, has another file open or will open one.
     /// `used` has the paths of its images, each with whether the guest writes to it.
-    pub(crate) fn find_changed(
-        &self,
-        pid: i32,
-        used: &[(PathBuf, bool)],
-    ) -> io::Result<Option<&Path>> {
+    pub fn find_changed(&self, pid: i32, used: &[(PathBuf, bool)]) -> io::Result<Option<&Path>> {
         // A helper of its own, since that keeps whatever it has found, and so a wrong mount busy.
         let marks = Marks::new(pid)?;
         for (path, image) in &self.images {
@@ -217,7 +213,7 @@ fn leads_to(storage: &Storage, path: &Path, image: &Stat) -> io::Result<bool> {
 }
 
 /// The refusal of a move whose guest can stay where it is.
-pub(crate) fn changed(path: &Path) -> String {
+pub fn changed(path: &Path) -> String {
     let path = path.display();
     format!("`{path}` has changed since it was proven; mount the same storage there, and try again")
 }
@@ -239,7 +235,7 @@ pub fn check_descriptors(pid: i32, images: &[(PathBuf, RawFd)]) -> Result<(), St
 }
 
 /// On the destination: fails unless the image at `path` is the source's. Gives the file that it proved.
-pub(crate) fn verify(
+pub fn verify(
     storage: &Storage,
     path: &Path,
     expected: &Expected,
@@ -255,11 +251,7 @@ pub(crate) fn verify(
 ///
 /// A resume that the bar refuses has opened such an image for writing all the same. With lazy refcounts
 /// QEMU takes it for one that has crashed, and repairs it under the guest, so that is refused.
-pub(crate) fn is_unlocked(
-    storage: &Storage,
-    path: &Path,
-    expected: &Expected,
-) -> Result<bool, String> {
+pub fn is_unlocked(storage: &Storage, path: &Path, expected: &Expected) -> Result<bool, String> {
     let (Expected::Marked { lock, bytes: None, .. } | Expected::Unmarked { lock, bytes: None, .. }) =
         expected
     else {
@@ -278,7 +270,7 @@ pub(crate) fn is_unlocked(
 
 /// On the destination, if an earlier release has marked nothing: the locks of the source's QEMU are
 /// all there is to go by. Each image comes with whether the VM writes to it.
-pub(crate) fn verify_unmarked(
+pub fn verify_unmarked(
     storage: &Storage,
     name: &str,
     mut images: Vec<(PathBuf, bool)>,
@@ -439,7 +431,7 @@ fn why_miss_growth(storage: &Storage, file: Handle, image: &Stat) -> io::Result<
 }
 
 /// Whether an image is qcow2, on a mount where another host's kernel may keep an old size for it.
-pub(crate) fn can_grow_on_fuse(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
+pub fn can_grow_on_fuse(storage: &Storage, file: Handle, image: &Stat) -> io::Result<bool> {
     Ok(is_on_fuse(storage, image)? && head(storage, file)?.starts_with(QCOW2))
 }
 
@@ -461,7 +453,7 @@ fn has_lazy_refcounts(header: &[u8]) -> bool {
 }
 
 /// By the path as it is written: `/dev/vg0/web` is a link to `/dev/dm-3`.
-pub(crate) fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
+pub fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
     let mut plain = PathBuf::new();
     for part in path.components() {
         // A relative backing file is shown as `/srv/vms/web/../base`.
@@ -485,7 +477,7 @@ fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
 }
 
 /// Finds a file or a block device, and has this kernel learn its present size.
-pub(crate) fn find_image(storage: &Storage, path: &Path) -> io::Result<(Handle, Stat)> {
+pub fn find_image(storage: &Storage, path: &Path) -> io::Result<(Handle, Stat)> {
     let file = storage.find(path)?;
     match storage.stat(file)? {
         stat if stat.is_device() || stat.kind == FileType::RegularFile => Ok((file, stat)),
@@ -494,7 +486,7 @@ pub(crate) fn find_image(storage: &Storage, path: &Path) -> io::Result<(Handle, 
 }
 
 /// Tells a file or device of this host from any other that has had its path.
-pub(crate) fn place_id(image: &Stat) -> io::Result<String> {
+pub fn place_id(image: &Stat) -> io::Result<String> {
     match image.is_device() {
         true => device::id(image.rdev),
         false => Ok(format!("{} {}", image.inode, image.born)),

@@ -25,7 +25,7 @@ pub struct Installation {
     // may name any file there. List the VMs' shared storage. See journal/qemu-sandbox.md.
     pub directories: Vec<PathBuf>,
     /// Those of them that the operator knows to be shared, where nothing can prove it.
-    // Off by default, as for domains: see `Libvirt` in crates/vmm/src/libvirt/mod.rs.
+    // Off by default, as for domains: see `Libvirt` in crates/domain/src/lib.rs.
     pub vouched_directories: Vec<PathBuf>,
     /// The bridges that a VM may join.
     // Gives VMs a network; the gain was not measured. Empty because any VM may join what is listed.

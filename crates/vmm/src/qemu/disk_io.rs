@@ -71,7 +71,7 @@ fn await_calls(
     Ok(())
 }
 
-/// Like [`await_requests`] for a QEMU whose threads are not known, so only sleeping ones count.
+/// Like `await_requests` for a QEMU whose threads are not known, so only sleeping ones count.
 pub fn await_sleeping_requests(pid: i32, timeout: Duration) -> io::Result<()> {
     let others = threads::list(pid)?.into_iter().filter(|it| !is_in_request(*it));
     await_requests(pid, &Vec::from_iter(others.map(|it| it.id)), timeout)

@@ -33,12 +33,12 @@ use self::command::Command;
 pub use self::description::Installation;
 pub(crate) use self::description::images;
 use self::disk_io::await_requests;
-pub(crate) use self::disk_io::{await_reads, await_sleeping_requests};
+pub use self::disk_io::{await_reads, await_sleeping_requests};
 use self::files::Files;
 pub use self::qmp::Monitor;
-pub(crate) use self::qmp::vcpu_threads;
+pub use self::qmp::vcpu_threads;
 use self::status::Status;
-pub(crate) use self::virtqueues::await_completions;
+pub use self::virtqueues::await_completions;
 use crate::attach::message::MAX_STATE_BYTES;
 use crate::console::{self, Output};
 use crate::disks::handover;
@@ -92,10 +92,12 @@ pub(crate) struct Qemu {
 }
 
 /// How to wait for the disk reads in flight.
-pub(crate) enum Disks {
+pub enum Disks {
+    /// No read can be in flight.
     None,
     /// Watch QEMU's threads in `/proc`, all but these vCPU threads.
     Threads {
+        /// The IDs of the vCPU threads.
         vcpus: Vec<i32>,
     },
     /// Have QEMU drain all its I/O.

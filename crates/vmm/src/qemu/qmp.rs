@@ -138,7 +138,7 @@ impl Monitor {
 }
 
 /// The thread ids in a reply to `query-cpus-fast`.
-pub(crate) fn vcpu_threads(vcpus: &Value) -> Vec<i32> {
+pub fn vcpu_threads(vcpus: &Value) -> Vec<i32> {
     let id = |vcpu: &Value| i32::try_from(vcpu["thread-id"].as_i64()?).ok();
     let ids: BTreeSet<_> = vcpus.as_array().into_iter().flatten().filter_map(id).collect();
     ids.into_iter().collect()

@@ -55,7 +55,7 @@ enum Operation {
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
-pub(crate) struct Storage {
+pub struct Storage {
     child: Option<Child>,
     pid: u32,
     /// `None` once the helper has failed to answer.
@@ -68,35 +68,46 @@ pub(crate) struct Storage {
 
 /// One of a helper's descriptors.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Handle(i64);
+pub struct Handle(i64);
 
 /// What `statx` tells.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Stat {
+pub struct Stat {
+    /// The file's type.
     pub kind: FileType,
+    /// The device of its file system.
     pub device: u64,
     /// The device that the file stands for, if it does.
     pub rdev: u64,
+    /// Its inode number.
     pub inode: u64,
+    /// Its size.
     pub bytes: u64,
     /// In nanoseconds, or 0 if the file system does not tell.
     pub born: u64,
     /// In nanoseconds. Only [`Storage::cached_stat`] tells.
     pub modified: u64,
+    /// The ID of its mount.
     pub mount: u64,
+    /// Its owner.
     pub user: u32,
+    /// Its group.
     pub group: u32,
 }
 
 /// Another open file's lock on a byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Locked {
+pub enum Locked {
+    /// The byte is free.
     No,
+    /// The lock covers other bytes too.
     AsPartOfRange,
+    /// The lock covers just that byte.
     Alone,
 }
 
 impl Storage {
+    /// Starts a helper process.
     pub fn spawn() -> io::Result<Self> {
         Self::start(Stdio::null())
     }
@@ -163,6 +174,7 @@ impl Storage {
         self.stat_with(file, AtFlags::STATX_FORCE_SYNC)
     }
 
+    /// The file's status as this host last saw it. No file server is asked.
     pub fn cached_stat(&self, file: Handle) -> io::Result<Stat> {
         self.stat_with(file, AtFlags::STATX_DONT_SYNC)
     }
@@ -175,6 +187,7 @@ impl Storage {
         Ok(Stat { kind, device, rdev, inode, bytes, born, modified, mount, user, group })
     }
 
+    /// Opens a file that has been found.
     pub fn open(&self, file: Handle, flags: OFlags) -> io::Result<Handle> {
         self.on(Operation::Open, file, flags.bits().into()).map(Handle)
     }
@@ -238,6 +251,7 @@ impl Storage {
         File::open(self.link_to(Handle(self.on(Operation::Copy, file, bytes)?)))
     }
 
+    /// Changes the file's owner and group.
     pub fn chown(&self, file: Handle, user: u32, group: u32) -> io::Result<()> {
         self.on(Operation::Chown, file, i64::from(user) << 32 | i64::from(group)).map(drop)
     }
@@ -315,6 +329,7 @@ impl Drop for Storage {
 }
 
 impl Stat {
+    /// Whether the file is a device.
     pub fn is_device(&self) -> bool {
         self.kind == FileType::BlockDevice
     }
@@ -329,7 +344,7 @@ impl Stat {
 }
 
 /// The descriptors by which a process may have a disk image open, and their paths.
-pub(crate) fn open_files(pid: i32) -> io::Result<Vec<(RawFd, PathBuf)>> {
+pub fn open_files(pid: i32) -> io::Result<Vec<(RawFd, PathBuf)>> {
     let read = |entry: fs::DirEntry| {
         Some((entry.file_name().to_str()?.parse().ok()?, fs::read_link(entry.path()).ok()?))
     };

@@ -50,7 +50,7 @@ struct State {
 
 impl Throttle {
     /// `vcpus` are thread ids. Any that is not a thread of `process` is left alone.
-    pub(crate) fn start(process: &Process, vcpus: Vec<i32>, percent: u8) -> Result<Self, Error> {
+    pub fn start(process: &Process, vcpus: Vec<i32>, percent: u8) -> Result<Self, Error> {
         let failed = |error| process.blame("be throttled", error);
         let (state, changed) = Default::default();
         let process = process.try_clone().map_err(failed)?;

@@ -1,6 +1,5 @@
 //! Both ends of the attach protocol, in two real processes: this binary is also the VMM.
 
-mod preload;
 mod throttle;
 
 use std::fs::{self, File};

@@ -7,9 +7,9 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use decant_api::disks::{Expected, Image};
+use decant_domain::DiskOwner;
 use decant_libvirt::DomainXml;
 use decant_vmm::disks::{Marks, check_descriptors};
-use decant_vmm::libvirt::DiskOwner;
 use decant_vmm::{Installation, Launcher, Vmm};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
 use serde_json::json;

@@ -1,7 +1,7 @@
 //! Watches over a migration that the proxy has left to libvirt, and that its caller steers.
 //!
 //! libvirt resumes the source if Finish seems to have failed, though only the reply may be lost. So
-//! the source raises the [bar] first. If the guest was sent whole and the migration failed, the
+//! the source raises the bar first. If the guest was sent whole and the migration failed, the
 //! destination's libvirtd is asked whether it has the guest, and [`next`] says what follows.
 
 use std::cell::Cell;
@@ -16,11 +16,11 @@ use decant_api::MigrationId;
 use decant_api::agent::{GrantedArrival, GrantedDisks};
 use decant_api::disks::REFUSAL;
 use decant_api::proxy::{Ending, Outcome, Unserved};
+use decant_domain::definition::{self, Stamp};
+use decant_domain::{Definition, DomainQemu, Libvirt, resume_blocker};
 use decant_http::AgentClient;
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
 use decant_libvirt::{Domain, DomainXml, JobStats, State, XmlView, perform_cookie};
-use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{Definition, DomainQemu, Libvirt, bar};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -302,7 +302,7 @@ impl Escorts {
         let (Some(host), Some(destination)) = (&call.host, &destination) else {
             return Err(NO_HOST.into());
         };
-        let is_barred = bar::why_not(&mut connection, &domain)?.is_none();
+        let is_barred = resume_blocker::why_not(&mut connection, &domain)?.is_none();
         // Without the bar, only a destination that waits for this copy's end is safe.
         let arrives_paused = may_miss_growth || !is_barred;
         let needs_agent = [
@@ -417,7 +417,7 @@ impl Escorts {
                 definition::remove_autostart_link(&domain)?;
             }
             if escort.record.is_barred {
-                bar::raise(&mut connection, &domain)?;
+                resume_blocker::raise(&mut connection, &domain)?;
             }
             Ok(escort.clone())
         };
@@ -890,7 +890,7 @@ fn keep(local: &mut Local, record: &Record, here: Here) -> Result<(), Trouble> {
         return Ok(());
     }
     if record.is_barred {
-        bar::lower(connection, domain)?;
+        resume_blocker::lower(connection, domain)?;
     }
     let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
     if matches!(connection.state(domain)?, State::Paused(reason) if is_ours(reason) && record.was_running)

@@ -22,11 +22,11 @@ use std::{fs, io};
 
 use decant_api::agent::{Attempt, FallbackOffer, Outgoing, Resolve};
 use decant_api::{FailureKind, MigrationId, Problem, ProblemKind};
+use decant_domain::{Libvirt, Reservation, check_for_bitmaps};
 use decant_libvirt::Domain;
 use decant_libvirt::disks::Disk;
 use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
-use decant_vmm::libvirt::{Libvirt, Reservation, check_for_bitmaps};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

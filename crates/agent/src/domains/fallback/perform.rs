@@ -2,11 +2,12 @@
 
 use decant_api::Postcopy;
 use decant_api::agent::{Attempt, FallbackOffer};
-use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
-use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{
-    DiskOwner, DiskPlan, DomainQemu, Libvirt, bar, check_no_mapped_file, ending, overwritten_files,
+use decant_domain::definition::{self, Stamp};
+use decant_domain::{
+    DiskOwner, DiskPlan, DomainQemu, Libvirt, check_no_mapped_file, overwritten_files,
+    resume_blocker, workarounds::tpm_placeholder,
 };
+use decant_libvirt::{Connection, Domain, DomainXml, Parameter, XmlView, flags};
 use serde_json::json;
 
 use super::domain_log;
@@ -42,10 +43,10 @@ pub fn offer(
         check_no_mapped_file(&DomainXml::parse(xml)?)?;
     }
     Ok(FallbackOffer {
-        is_barred: bar::why_not(connection, domain)?.is_none(),
+        is_barred: resume_blocker::why_not(connection, domain)?.is_none(),
         autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
         checkpoints: connection.checkpoints(domain)?,
-        has_tpm: ending::has_tpm(connection, domain)?,
+        has_tpm: tpm_placeholder::has_tpm(connection, domain)?,
         overwritten_files: overwritten_files(connection, domain)?,
         unlocked_files: Vec::new(),
         images_with_bitmaps: libvirt
@@ -96,7 +97,7 @@ pub fn perform(
         definition::set_autostart(&mut connection, domain, false)?;
     }
     if offer.is_barred {
-        bar::raise(&mut connection, domain)?;
+        resume_blocker::raise(&mut connection, domain)?;
     }
     let limit = attempt.parameters.max_throttle_percent;
     if is_below_default(limit) {

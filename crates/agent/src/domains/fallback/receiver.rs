@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::{FailureKind, prepare_timeout};
+use decant_domain::definition::{self, Stamp};
+use decant_domain::{
+    DiskOwner, DomainQemu, Libvirt, Reservation, awaits_finish, watch_for_end,
+    workarounds::interrupts, workarounds::tpm_placeholder,
+};
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
 use decant_vmm::disks::Proven;
-use decant_vmm::libvirt::definition::{self, Stamp};
-use decant_vmm::libvirt::{
-    DiskOwner, DomainQemu, Libvirt, Reservation, awaits_finish, ending, interrupts, watch_for_end,
-};
 use serde_json::json;
 
 use super::domain_log;
@@ -45,14 +46,14 @@ impl Before {
         }
         definition::check_no_managed_save(domain)?;
         if has_tpm {
-            ending::expect_tpm(connection, domain)?;
+            tpm_placeholder::expect_tpm(connection, domain)?;
         }
         Self::read(connection, domain)
     }
 
     fn read(connection: &mut Connection, domain: &Domain) -> Result<Self, Trouble> {
         let stamp = Stamp::of(domain)?;
-        let xml = connection.definition(domain)?.filter(|it| !ending::is_placeholder(it));
+        let xml = connection.definition(domain)?.filter(|it| !tpm_placeholder::is_placeholder(it));
         Ok(Self { stamp, xml })
     }
 }
@@ -195,7 +196,7 @@ impl Receiver {
             Action::Note => {
                 // A controller may have dropped the offer's word of a TPM.
                 if awaits_finish(domain) {
-                    ending::protect_incoming(&mut local.connection, domain)?;
+                    tpm_placeholder::protect_incoming(&mut local.connection, domain)?;
                 }
                 let xml = local.connection.xml(domain, XmlView::Live)?;
                 // libvirt will say why a disk is missing.
@@ -226,7 +227,7 @@ impl Receiver {
                 _ = local.run_state();
                 let (notes, connection) = (self.fallback.notes(), &mut local.connection);
                 interrupts::repeat(connection, domain)?;
-                ending::finish(connection, domain);
+                tpm_placeholder::finish(connection, domain);
                 if notes.handover != Handover::ByLibvirt {
                     // QEMU announced the guest's addresses while it was paused. Times are in ms.
                     let rounds = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });

@@ -5,13 +5,13 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use decant_api::FailureKind;
+use decant_domain::{
+    DiskOwner, DomainQemu, ImageWatch, Libvirt, definition, resume_blocker, workarounds::interrupts,
+};
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{JobStats, State};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{
-    DiskOwner, DomainQemu, ImageWatch, Libvirt, bar, definition, interrupts,
-};
 use serde_json::json;
 
 use super::handover::source::{Action, Seen, Stage, next};
@@ -185,7 +185,7 @@ impl Sender {
             }
             Action::Keep => {
                 if notes.handover != Handover::Awaited {
-                    bar::lower(&mut local.connection, domain)?;
+                    resume_blocker::lower(&mut local.connection, domain)?;
                 }
                 definition::put_back_autostart_once(domain)?;
                 if notes.autostart {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use decant_domain::{DomainQemu, Libvirt, workarounds::tpm_placeholder};
 use decant_libvirt::{Connection, Domain, Error, State, flags};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{DomainQemu, Libvirt, ending};
 use serde_json::json;
 
 use super::status::Fallback;
@@ -149,7 +149,7 @@ impl Local {
     /// The definition goes within the job, so that no start that waits for the job finds it.
     pub fn end_copy(&mut self, undefines: bool) -> Result<(), Trouble> {
         if self.must_not_close_disks()? {
-            ending::prepare(&mut self.connection, &self.domain, Vec::new())?;
+            tpm_placeholder::prepare(&mut self.connection, &self.domain, Vec::new())?;
             DomainQemu::find(&self.domain)?.iter().for_each(DomainQemu::kill);
             return Ok(());
         }
@@ -157,10 +157,10 @@ impl Local {
         let ended = match self.connection.begin(&self.domain, job) {
             // It has been made unmigratable since.
             Err(Error::Refused { .. }) => {
-                ending::prepare(&mut self.connection, &self.domain, Vec::new())?;
+                tpm_placeholder::prepare(&mut self.connection, &self.domain, Vec::new())?;
                 self.connection
                     .destroy(&self.domain)
-                    .map(|()| ending::finish(&mut self.connection, &self.domain))
+                    .map(|()| tpm_placeholder::finish(&mut self.connection, &self.domain))
             }
             Err(error) => Err(error),
             Ok(_) => {

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
+use decant_domain::{Libvirt, Reservation};
 use decant_libvirt::{Connection, Error, Lifecycle, Uuid};
 use decant_threads::Reserved;
-use decant_vmm::libvirt::{Libvirt, Reservation};
 use parking_lot::{Condvar, Mutex};
 
 use super::watcher::Trouble;

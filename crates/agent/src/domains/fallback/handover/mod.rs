@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Handover {
-    /// The source's QEMU has the [bar](decant_vmm::libvirt::bar) up, so the destination resumes the
+    /// The source's QEMU has the [bar](decant_domain::resume_blocker) up, so the destination resumes the
     /// guest as soon as it has it. After a failure the source waits for the destination's word.
     Barred,
     /// The source's QEMU is too old for the bar, and libvirt may resume it for as long as it lives.

@@ -1,0 +1,7 @@
+//! What carries a domain's RAM and device state to the other host.
+
+pub(crate) mod device_stream;
+pub(crate) mod layout;
+pub(crate) mod nesting;
+pub(crate) mod protection;
+pub(crate) mod saver;

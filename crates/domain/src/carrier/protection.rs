@@ -1,0 +1,144 @@
+//! Keeps others from changing an arrived domain until it has all its pages.
+//!
+//! Until then its RAM's files hold pages that are not final, which only QEMU's own mapping hides. A
+//! vhost-user device that is plugged in would map the files itself, and read those. libvirt's own
+//! postcopy keeps its job to the end, but Finish has ended ours. So this opens another, as if the
+//! domain were about to leave. libvirtd itself keeps that job's connection open, so it outlives the agent.
+//!
+//! No job can be open round the resume, or outlive libvirtd. A device that gets in then is refused
+//! the files by `align.c`, and so fails where it would have waited.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use decant_libvirt::{Connection, Error, PauseReason, State};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::copy::DomainCopy;
+use crate::job::{JOB, Job};
+use crate::record::Side;
+
+/// How often the job is looked at, since it is lost with libvirtd.
+const INTERVAL: Duration = Duration::from_millis(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// For calls that libvirt answers without QEMU, and for it to notice a closed connection.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Dropping it ends the job that it kept, unless this agent still has that job's connection.
+struct Keeper(Connection);
+
+impl Keeper {
+    /// It takes the place of any earlier one.
+    fn of(copy: &DomainCopy, jobs: &[&Connection]) -> Result<Self, Error> {
+        let mut this = Self(copy.libvirt.connect()?);
+        this.0.set_timeout(Some(TIMEOUT))?;
+        this.0.keep_open(&copy.domain, jobs).map(|()| this)
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.0.hang_up();
+    }
+}
+
+/// A job on a domain in postcopy.
+#[derive(Default)]
+pub struct Protection {
+    job: Option<Job>,
+    keeper: Option<Keeper>,
+    /// Whether the domain may have the job of an earlier agent.
+    is_inherited: bool,
+    is_over: bool,
+}
+
+impl Protection {
+    /// Opens the job once the guest runs. That is on a thread, since Begin asks QEMU, which may be
+    /// waiting for a page.
+    pub fn start(copy: &Arc<DomainCopy>) -> std::io::Result<Arc<Mutex<Self>>> {
+        let this = Self { is_inherited: may_have_run(copy), ..Self::default() };
+        let this = Arc::new(Mutex::new(this));
+        let (kept, copy) = (Arc::downgrade(&this), Arc::downgrade(copy));
+        let thread = std::thread::Builder::new().name("protect-domain".into());
+        thread.spawn(move || {
+            while let Some(interval) = Self::keep(&kept, &copy) {
+                std::thread::sleep(interval);
+            }
+        })?;
+        Ok(this)
+    }
+
+    /// Ends the job, which would bar a resume. No other is opened while the result is kept.
+    pub fn lift<'a>(this: &'a Mutex<Self>, copy: &DomainCopy) -> MutexGuard<'a, Self> {
+        let mut this = this.lock();
+        if let Some(mut job) = this.job.take().filter(|job| !job.is_closed() && copy.is_alive())
+            && let Err(error) = Self::cancel(&mut job, copy)
+        {
+            tracing::warn!(vm = copy.domain.name, %error, "cannot cancel a migration's job");
+        }
+        this.keeper = None;
+        this.is_inherited = this.is_inherited
+            && copy.is_alive()
+            && matches!(Self::end_inherited(copy), Err(Error::Disconnected(_)));
+        this
+    }
+
+    /// Ends the job for good. It fails while libvirtd hangs, since a job must not be left behind.
+    pub fn end(this: &Mutex<Self>, copy: &DomainCopy) -> Result<(), decant_vmm::Error> {
+        let mut this = Self::lift(this, copy);
+        this.is_over = true;
+        match this.is_inherited {
+            true => {
+                Err(decant_vmm::Error::failed("have its job ended", "libvirtd does not answer"))
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// Says when to look again, if ever.
+    fn keep(this: &Weak<Mutex<Self>>, copy: &Weak<DomainCopy>) -> Option<Duration> {
+        let (this, copy) = (this.upgrade()?, copy.upgrade().filter(|copy| copy.is_alive())?);
+        let mut this = Some(this.lock()).filter(|this| !this.is_over)?;
+        if !may_have_run(&copy) || this.job.as_ref().is_some_and(|job| !job.is_closed()) {
+            return Some(INTERVAL);
+        }
+        let is_inherited = this.is_inherited;
+        let is_wanted = copy.libvirt.connect().and_then(|mut it| {
+            // Begin would only wait for the job that is there.
+            let has_job = is_inherited && it.job(&copy.domain, false)?.is_some();
+            Ok(!has_job && it.state(&copy.domain)? == State::Running)
+        });
+        let begin = || Job::begin_again(&copy.libvirt, &copy.domain).ok();
+        this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
+        let Some(job) = &this.job else { return Some(RETRY_INTERVAL) };
+        let keeper = Keeper::of(&copy, &[job]).inspect_err(|error| {
+            tracing::warn!(vm = copy.domain.name, %error, "its job would end with this agent");
+        });
+        (this.keeper, this.is_inherited) = (keeper.ok(), false);
+        Some(INTERVAL)
+    }
+
+    /// Closes the earlier agent's connection. Unlike a cancel, that cannot end someone else's job.
+    fn end_inherited(copy: &DomainCopy) -> Result<(), Error> {
+        let (mut connection, deadline) = (copy.libvirt.connect()?, Instant::now() + TIMEOUT);
+        if connection.job(&copy.domain, false)?.is_some() {
+            drop(Keeper::of(copy, &[])?);
+        }
+        while connection.job(&copy.domain, false)?.is_some() && Instant::now() < deadline {
+            std::thread::sleep(INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// A cancel resumes a guest that someone has suspended under the job.
+    fn cancel(job: &mut Job, copy: &DomainCopy) -> Result<(), Error> {
+        let was_suspended = job.state(&copy.domain)? == State::Paused(PauseReason::Migration);
+        job.confirm(&copy.domain, JOB, true)?;
+        if was_suspended { job.suspend(&copy.domain) } else { Ok(()) }
+    }
+}
+
+fn may_have_run(copy: &DomainCopy) -> bool {
+    matches!(copy.side(), Side::Destination { may_have_run: true, .. })
+}

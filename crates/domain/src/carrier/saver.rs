@@ -1,0 +1,119 @@
+//! Saves all of a paused domain but its RAM: the devices, and the small blocks.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use decant_api::agent::Offer;
+use decant_libvirt::{Connection, DomainXml};
+use decant_memory::BlockTracker;
+use serde_json::json;
+
+use crate::QEMU_DIR;
+use crate::carrier::device_stream::{self, Sizes, SmallPages};
+use crate::carrier::layout::{Layout, check_small};
+use crate::carrier::nesting;
+use crate::copy::DomainCopy;
+use crate::disks::flush::WritableDisks;
+use decant_vmm::attach::message::MAX_STATE_BYTES;
+use decant_vmm::{Attachment, Process, Region};
+
+/// Copies the small blocks while the guest runs, so that the pause reads only what has changed.
+pub struct Saver {
+    blocks: Vec<Region>,
+    offered: Sizes,
+    sizes: Sizes,
+    tracker: BlockTracker,
+    pages: SmallPages,
+    uses_kvm: bool,
+    disks: WritableDisks,
+}
+
+impl Saver {
+    pub fn track(
+        copy: &DomainCopy,
+        job: &mut Connection,
+        blocks: Vec<Region>,
+        offer: &Offer,
+    ) -> io::Result<Self> {
+        check_small(&blocks).map_err(io::Error::other)?;
+        let Attachment { process, userfaultfd, .. } = copy.attachment();
+        let mut tracker =
+            BlockTracker::new(process, userfaultfd, &blocks).map_err(io::Error::other)?;
+        let mut pages = SmallPages::default();
+        pages.update(tracker.take_dirty().map_err(io::Error::other)?);
+        // Only now, so that any later change of size comes with a write that is tracked.
+        let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        let disks = WritableDisks::query(job, &copy.domain).map_err(io::Error::other)?;
+        let uses_kvm = DomainXml::parse(&offer.xml).map_err(io::Error::other)?.uses_kvm();
+        Ok(Self {
+            blocks,
+            offered: offer.small_blocks.clone(),
+            sizes,
+            tracker,
+            pages,
+            uses_kvm,
+            disks,
+        })
+    }
+
+    /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
+    /// gives up the disks' locks.
+    pub fn save(
+        &mut self,
+        job: &mut Connection,
+        copy: &DomainCopy,
+        qemu: &Process,
+    ) -> io::Result<Vec<u8>> {
+        // It may have begun since the move did.
+        if self.uses_kvm
+            && let Some(reason) = nesting::refusal(job, &copy.domain).map_err(io::Error::other)?
+        {
+            return Err(io::Error::other(reason));
+        }
+        self.disks.flush(job, &copy.domain).map_err(io::Error::other)?;
+        let path = private_directory(qemu)?.join("decant-devices");
+        let arguments = json!({ "filename": path, "live": true });
+        job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;
+        let devices = take_file(&path, qemu)?;
+        let dirty = self.tracker.take_dirty().map_err(io::Error::other)?;
+        // The blocks that can change in size are the firmware's files.
+        if dirty.iter().any(|run| self.blocks[run.block].name.starts_with("/rom@")) {
+            self.sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        }
+        if !self.sizes.keys().eq(self.blocks.iter().map(|block| &block.name)) {
+            return Err(io::Error::other("its RAM blocks changed during the move"));
+        }
+        self.pages.update(dirty);
+        let stream = device_stream::tail(&self.offered, &self.sizes, &self.pages, &devices);
+        stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
+    }
+}
+
+/// The directory that libvirt made for this QEMU alone, and gave it as its home.
+fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
+    let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
+    let environment = String::from_utf8_lossy(&environment);
+    let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
+    let is_libvirts =
+        |home: &&Path| home.parent() == Some(QEMU_DIR.as_ref()) && home.file_name().is_some();
+    home.filter(is_libvirts)
+        .map(Into::into)
+        .ok_or_else(|| io::Error::other("QEMU has no directory"))
+}
+
+/// Reads and removes a file that QEMU wrote. A guest that has taken QEMU over could have put a link
+/// or a pipe there.
+fn take_file(path: &Path, qemu: &Process) -> io::Result<Vec<u8>> {
+    let file =
+        File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?;
+    let (found, user) = (file.metadata()?, fs::metadata(format!("/proc/{}", qemu.pid()))?.uid());
+    if !found.is_file() || found.uid() != user {
+        return Err(io::Error::other(format!("{} is not QEMU's own file", path.display())));
+    }
+    let mut bytes = Vec::new();
+    // Enough for the engine to see that it is too much.
+    file.take(MAX_STATE_BYTES as u64).read_to_end(&mut bytes)?;
+    fs::remove_file(path).map(|()| bytes)
+}

@@ -1,0 +1,204 @@
+//! What both ends of a domain's move have in common.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use decant_libvirt::{Connection, Domain};
+use parking_lot::Mutex;
+use serde_json::json;
+
+use crate::disks::owners::DiskOwner;
+use crate::record::{Record, Side};
+use crate::{Libvirt, definition};
+use decant_vmm::{Attachment, Error, Process, RamLayout, Region};
+
+/// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One host's QEMU for a moving domain.
+pub struct DomainCopy {
+    pub libvirt: Libvirt,
+    pub domain: Domain,
+    pub autostart: bool,
+    /// `None` if it had ended before this agent started.
+    process: Option<Process>,
+    /// Without a process, `/dev/null`, so that every use fails.
+    userfaultfd: OwnedFd,
+    regions: Vec<Region>,
+    file: PathBuf,
+    record: Mutex<Record>,
+    /// Whether libvirtd may have died in the middle of pausing or resuming the guest.
+    was_interrupted: AtomicBool,
+}
+
+impl DomainCopy {
+    /// Records a move's start, and puts a userfaultfd into QEMU unless one is there.
+    pub fn create(libvirt: &Libvirt, file: &Path, record: Record) -> Result<Self, Error> {
+        record.save(file).map_err(|error| Error::failed("be recorded", error))?;
+        let this = Self::open(libvirt, file, record)?;
+        let userfaultfd = decant_memory::inject_userfaultfd(this.process()?.as_fd())
+            .map_err(|error| this.blame("be given a userfaultfd", error))?;
+        Ok(Self { userfaultfd, was_interrupted: false.into(), ..this })
+    }
+
+    /// Finds what an earlier agent recorded. It stops no thread of QEMU, and needs no libvirtd.
+    pub fn open(libvirt: &Libvirt, file: &Path, record: Record) -> Result<Self, Error> {
+        let failed = |error: &dyn ToString| Error::failed("be found", error.to_string());
+        let uuid = record.uuid.parse().map_err(|error| failed(&error))?;
+        let process = Process::with_identity(&record.process).map_err(|error| failed(&error))?;
+        let found = process.as_ref().map(|it| (it, decant_memory::find_userfaultfd(it.as_fd())));
+        let userfaultfd = match found {
+            Some((_, Ok(Some(userfaultfd)))) => userfaultfd,
+            Some((process, Err(error))) if process.is_alive() => return Err(failed(&error)),
+            _ => File::open("/dev/null").map_err(|error| failed(&error))?.into(),
+        };
+        Ok(Self {
+            libvirt: libvirt.clone(),
+            domain: Domain { name: record.name.clone(), uuid },
+            autostart: record.autostart,
+            process,
+            userfaultfd,
+            regions: record.regions.clone(),
+            file: file.into(),
+            record: record.into(),
+            was_interrupted: true.into(),
+        })
+    }
+
+    pub fn side(&self) -> Side {
+        self.record.lock().side
+    }
+
+    pub fn set_side(&self, side: Side) -> Result<(), Error> {
+        self.change(|record| Record { side, ..record })
+    }
+
+    pub fn record(&self) -> Record {
+        self.record.lock().clone()
+    }
+
+    /// Takes in what another process has recorded.
+    pub fn reload(&self) -> Result<(), Error> {
+        let mut record = self.record.lock();
+        let loaded = Record::load(&self.file).map_err(|error| Error::failed("be found", error))?;
+        *record = loaded.unwrap_or_else(|| record.clone());
+        Ok(())
+    }
+
+    /// Nothing changes unless the record could be saved.
+    pub fn change(&self, change: impl FnOnce(Record) -> Record) -> Result<(), Error> {
+        let mut record = self.record.lock();
+        let changed = change(record.clone());
+        changed.save(&self.file).map_err(|error| Error::failed("be recorded", error))?;
+        *record = changed;
+        Ok(())
+    }
+
+    pub fn attachment(&self) -> Attachment<'_> {
+        let userfaultfd = self.userfaultfd.as_fd();
+        let (pid, process) =
+            self.process.as_ref().map_or((0, userfaultfd), |it| (it.pid(), it.as_fd()));
+        Attachment { pid, process, userfaultfd, ram: RamLayout::Regions(&self.regions) }
+    }
+
+    /// Ask before each call that changes the domain: its handle may mean a later QEMU by now.
+    pub fn process(&self) -> Result<&Process, Error> {
+        self.process.as_ref().filter(|process| process.is_alive()).ok_or(Error::Exited)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.process().is_ok()
+    }
+
+    /// Also waits for QEMU's files to close, so that the other host finds the disks unlocked.
+    pub fn kill(&self) {
+        if let Some(process) = &self.process {
+            process.kill();
+            process.exits_within(CLEANUP_TIMEOUT);
+        }
+    }
+
+    /// Makes some calls on a connection of their own, whether or not QEMU lives.
+    pub fn ask<T>(
+        &self,
+        action: &'static str,
+        calls: impl FnOnce(&mut Connection, &Domain) -> Result<T, decant_libvirt::Error>,
+    ) -> Result<T, Error> {
+        let outcome = self.libvirt.connect().and_then(|mut it| calls(&mut it, &self.domain));
+        outcome.map_err(|error| Error::failed(action, error))
+    }
+
+    /// Passes on the outcome of a call that pauses or resumes the guest.
+    pub fn watch<T>(
+        &self,
+        outcome: Result<T, decant_libvirt::Error>,
+    ) -> Result<T, decant_libvirt::Error> {
+        if let Err(decant_libvirt::Error::Disconnected(_)) = outcome {
+            self.was_interrupted.store(true, Ordering::Relaxed);
+        }
+        outcome
+    }
+
+    /// A libvirtd that dies half way leaves a paused QEMU holding its own virtlockd leases, which the
+    /// next then fails to take. `cont` gets past only that: QEMU still checks its own locks.
+    pub fn resume(&self, connection: &mut Connection) -> Result<(), decant_libvirt::Error> {
+        match self.watch(connection.resume(&self.domain)) {
+            Err(error) if error.is_busy() && self.was_interrupted.load(Ordering::Relaxed) => {
+                connection.qmp(&self.domain, "cont", json!({})).map(drop)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Once QEMU has ended: waits for libvirt to clean up, since it would refuse the next attempt until
+    /// then, and undoes what that does to the [disks](crate::disks::owners).
+    pub fn await_cleanup(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        self.ask("be ended", |connection, domain| {
+            while connection.active_domains()?.contains(domain) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        })?;
+        let owners = self.record.lock().disk_owners.clone();
+        DiskOwner::restore_all(&owners);
+        Ok(())
+    }
+
+    /// A connection of its own, whether or not QEMU lives.
+    pub fn connect(&self, action: &'static str) -> Result<Connection, Error> {
+        self.libvirt.connect().map_err(|error| Error::failed(action, error))
+    }
+
+    /// Removes the definition that the move was to remove, and says whether none is left.
+    pub fn undefine(&self) -> Result<bool, Error> {
+        let mut connection = self.connect("be undefined")?;
+        definition::undefine_inactive(&mut connection, &self.domain, self.record().stamp)
+    }
+
+    /// Does nothing unless the domain started with its source, and has a definition here.
+    pub fn set_autostart(&self, is_on: bool) -> Result<(), Error> {
+        if !self.autostart {
+            return Ok(());
+        }
+        definition::set_autostart(&mut self.connect("have its autostart set")?, &self.domain, is_on)
+    }
+
+    /// Tells the switches where the guest's addresses are now. Times are in milliseconds.
+    pub fn announce(&self, connection: &mut Connection) {
+        let schedule = json!({ "initial": 50, "step": 100, "max": 550, "rounds": 5 });
+        if let Err(error) = connection.qmp(&self.domain, "announce-self", schedule) {
+            tracing::warn!(%error, "cannot announce the guest's addresses");
+        }
+    }
+
+    /// [`Error::Exited`] if that is why `action` failed.
+    pub fn blame(&self, action: &'static str, error: impl ToString) -> Error {
+        let error = io::Error::other(error.to_string());
+        self.process().map_or_else(|exited| exited, |process| process.blame(action, error))
+    }
+}

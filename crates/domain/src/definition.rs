@@ -1,0 +1,356 @@
+//! What a host keeps of a domain that is shut off: its definition, autostart and checkpoints.
+//!
+//! libvirt syncs no directory, so a power cut can undo any change to them. Each change here is on
+//! the disk when it returns, and may be repeated.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Connection, Domain};
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use serde::{Deserialize, Serialize};
+
+use decant_vmm::Error;
+
+const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
+/// Has a link to the definition of each domain that starts when the host boots.
+const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
+const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
+const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+
+const ARRIVED: &str = "user.decant.arrived";
+
+/// Tells one writing of a definition from the next, even if both have the same text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stamp {
+    /// The host has no definition of that name.
+    Absent,
+    /// The file's inode, and the seconds and nanoseconds at which it was written.
+    File(u64, i64, i64),
+}
+
+impl Stamp {
+    /// Of the domain's definition as it is now.
+    pub fn of(domain: &Domain) -> Result<Self, Error> {
+        match xml_file(DEFINITION_DIR, domain).metadata() {
+            Ok(file) => Ok(Self::File(file.ino(), file.mtime(), file.mtime_nsec())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::Absent),
+            Err(error) => Err(Error::failed("read its definition", error)),
+        }
+    }
+}
+
+/// Notes on the domain's definition that a move has written it, as `stamp`.
+///
+/// The note is an extended attribute, so it needs no sync in the pause, and goes with the file that it
+/// is about. Without it, a definition that a power cut leaves behind is kept.
+pub fn mark_as_arrived(domain: &Domain, stamp: Stamp) {
+    let (file, note) = (xml_file(DEFINITION_DIR, domain), arrival_note(stamp));
+    if let Err(error) = setxattr(file, ARRIVED, &note, XattrFlags::empty()) {
+        tracing::warn!(vm = domain.name, %error, "cannot mark a definition as the move's own");
+    }
+}
+
+/// Whether `stamp` is of a definition that a move has written.
+pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
+    let mut note = [0; 128];
+    let length = getxattr(xml_file(DEFINITION_DIR, domain), ARRIVED, &mut note);
+    length.is_ok_and(|length| note[..length] == arrival_note(stamp))
+}
+
+fn arrival_note(stamp: Stamp) -> Vec<u8> {
+    serde_json::to_vec(&stamp).expect("it is only numbers")
+}
+
+/// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
+pub(crate) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
+    let path = xml_file(DEFINITION_DIR, domain);
+    let draft = own_file(domain);
+    fs::create_dir_all(DEFINITION_DIR)?;
+    // One that an agent left as it died may be linked already.
+    unless_missing(fs::remove_file(&draft))?;
+    let mut file = File::create_new(&draft)?;
+    file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
+    let linked = match fs::hard_link(&draft, path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        linked => linked,
+    };
+    fs::remove_file(draft).and(linked)
+}
+
+/// Undoes [`create_file`], if the file's text `is_it`.
+pub(crate) fn remove_file_if(domain: &Domain, is_it: impl Fn(&str) -> bool) -> Result<(), Error> {
+    let path = xml_file(DEFINITION_DIR, domain);
+    let is_there = || fs::read_to_string(&path).is_ok_and(|it| is_it(&it));
+    if !is_there() {
+        return Ok(());
+    }
+    lock(domain)?;
+    let removed = if is_there() { fs::remove_file(&path) } else { Ok(()) };
+    unlock(domain).and(removed.map_err(|error| Error::failed("be undefined", error)))
+}
+
+/// Lets [`is_pinned`] tell libvirt's next writing of the definition from any later one, until [`unpin`].
+///
+/// libvirt writes into a draft that is there already. A second link keeps its inode from being reused.
+pub(crate) fn pin_next(domain: &Domain) -> io::Result<()> {
+    if !is_pin(domain, &draft_of(domain)) {
+        make_draft(&own_file(domain), &draft_of(domain))?;
+    }
+    sync_directory(DEFINITION_DIR)
+}
+
+/// Fails if there is a draft. That may be of a define under way, which would rename an empty one into place.
+fn make_draft(pin: &Path, draft: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_file(pin))?;
+    // A definition may hold passwords.
+    File::options().write(true).create_new(true).mode(0o600).open(pin)?;
+    fs::hard_link(pin, draft)
+}
+
+/// Whether the definition has been written exactly once since [`pin_next`].
+pub(crate) fn is_pinned(domain: &Domain) -> bool {
+    is_pin(domain, &xml_file(DEFINITION_DIR, domain))
+}
+
+/// The first writing of the definition since [`pin_next`], if a later one has replaced it.
+pub(crate) fn overwritten(domain: &Domain) -> Option<String> {
+    let is_replaced = !is_pinned(domain) && !is_pin(domain, &draft_of(domain));
+    fs::read_to_string(own_file(domain)).ok().filter(|_| is_replaced)
+}
+
+/// Undoes [`pin_next`].
+pub(crate) fn unpin(domain: &Domain) -> io::Result<()> {
+    if is_pin(domain, &draft_of(domain)) {
+        unless_missing(fs::remove_file(draft_of(domain)))?;
+    }
+    unless_missing(fs::remove_file(own_file(domain)))
+}
+
+fn is_pin(domain: &Domain, path: &Path) -> bool {
+    let inode = |path: &Path| path.metadata().ok().map(|it| it.ino());
+    inode(path).is_some_and(|it| Some(it) == inode(&own_file(domain)))
+}
+
+/// It is beside the definition, and libvirt ignores it.
+fn own_file(domain: &Domain) -> PathBuf {
+    xml_file(DEFINITION_DIR, domain).with_added_extension("decant")
+}
+
+/// Makes libvirt refuse to write the domain's definition, until [`unlock`].
+///
+/// A define takes no job, and no undefine is conditional. So without this, a define that comes after
+/// the last look at the [`Stamp`] is accepted and then removed. libvirt writes a draft and renames it,
+/// which fails if a directory has the draft's name. That holds while the agent is down, too.
+pub fn lock(domain: &Domain) -> Result<(), Error> {
+    let draft = draft_of(domain);
+    // Then nothing will be removed, and a define that is under way could rename the directory.
+    if Stamp::of(domain)? == Stamp::Absent || draft.is_dir() {
+        return Ok(());
+    }
+    // A draft is left by a libvirtd that died, or is of a define that will now fail.
+    let locked = unless_missing(fs::remove_file(&draft)).and_then(|()| fs::create_dir(&draft));
+    locked.map_err(|error| Error::failed("have its definition locked", error))
+}
+
+/// Undoes [`lock`].
+pub fn unlock(domain: &Domain) -> Result<(), Error> {
+    let draft = draft_of(domain);
+    if !draft.is_dir() {
+        return Ok(());
+    }
+    let unlocked = unless_missing(fs::remove_dir(draft));
+    unlocked.map_err(|error| Error::failed("have its definition unlocked", error))?;
+    sync()
+}
+
+/// Removes the locks that a power cut has left: those of domains that are not `is_moving`, by name.
+pub fn unlock_all(is_moving: impl Fn(&str) -> bool) {
+    for file in fs::read_dir(DEFINITION_DIR).into_iter().flatten().flatten() {
+        let name = file.file_name();
+        let name = name.to_str().and_then(|it| it.strip_suffix(".xml.new"));
+        if name.is_some_and(|name| !is_moving(name)) {
+            _ = fs::remove_dir(file.path());
+        }
+    }
+}
+
+fn draft_of(domain: &Domain) -> PathBuf {
+    xml_file(DEFINITION_DIR, domain).with_added_extension("new")
+}
+
+/// Keeps the next boot from starting the domain, even while a job bars libvirt's own call.
+/// libvirtd goes on saying that autostart is on, until [`set_autostart`] or its restart.
+pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
+    unless_missing(fs::remove_file(xml_file(AUTOSTART_DIR, domain)))
+        .and_then(|()| sync_directory(AUTOSTART_DIR))
+        .map_err(|error| Error::failed("be kept from autostart", error))
+}
+
+/// As [`remove_autostart_link`], for `virsh autostart --once`, which has a link of its own.
+pub fn put_aside_autostart_once(domain: &Domain) -> Result<(), Error> {
+    let [link, aside] = once_links(domain);
+    // An earlier move's must not be put back.
+    unless_missing(fs::remove_file(&aside))
+        .and_then(|()| rename_link(&link, &aside))
+        .map_err(|error| Error::failed("be kept from autostart", error))
+}
+
+/// Undoes [`put_aside_autostart_once`].
+pub fn put_back_autostart_once(domain: &Domain) -> Result<(), Error> {
+    let [link, aside] = once_links(domain);
+    rename_link(&aside, &link).map_err(|error| Error::failed("have its autostart set", error))
+}
+
+fn once_links(domain: &Domain) -> [PathBuf; 2] {
+    ["once", "once-aside"].map(|it| xml_file(AUTOSTART_DIR, domain).with_added_extension(it))
+}
+
+fn rename_link(from: &Path, to: &Path) -> io::Result<()> {
+    unless_missing(fs::rename(from, to).and_then(|()| sync_directory(AUTOSTART_DIR)))
+}
+
+/// Does nothing to a domain that has no definition here. It waits for any job on the domain.
+pub fn set_autostart(
+    connection: &mut Connection,
+    domain: &Domain,
+    is_on: bool,
+) -> Result<(), Error> {
+    let mut set = || {
+        if !connection.is_persistent(domain)? {
+            return Ok(());
+        }
+        // libvirtd makes its link only on a change, and may not know that the link is gone.
+        if !is_on || !xml_file(AUTOSTART_DIR, domain).is_symlink() {
+            connection.set_autostart(domain, false)?;
+        }
+        if is_on { connection.set_autostart(domain, true) } else { Ok(()) }
+    };
+    set().map_err(|error| Error::failed("have its autostart set", error))?;
+    sync()
+}
+
+/// Removes the definition of a domain that has left, and says whether none is there now.
+///
+/// The domain may have come back, or been edited. So the definition stays if the domain is active,
+/// or if it is no longer the one of `stamp`. It also stays if libvirt would refuse for ever.
+pub fn undefine_inactive(
+    connection: &mut Connection,
+    domain: &Domain,
+    stamp: Option<Stamp>,
+) -> Result<bool, Error> {
+    lock(domain)?;
+    let is_gone = undefine_locked(connection, domain, stamp);
+    unlock(domain).and(is_gone)
+}
+
+fn undefine_locked(
+    connection: &mut Connection,
+    domain: &Domain,
+    stamp: Option<Stamp>,
+) -> Result<bool, Error> {
+    let failed = |error| Error::failed("be undefined", error);
+    if connection.is_persistent(domain).map_err(failed)? {
+        let is_active = connection.active_domains().map_err(failed)?.contains(domain);
+        if is_active || !is_unchanged(domain, stamp)? {
+            tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
+            return Ok(false);
+        }
+        match connection.undefine(domain) {
+            Err(error) if error.is_invalid() => {
+                tracing::warn!(vm = domain.name, %error, "keeping a definition that libvirt will not remove");
+                return Ok(false);
+            }
+            outcome => outcome.map_err(failed)?,
+        }
+    }
+    let [_, aside] = once_links(domain);
+    _ = fs::remove_file(aside);
+    sync().map(|()| true)
+}
+
+/// Locks the definition, and says whether it is still the one of `stamp` and so may be removed.
+pub fn lock_unchanged(domain: &Domain, stamp: Option<Stamp>) -> Result<bool, Error> {
+    lock(domain)?;
+    Ok(draft_of(domain).is_dir() && is_unchanged(domain, stamp)?)
+}
+
+/// Whether the definition is still the one of `stamp`. An earlier release recorded none.
+pub fn is_unchanged(domain: &Domain, stamp: Option<Stamp>) -> Result<bool, Error> {
+    stamp.map_or(Ok(true), |stamp| Ok(Stamp::of(domain)? == stamp))
+}
+
+/// Gives an arrived domain the [checkpoints](Connection::checkpoints) that it had on its source.
+/// One that libvirt refuses is logged, since the guest runs here by now.
+pub fn restore_checkpoints(
+    connection: &mut Connection,
+    domain: &Domain,
+    checkpoints: &[String],
+) -> Result<(), Error> {
+    for checkpoint in checkpoints {
+        match connection.redefine_checkpoint(domain, checkpoint) {
+            Err(error @ decant_libvirt::Error::Disconnected(_)) => {
+                return Err(Error::failed("be given its checkpoints", error));
+            }
+            Err(error) => {
+                tracing::error!(vm = domain.name, %error, checkpoint, "lost a checkpoint")
+            }
+            Ok(()) => {}
+        }
+    }
+    let directories = [&format!("{CHECKPOINT_DIR}/{}", domain.name), CHECKPOINT_DIR];
+    let synced = directories.into_iter().try_for_each(sync_directory);
+    synced.map_err(|error| Error::failed("be given its checkpoints", error))
+}
+
+/// Refuses a destination at which the domain's next start would restore memory from an earlier stay.
+pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
+    let image = Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name));
+    match image.exists() {
+        true => Err(format!(
+            "this host has an old managed save image of `{}`, which its next start would restore; \
+             remove {}, with `virsh managedsave-remove` if the domain is defined",
+            domain.name,
+            image.display()
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Writes libvirt's own changes to definitions and autostart to the disk.
+pub fn sync() -> Result<(), Error> {
+    let synced = [AUTOSTART_DIR, DEFINITION_DIR].into_iter().try_for_each(sync_directory);
+    synced.map_err(|error| Error::failed("have its definition synced", error))
+}
+
+fn sync_directory(path: &str) -> io::Result<()> {
+    unless_missing(File::open(path).and_then(|directory| directory.sync_all()))
+}
+
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn xml_file(directory: &str, domain: &Domain) -> PathBuf {
+    Path::new(directory).join(format!("{}.xml", domain.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l20_the_draft_of_a_define_under_way_is_not_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let [pin, draft] = ["pin", "draft"].map(|it| directory.path().join(it));
+        fs::write(&draft, "<domain/>").unwrap();
+        assert!(make_draft(&pin, &draft).is_err());
+        assert_eq!(fs::read_to_string(&draft).unwrap(), "<domain/>");
+        fs::remove_file(&draft).unwrap();
+        make_draft(&pin, &draft).unwrap();
+    }
+}

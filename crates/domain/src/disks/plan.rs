@@ -1,0 +1,774 @@
+//! A domain's disks in a move: each is proven to be shared or identical, is copied, or bars the move.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use decant_api::disks::{Expected, Image, Volume};
+use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::files::Role;
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+use serde_json::{Value, json};
+
+use crate::disks::copy_targets::{Places, chain_below};
+use crate::disks::open_images::check_not_swapped;
+use crate::{Libvirt, find_qemu};
+use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
+use decant_vmm::disks::{
+    Marks, Proven, can_grow_on_fuse, find_image, is_unlocked, is_within, verify,
+};
+use decant_vmm::qemu::await_sleeping_requests;
+use decant_vmm::storage::Storage;
+
+/// As long as the engine waits for a disk.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One of a domain's images on this host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Located {
+    target: String,
+    source: Source,
+    path: PathBuf,
+    /// The format, if libvirt's own migration copies it.
+    copied_as: Option<String>,
+    /// Whether it is a local file that is only read, so that one with the same contents will do.
+    is_compared: bool,
+}
+
+/// A file or device that a domain's definition names, and the running domain does not have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Defined {
+    source: Source,
+    path: PathBuf,
+    is_compared: bool,
+    /// Whether its header may name a backing file that the definition does not.
+    is_open_ended: bool,
+}
+
+/// Why a domain's disks are marked or verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A move follows.
+    Move,
+    /// Nothing follows, so no place is made, claimed or given up.
+    DryRun,
+}
+
+/// The images that a move of a domain has to account for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskPlan {
+    images: Vec<Located>,
+    /// What only its next start would open.
+    defined: Vec<Defined>,
+    /// The size of each disk as the guest sees it, by its target, once they have been measured.
+    sizes: BTreeMap<String, u64>,
+    /// Why the domain cannot be moved safely in any way.
+    pub refusal: Option<String>,
+}
+
+impl DiskPlan {
+    /// The disks that libvirt's own migration must copy, such as `vda`.
+    pub fn copied(&self) -> impl Iterator<Item = &str> {
+        self.images.iter().filter(|it| it.copied_as.is_some()).map(|it| it.target.as_str())
+    }
+
+    /// Adds the disks' sizes, which the XML lacks. A waiting QEMU keeps those that it started with.
+    pub fn measured(mut self, libvirt: &mut Connection, domain: &Domain) -> Result<Self, Error> {
+        for target in BTreeSet::from_iter(self.images.iter().map(|it| &it.target)) {
+            self.sizes.insert(target.clone(), libvirt.capacity(domain, target)?);
+        }
+        Ok(self)
+    }
+
+    /// The shared images that have persistent bitmaps. It asks QEMU, since bitmaps outlive libvirt's
+    /// record of their checkpoints.
+    pub fn with_bitmaps(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Vec<PathBuf>, Error> {
+        let shared = self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
+        if shared.clone().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+        let has_bitmaps = |node: &&Value| {
+            let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
+            node["ro"] == false && bitmaps.any(|it| it["persistent"] == true)
+        };
+        let nodes = Vec::from_iter(nodes.as_array().into_iter().flatten().filter(has_bitmaps));
+        let is_of = |node: &Value, image: &Located| node["file"].as_str() == image.path.to_str();
+        // QEMU does not name every node by its path. Such a one could be of any image.
+        let may_be_of = |node: &Value, image: &Located| {
+            is_of(node, image) || !self.images.iter().any(|other| is_of(node, other))
+        };
+        let found = shared.filter(|image| nodes.iter().any(|node| may_be_of(node, image)));
+        Ok(found.map(|it| it.path.clone()).collect())
+    }
+
+    /// Fails if the domain would get its own copy of a local image, by which it sees another
+    /// domain's writes, or that one its.
+    fn check_no_sharer(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Result<(), String>, Error> {
+        if self.images.iter().all(|it| it.copied_as.is_none() && !it.is_compared) {
+            return Ok(Ok(()));
+        }
+        for other in libvirt.active_domains()?.iter().filter(|it| it.uuid != domain.uuid) {
+            let disks = match libvirt.disks(other, false) {
+                Err(error) if error.is_no_domain() => continue,
+                disks => disks?,
+            };
+            if let Some(path) = self.shared_with(&disks, |it| libvirt.path_of(it).ok().flatten()) {
+                return Ok(Err(format!(
+                    "`{}` has {} open too, and one of the two writes to it, so a copy would part \
+                     them; use one in `directories`",
+                    other.name,
+                    path.display()
+                )));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn shared_with(
+        &self,
+        others: &[Disk],
+        mut path_of: impl FnMut(&Source) -> Option<PathBuf>,
+    ) -> Option<PathBuf> {
+        let mut sources = others.iter().flat_map(|disk| disk.sources().map(move |it| (disk, it)));
+        sources.find_map(|(disk, source)| {
+            let is_split =
+                |it: &Located| it.copied_as.is_some() || it.is_compared && disk.writes_to(source);
+            path_of(source)
+                .filter(|path| self.images.iter().any(|it| it.path == *path && is_split(it)))
+        })
+    }
+
+    /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
+    pub fn redirect(&self, images: &mut [Image], xml: &str) -> Result<(), Error> {
+        for disk in Disk::all_in(xml)? {
+            let own = self.images.iter().zip(&mut *images).filter(|it| it.0.target == disk.target);
+            for ((_, image), source) in own.zip(disk.sources()) {
+                if let Source::File(path) | Source::Device(path) = source {
+                    image.path = path.clone();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Libvirt {
+    /// Works out what a move would do with a domain's disks. It touches no storage.
+    pub fn plan_disks(&self, libvirt: &mut Connection, domain: &Domain) -> Result<DiskPlan, Error> {
+        let disks = libvirt.disks(domain, false)?;
+        let (xml, definition) = (libvirt.xml(domain, XmlView::Live)?, libvirt.definition(domain)?);
+        let mut plan = self.plan(&disks, &Disk::all_in(&xml)?, |source| libvirt.path_of(source))?;
+        plan.refusal = plan.refusal.or(self.check_exports(&DomainXml::parse(&xml)?).err());
+        match definition {
+            Some(xml) => self.plan_definition(plan, &disks, &xml, |source| libvirt.path_of(source)),
+            None => Ok(plan),
+        }
+    }
+
+    /// Adds what the definition names and the `live` disks lack. No migration copies that.
+    fn plan_definition(
+        &self,
+        mut plan: DiskPlan,
+        live: &[Disk],
+        definition: &str,
+        mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
+    ) -> Result<DiskPlan, Error> {
+        let (disks, xml) = (Disk::all_in(definition)?, DomainXml::parse(definition)?);
+        let mut checks = vec![self.check_exports(&xml)];
+        for disk in &disks {
+            let mut servers = disk.local_servers.iter();
+            let is_live = |server| live.iter().any(|it| it.local_servers.contains(server));
+            checks.push(servers.try_for_each(|it| match is_live(it) {
+                true => Ok(()),
+                false => self.check_server(it),
+            }));
+            for source in disk.sources() {
+                let Some(path) = path_of(source)? else { continue };
+                if plan.images.iter().any(|it| it.path == path) {
+                    continue;
+                }
+                let is_local = is_within(&path, &self.local_directories);
+                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
+                checks.push(match is_local {
+                    _ if is_compared => Ok(()),
+                    true => Err(format!(
+                        "{} is in `local_directories`, and would be left behind, since the running \
+                         domain does not have it; attach it with `--live`, or detach it with `--config`",
+                        path.display()
+                    )),
+                    false => self.check_shared(&path, is_device(source, &path)),
+                });
+                let is_open_ended = disk.format == "qcow2" && disk.below.is_empty();
+                plan.defined.push(Defined {
+                    source: source.clone(),
+                    path,
+                    is_compared,
+                    is_open_ended,
+                });
+            }
+        }
+        // A kernel, an initrd or firmware.
+        let read = xml.files().into_iter().filter(|it| it.role == Role::Plain && !it.is_written);
+        for path in read.map(|it| it.path).filter(|it| is_within(it, &self.local_directories)) {
+            let source = Source::File(path.clone());
+            plan.defined.push(Defined { source, path, is_compared: true, is_open_ended: false });
+        }
+        let refusal = checks.into_iter().find_map(Result::err);
+        plan.refusal = plan.refusal.or(refusal.map(|why| format!("in its definition, {why}")));
+        Ok(plan)
+    }
+
+    /// `sent` are the disks in the XML for a migration, which lacks what libvirt found in headers.
+    fn plan(
+        &self,
+        disks: &[Disk],
+        sent: &[Disk],
+        mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
+    ) -> Result<DiskPlan, Error> {
+        // A copy is of all that the guest sees, but the destination opens any chain that the XML lists.
+        let lists_chain = |disk: &Disk| {
+            let mut same = sent.iter().filter(|it| it.target == disk.target);
+            same.any(|it| !it.below.is_empty() || !it.local_servers.is_empty())
+        };
+        let mut images = Vec::new();
+        for disk in disks {
+            for source in disk.sources() {
+                let Some(path) = path_of(source)? else { continue };
+                let is_local = is_within(&path, &self.local_directories);
+                let is_copied = is_local && disk.is_writable && disk.image.as_ref() == Some(source);
+                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
+                let (target, source) = (disk.target.clone(), source.clone());
+                let copied_as = is_copied.then(|| disk.format.clone());
+                images.push(Located { target, source, path, copied_as, is_compared });
+                if is_copied && !lists_chain(disk) {
+                    break;
+                }
+            }
+        }
+        let mut shared = images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
+        let refusal = shared
+            .find_map(|it| self.check_shared(&it.path, is_device(&it.source, &it.path)).err());
+        let is_copied = |disk: &Disk| {
+            images.iter().any(|it| it.target == disk.target && it.copied_as.is_some())
+        };
+        let unflushed =
+            disks.iter().find(|it| it.is_writable && it.ignores_flushes && !is_copied(it));
+        let refusal = refusal.or(unflushed.map(|Disk { target, .. }| {
+            format!(
+                "its disk {target} has `cache='unsafe'`, so nothing can make sure that the guest's \
+                 writes have left this host; restart it with another cache mode"
+            )
+        }));
+        let split = disks.iter().find(|it| it.is_shareable && is_copied(it));
+        let refusal = refusal.or(split.map(|Disk { target, .. }| {
+            format!(
+                "its disk {target} is `<shareable/>` and in `local_directories`, so a copy would \
+                 part it from the other domains that have it; use one in `directories`"
+            )
+        }));
+        let served = disks.iter().filter(|it| !is_copied(it) || lists_chain(it));
+        let mut servers = served.flat_map(|it| &it.local_servers);
+        let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
+        Ok(DiskPlan { images, defined: Vec::new(), sizes: BTreeMap::new(), refusal })
+    }
+
+    /// Nothing can prove which disk a host's own daemon serves, so only the operator's word will do.
+    pub(crate) fn check_server(&self, address: &str) -> Result<(), String> {
+        match self.is_vouched(address) {
+            true => Ok(()),
+            false => Err(format!(
+                "its storage at `{address}` is served by its own host, so another host could serve \
+                 other data there; if all serve the same, list that in `vouched_servers`"
+            )),
+        }
+    }
+
+    fn is_vouched(&self, address: &str) -> bool {
+        let fits =
+            |it: &String| it.strip_suffix('*').map_or(it == address, |it| address.starts_with(it));
+        self.vouched_servers.iter().any(fits)
+    }
+
+    /// Checks the storage that is no `<disk>`.
+    pub(crate) fn check_exports(&self, xml: &DomainXml<'_>) -> Result<(), String> {
+        // The value may hold a password, so it is not shown.
+        if let Some((option, _)) = xml.storage_arguments().find(|it| !self.is_vouched(it.1)) {
+            return Err(format!(
+                "its `<qemu:commandline>` gives it storage by `{option}`, which nothing proves or \
+                 copies; make that a `<disk>`, or if it is the same on every host, list the \
+                 option's value in `vouched_servers`"
+            ));
+        }
+        let mut unlisted = xml.exports().filter(|it| !is_within(it.as_ref(), &self.directories));
+        unlisted.try_for_each(|it| self.check_server(it))
+    }
+
+    /// A device needs no listing, since its path says nothing of who else sees it.
+    fn check_shared(&self, path: &Path, is_device: bool) -> Result<(), String> {
+        let shown = path.display();
+        if is_within(path, &self.local_directories) {
+            Err(format!(
+                "{shown} is in `local_directories`, but can be neither copied nor compared; \
+                 use one in `directories`, or `virsh blockpull` or eject it"
+            ))
+        } else if is_device || is_within(path, &self.directories) {
+            Ok(())
+        } else {
+            Err(format!(
+                "{shown} is in neither `directories` nor `local_directories`, so another host \
+                 could have another file there; list its directory in the one that is true of it"
+            ))
+        }
+    }
+
+    /// On the source: marks the shared images, and says what the destination must find.
+    pub fn mark_disks(
+        &self,
+        domain: &Domain,
+        purpose: Purpose,
+    ) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
+        let text = |error: &dyn ToString| error.to_string();
+        let mut libvirt = self.connect().map_err(|it| text(&it))?;
+        let plan = self.plan_disks(&mut libvirt, domain).map_err(|it| text(&it))?;
+        plan.refusal.clone().map_or(Ok(()), Err)?;
+        plan.check_no_sharer(&mut libvirt, domain).map_err(|it| text(&it))??;
+        check_not_swapped(&mut libvirt, domain)?;
+        let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
+        let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
+        // A disk that it has had here and no longer has is no copy that may be overwritten.
+        if purpose == Purpose::Move {
+            Places::release_all(domain).map_err(|it| text(&it))?;
+        }
+        for Located { target, source, path, copied_as, is_compared } in plan.images.iter().cloned()
+        {
+            let expected = match copied_as {
+                None if is_compared => marks.hash(&path)?,
+                None => marks.add(&path)?,
+                Some(format) => {
+                    // So that the domain may come back to the copy that it leaves behind.
+                    if purpose == Purpose::Move {
+                        Places::new(&marks.storage).claim(&path, domain).map_err(|it| text(&it))?;
+                    }
+                    let bytes = libvirt.capacity(domain, &target).map_err(|it| text(&it))?;
+                    Expected::Vacant { format, bytes }
+                }
+            };
+            images.push(image(path, source, expected));
+        }
+        for defined in &plan.defined {
+            images.extend(self.mark_defined(&marks, defined)?);
+        }
+        // The fallback has no later step at which to look, since QEMU decides when to pause.
+        let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
+        let is_fit = is_fit.and_then(|()| match purpose {
+            Purpose::Move => keep_claims(qemu.pid()).and_then(|()| check_locks(qemu.pid())),
+            Purpose::DryRun => check_locks_unclaimed(qemu.pid()),
+        });
+        is_fit.map_err(|it| text(&it))?;
+        // Last, since QEMU would wait for storage that hangs, and the guest with it.
+        Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
+    }
+
+    /// Marks an image of the definition's, and the backing files that libvirt would find below it.
+    fn mark_defined(&self, marks: &Marks, top: &Defined) -> Result<Vec<Image>, String> {
+        let mut all = vec![(top.source.clone(), top.path.clone(), top.is_compared)];
+        let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
+        for path in chain.transpose().map_err(|it| it.to_string())?.into_iter().flatten() {
+            let source = Source::File(path.clone());
+            let is_device = is_device(&source, &path);
+            let is_compared = is_within(&path, &self.local_directories) && !is_device;
+            if !is_compared {
+                self.check_shared(&path, is_device)
+                    .map_err(|it| format!("in its definition, {it}"))?;
+            }
+            all.push((source, path, is_compared));
+        }
+        let mut images = Vec::new();
+        for (source, path, is_compared) in all {
+            let Some(expected) = marks.add_unopened(&path, is_compared)? else { continue };
+            images.push(Image { only_defined: true, ..image(path, source, expected) });
+        }
+        Ok(images)
+    }
+
+    /// On the destination: proves the shared images, and then claims places for the others.
+    pub fn verify_disks(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        purpose: Purpose,
+    ) -> Result<Proven, String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
+        let (mut copies, mut proven) = (Vec::new(), Vec::new());
+        for image @ Image { expected, .. } in images {
+            let path = locate(&mut libvirt, image)?;
+            if !matches!(expected, Expected::Vacant { .. } | Expected::Identical { .. }) {
+                self.check_shared(&path, matches!(expected, Expected::Device { .. }))?;
+            } else if !is_within(&path, &self.local_directories) {
+                return Err(format!("{} is not in `local_directories` here", path.display()));
+            }
+            match expected {
+                Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
+                // No QEMU opens it in this move, so nothing later may expect to find it open.
+                _ if image.only_defined => {
+                    let proof = verify(&storage, &path, expected, &self.vouched_directories);
+                    proof.map_err(|why| format!("in its definition, {why}"))?;
+                }
+                _ => {
+                    let file = verify(&storage, &path, expected, &self.vouched_directories)?;
+                    Places::new(&storage).check_no_writer(
+                        &mut libvirt,
+                        Some(domain),
+                        &path,
+                        expected,
+                    )?;
+                    // For its refusal of lazy refcounts, which binds the engine too.
+                    is_unlocked(&storage, &path, expected)?;
+                    proven.push((path, file));
+                }
+            }
+        }
+        let proven = Proven::hold(proven)?;
+        copies.into_iter().try_for_each(|(path, format, bytes)| {
+            let reserved = Places::new(&storage).reserve(
+                &mut libvirt,
+                domain,
+                &path,
+                (format, bytes),
+                purpose,
+            );
+            reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
+        })?;
+        Ok(proven)
+    }
+
+    /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2
+    /// files that no lock guards between the two hosts, by both hosts' paths.
+    pub fn find_unlocked_files(&self, images: &[Image]) -> Result<BTreeSet<PathBuf>, String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
+        let mut unlocked = BTreeSet::new();
+        for image in images {
+            let path = locate(&mut libvirt, image)?;
+            if is_unlocked(&storage, &path, &image.expected)? {
+                unlocked.extend([path, image.path.clone()]);
+            }
+        }
+        Ok(unlocked)
+    }
+}
+
+/// On the destination: fails if libvirt's own migration cannot hand over the bitmaps in these images.
+/// The source appends them in the pause, and Finish reads them before anyone can refresh a size.
+pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
+    images.iter().try_for_each(|path| {
+        let storage = Storage::spawn()?;
+        let (file, stat) = find_image(&storage, path)?;
+        match can_grow_on_fuse(&storage, file, &stat)? {
+            false => Ok(()),
+            true => Err(io::Error::other(format!(
+                "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
+                 migration can then leave the guest without its disk; delete them with \
+                 `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
+                path.display()
+            ))),
+        }
+    })
+}
+
+pub(crate) fn image(path: PathBuf, source: Source, expected: Expected) -> Image {
+    let volume = match source {
+        Source::Volume(pool, name) => Some(Volume { pool, name }),
+        _ => None,
+    };
+    Image { path, volume, unlisted: None, only_defined: false, expected }
+}
+
+/// An image's path on the destination.
+fn locate(libvirt: &mut Connection, Image { path, volume, .. }: &Image) -> Result<PathBuf, String> {
+    let source = match volume.clone() {
+        Some(Volume { pool, name }) => Source::Volume(pool, name),
+        None => Source::File(path.clone()),
+    };
+    let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
+    found.ok_or_else(|| format!("{} is on the network here", path.display()))
+}
+
+/// On the destination: a proven path by which the domain's QEMU, the process `pid`, would use another file.
+pub(crate) fn find_changed<'a>(
+    libvirt: &mut Connection,
+    (domain, pid): (&Domain, i32),
+    proven: &'a Proven,
+) -> io::Result<Option<&'a Path>> {
+    if proven.images.is_empty() {
+        return Ok(None);
+    }
+    let mut used = Vec::new();
+    for disk in libvirt.disks(domain, false).map_err(io::Error::other)? {
+        for source in disk.sources() {
+            let path = libvirt.path_of(source).map_err(io::Error::other)?;
+            used.extend(path.map(|it| (it, disk.writes_to(source))));
+        }
+    }
+    proven.find_changed(pid, &used)
+}
+
+fn is_device(source: &Source, path: &Path) -> bool {
+    matches!(source, Source::Device(_)) || path.starts_with("/dev")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host() -> Libvirt {
+        Libvirt {
+            directories: vec!["/shared".into()],
+            local_directories: vec!["/local".into(), "/dev/vg0".into()],
+            vouched_servers: vec!["/run/vouched/*".into(), "127.0.0.1:1".into()],
+            ..Libvirt::default()
+        }
+    }
+
+    fn xml(disk: &str) -> String {
+        format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>")
+    }
+
+    fn path_of(source: &Source) -> Result<Option<PathBuf>, Error> {
+        match source {
+            Source::File(path) | Source::Device(path) => Ok(Some(path.clone())),
+            Source::Volume(pool, name) => Ok(Some(format!("/{pool}/{name}").into())),
+        }
+    }
+
+    fn plan(disk: &str) -> DiskPlan {
+        host().plan(&Disk::all_in(&xml(disk)).unwrap(), &[], path_of).unwrap()
+    }
+
+    #[test]
+    fn l33_a_chain_that_the_xml_lists_below_a_copied_disk_counts() {
+        let listed = |disk: &str| {
+            let disks = Disk::all_in(&xml(disk)).unwrap();
+            host().plan(&disks, &disks, path_of).unwrap()
+        };
+        for (base, is_compared) in [("/local/base", true), ("/shared/base", false)] {
+            let DiskPlan { images, refusal, .. } = listed(&over("/local/a", base));
+            let below = Vec::from_iter(images[1..].iter().map(|it| it.is_compared));
+            assert_eq!((below, refusal), (vec![is_compared], None));
+        }
+        let chain = over("/local/a", "/elsewhere/base");
+        assert!(listed(&chain).refusal.is_some());
+        assert!(plan_both(&chain, &xml(&chain)).refusal.is_some());
+        let served =
+            "<backingStore><source protocol='nbd'><host socket='/a'/></source></backingStore>";
+        assert!(listed(&format!("<source file='/local/a'/>{served}")).refusal.is_some());
+    }
+
+    #[test]
+    fn l34_storage_on_qemus_command_line_needs_the_operators_word() {
+        let moves = |arguments: &str| {
+            let line =
+                String::from_iter(arguments.split(' ').map(|it| format!("<arg value='{it}'/>")));
+            let namespace = "http://libvirt.org/schemas/domain/qemu/1.0";
+            let xml =
+                format!("<domain><commandline xmlns='{namespace}'>{line}</commandline></domain>");
+            plan_both("", &xml).refusal.is_none()
+        };
+        for arguments in [
+            "-drive if=none,file=/local/a",
+            "-no-hpet --blockdev file,filename=/shared/a",
+            "-hdb /run/vouched/a -hdc /local/a",
+            "-device vhost-user-blk-pci,chardev=a",
+            "-object memory-backend-file,mem-path=/local/a,share=on",
+        ] {
+            assert!(!moves(arguments), "{arguments}");
+        }
+        assert!(moves("-hdb /run/vouched/a") && moves("-device edu -fw_cfg name=a,file=/local/a"));
+    }
+
+    fn plan_both(live: &str, definition: &str) -> DiskPlan {
+        let disks = Disk::all_in(&xml(live)).unwrap();
+        host().plan_definition(plan(live), &disks, definition, path_of).unwrap()
+    }
+
+    #[test]
+    fn l23_a_local_disk_that_domains_share_is_not_copied() {
+        for source in ["file='/local/a'", "dev='/dev/vg0/a'", "pool='local' volume='a'"] {
+            let refusal = plan(&format!("<source {source}/><shareable/>")).refusal;
+            assert!(refusal.is_some_and(|it| it.contains("shareable")), "{source}");
+        }
+        for disk in ["<source file='/shared/a'/>", "<source file='/local/a'/><readonly/>"] {
+            assert_eq!(plan(&format!("{disk}<shareable/>")).refusal, None);
+        }
+    }
+
+    #[test]
+    fn l23_a_local_image_is_not_parted_from_its_reader_or_its_writer() {
+        let (writer, reader) =
+            ("<source file='/local/a'/>", "<source file='/local/a'/><readonly/>");
+        let is_parted = |own, other| {
+            let others = Disk::all_in(&xml(other)).unwrap();
+            plan(own).shared_with(&others, |it| path_of(it).unwrap()).is_some()
+        };
+        assert!(is_parted(writer, reader) && is_parted(reader, writer));
+        assert!(!is_parted(reader, reader) && !is_parted(writer, "<source file='/local/b'/>"));
+    }
+
+    #[test]
+    fn l24_a_disk_that_only_the_definition_has_is_not_left_behind() {
+        for (live, defined) in [
+            ("", "<source file='/local/a'/>"),
+            ("", "<source dev='/dev/vg0/a'/>"),
+            ("", "<source file='/elsewhere/a'/>"),
+            ("", "<source protocol='nbd'><host socket='/run/a'/></source>"),
+            (&over("/local/top", "/local/a"), "<source file='/local/a'/>"),
+        ] {
+            let refusal = plan_both(live, &xml(defined)).refusal;
+            assert!(refusal.is_some_and(|it| it.starts_with("in its definition")), "{defined}");
+        }
+    }
+
+    #[test]
+    fn l24_what_else_only_the_definition_has_is_proven_or_compared() {
+        let chain = over("/local/a", "/elsewhere/base");
+        for (live, definition, compared) in [
+            ("", xml("<source file='/shared/a'/>"), &[false][..]),
+            ("", xml("<source dev='/dev/mapper/lun'/>"), &[false]),
+            ("<readonly/>", xml("<source file='/local/a.iso'/><readonly/>"), &[true]),
+            ("", "<domain><os><kernel>/local/linux</kernel></os></domain>".into(), &[true]),
+            ("", xml("<source protocol='rbd' name='a'/>"), &[]),
+            ("<source file='/local/a'/>", xml("<source pool='local' volume='a'/>"), &[]),
+            (&chain, xml("<source file='/local/a'/>"), &[]),
+        ] {
+            let plan = plan_both(live, &definition);
+            let found = Vec::from_iter(plan.defined.iter().map(|it| it.is_compared));
+            assert_eq!((&*found, plan.refusal), (compared, None), "{definition}");
+        }
+    }
+
+    #[test]
+    fn l24_a_backing_file_that_only_a_header_names_counts_too() {
+        let home = tempfile::tempdir().unwrap();
+        let [top, base] = ["top", "base"].map(|it| home.path().join(it));
+        let header = [b"QFI\xfb\0\0\0\x03", &20u64.to_be_bytes()[..], b"\0\0\0\x04base"].concat();
+        std::fs::write(&top, header).and_then(|()| std::fs::write(&base, "")).unwrap();
+        let source = Source::File(top.clone());
+        let top = Defined { source, path: top, is_compared: false, is_open_ended: true };
+        let marks = Marks::new(std::process::id().cast_signed()).unwrap();
+        assert!(host().mark_defined(&marks, &top).unwrap_err().contains("base is in neither"));
+        let host = Libvirt { local_directories: vec![base], ..host() };
+        let images = host.mark_defined(&marks, &top).unwrap();
+        assert!(matches!(images[1].expected, Expected::Identical { .. }));
+    }
+
+    #[test]
+    fn l25_a_disk_that_its_own_host_serves_needs_the_operators_word() {
+        let at = |protocol, hosts| format!("<source protocol='{protocol}'>{hosts}</source>");
+        let below = |top| {
+            let base = at("nbd", "<host name='::1'/>");
+            format!("<source file='{top}'/><backingStore type='network'>{base}</backingStore>")
+        };
+        for disk in [
+            at("nbd", "<host transport='unix' socket='/run/a'/>"),
+            at("nbd", "<host name='127.0.0.1' port='10809'/>"),
+            at("iscsi", "<host name='localhost.localdomain'/>"),
+            below("/shared/a"),
+        ] {
+            assert!(plan(&disk).refusal.is_some_and(|it| it.contains("vouched_servers")), "{disk}");
+        }
+        let helper =
+            "<reservations managed='no'><source type='unix' path='/run/pr'/></reservations>";
+        for disk in [
+            at("nbd", "<host transport='unix' socket='/run/vouched/a'/>"),
+            at("nbd", "<host name='127.0.0.1' port='1'/>"),
+            at("rbd", "<host name='127.0.0.1'/><host name='10.0.0.2'/>"),
+            at("gluster", "<host name='localhost'/>"),
+            at("iscsi", &format!("<host name='san'/>{helper}")),
+            below("/local/a"),
+        ] {
+            assert_eq!(plan(&disk).refusal, None, "{disk}");
+        }
+        let served = xml("<source type='unix' path='/run/a'/>");
+        let disks = Disk::all_in(&served.replace("<disk>", "<disk type='vhostuser'>")).unwrap();
+        assert!(host().plan(&disks, &[], path_of).unwrap().refusal.is_some());
+    }
+
+    #[test]
+    fn l25_a_directory_that_the_guest_mounts_must_be_shared() {
+        for (directory, moves) in [("/local/a", false), ("/shared/a", true)] {
+            let device = format!("<filesystem><source dir='{directory}'/></filesystem>");
+            let xml = format!("<domain><devices>{device}</devices></domain>");
+            assert_eq!(host().check_exports(&DomainXml::parse(&xml).unwrap()).is_ok(), moves);
+        }
+    }
+
+    fn over(top: &str, base: &str) -> String {
+        format!("<source file='{top}'/><backingStore><source file='{base}'/></backingStore>")
+    }
+
+    #[test]
+    fn a_local_disk_is_copied_whatever_kind_it_is() {
+        for disk in [
+            "<source file='/local/a'/>",
+            "<source dev='/dev/vg0/a'/>",
+            "<source pool='local' volume='a'/>",
+            &over("/local/a", "/elsewhere/base"),
+        ] {
+            let plan = plan(disk);
+            assert_eq!((Vec::from_iter(plan.copied()), &plan.refusal), (vec!["vda"], &None));
+        }
+    }
+
+    #[test]
+    fn a_local_file_that_is_only_read_is_compared() {
+        for disk in [
+            &over("/shared/a", "/local/base"),
+            "<source file='/local/a.iso'/><readonly/>",
+            "<source protocol='rbd'/><backingStore><source file='/local/base'/></backingStore>",
+        ] {
+            let plan = plan(disk);
+            assert!(plan.refusal.is_none() && plan.images.last().unwrap().is_compared, "{disk}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_ignores_flushes_moves_only_if_it_is_copied_or_read_only() {
+        let refusal = |disk| plan(&format!("<driver cache='unsafe'/>{disk}")).refusal;
+        assert!(refusal("<source file='/shared/a'/>").unwrap().contains("unsafe"));
+        assert!(refusal("<source protocol='rbd'/>").is_some());
+        assert_eq!(refusal("<source file='/shared/a'/><readonly/>"), None);
+        assert_eq!(refusal("<source file='/local/a'/>"), None);
+    }
+
+    #[test]
+    fn every_other_image_must_be_shared() {
+        for disk in [
+            &over("/shared/a", "/shared/../elsewhere/base"),
+            "<source file='/elsewhere/a'/>",
+            "<source dev='/dev/vg0/a'/><readonly/>",
+            "<source file='/shared/a'><dataStore><source file='/local/data'/></dataStore></source>",
+        ] {
+            assert!(plan(disk).refusal.is_some(), "{disk}");
+        }
+        for (disk, proofs) in [
+            (over("/shared/vm/a", "/shared/vm/../base").as_str(), 2),
+            ("<source dev='/dev/mapper/lun'/>", 1),
+            ("<source protocol='rbd' name='a'/>", 0),
+            ("<readonly/>", 0),
+        ] {
+            let plan = plan(disk);
+            assert_eq!((plan.images.len(), plan.copied().count(), plan.refusal), (proofs, 0, None));
+        }
+    }
+}

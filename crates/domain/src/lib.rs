@@ -1,0 +1,400 @@
+//! The adapter for domains that libvirt runs.
+//!
+//! decant plays libvirt's migration client, and replaces only Perform:
+//!
+//! ```text
+//! source       Begin ─ precopy ─ bar, Suspend, save devices ─ commit ─ postcopy ─ Confirm, undefine
+//! destination     Prepare ──────────────────────────── load ───── Finish (paused), define, Resume
+//! ```
+//!
+//! A domain at rest is libvirt's alone, and [`Survey`] only looks at it. For each move a
+//! [`Departure`] or an [`Arrival`] stands in as its [`Vmm`].
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
+mod carrier;
+mod copy;
+pub mod definition;
+mod destination;
+mod disks;
+mod job;
+mod metadata;
+mod offer;
+mod record;
+pub mod resume_blocker;
+mod source;
+mod steps;
+mod survey;
+mod veto;
+pub mod workarounds;
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use decant_libvirt::vetting::Policy;
+use decant_libvirt::{Connection, Domain};
+use serde::Deserialize;
+use serde_json::json;
+
+pub use crate::destination::Arrival;
+pub use crate::disks::copy_targets::watch_for_end;
+pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
+pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
+pub use crate::disks::owners::DiskOwner;
+pub use crate::disks::plan::{DiskPlan, Purpose, check_for_bitmaps};
+pub use crate::disks::uncopied::Definition;
+pub use crate::job::JOB_AGAIN;
+pub use crate::metadata::BELONGINGS_EXTENSION;
+use crate::record::{Record, Side};
+pub use crate::source::Departure;
+pub use crate::survey::{Activity, Found, Survey};
+use decant_vmm::disks::Proven;
+use decant_vmm::storage::Storage;
+use decant_vmm::{Error, Process, Vmm, is_tested_qemu};
+
+/// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
+pub const STATUS_DIR: &str = "/run/libvirt/qemu";
+/// Holds a directory for each QEMU, and is where a QEMU may make a socket.
+const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
+/// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.
+pub const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
+
+const VHOST_NET: &str = "/dev/vhost-net";
+const VHOST_NET_UNTESTED: &str = "vhost-net is untested with decant's engine";
+
+/// The `[vmm.libvirt]` table of an agent's configuration.
+// The switches that are off by default are explained in `default`, below.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Libvirt {
+    /// Whether the agent may put a userfaultfd into a running QEMU, which the engine needs.
+    pub inject: bool,
+    /// Storage that every host sees at the same path.
+    pub directories: Vec<PathBuf>,
+    /// Those of them that the operator knows to be shared, where nothing can prove it.
+    pub vouched_directories: Vec<PathBuf>,
+    /// Sockets and loopback addresses at which, as the operator knows, every host serves the same
+    /// disks. A `*` at the end of one stands for any rest.
+    pub vouched_servers: Vec<String>,
+    /// libvirtd's read-write socket.
+    pub socket: PathBuf,
+    /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
+    pub memory_backing_dir: PathBuf,
+    /// The QEMU binaries that an arriving domain may name.
+    pub emulators: Vec<PathBuf>,
+    /// The bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
+    pub interfaces: Vec<String>,
+    /// Allows libvirt's own migration for what the engine cannot move: the destination's libvirtd.
+    pub fallback_uri: Option<String>,
+    /// Where that migration sends the guest's memory.
+    pub fallback_migrate_uri: String,
+    /// Lets that migration do without TLS. An agent with `plaintext = true` sets it.
+    pub fallback_plaintext: bool,
+    /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
+    pub local_directories: Vec<PathBuf>,
+    /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
+    /// controller may.
+    pub proxy_socket: Option<PathBuf>,
+    /// The postcopy timeout of the moves that they order from this host, in seconds.
+    pub proxy_timeout_s: NonZeroU32,
+}
+
+impl Default for Libvirt {
+    fn default() -> Self {
+        Self {
+            // Lets the engine move domains: at 6c82805 a hot one of 8 GiB took 3.90 s, against
+            // virsh's 4.57 to 4.91 (docs/results.md). Off because it uses `ptrace` on a customer's
+            // running QEMU. Turn it on if the host's policy allows that (docs/security.md). See
+            // journal/injection.md.
+            inject: false,
+            // Lets domains with shared disks move; the gain was not measured. Empty because a peer
+            // may name files there. List the storage that all hosts mount. See
+            // journal/bug-l4-source-gets-any-file.md.
+            directories: Vec::new(),
+            // Lets a disk move that no marker or lock proves to be shared; the gain was not
+            // measured. Empty because a stale replica would pass too. List only what every host
+            // mounts from one server. See journal/bug-l6-guest-moved-onto-another-disk.md.
+            vouched_directories: Vec::new(),
+            // Lets a domain move whose disk comes from a server on its own host; the gain was not
+            // measured. Empty because the destination's may serve another disk. List only what
+            // serves the same disks on every host. See journal/bug-l25-disk-served-by-its-host.md.
+            vouched_servers: Vec::new(),
+            socket: "/run/libvirt/libvirt-sock".into(),
+            memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
+            emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
+            // A narrower list keeps a hostile source's domain off other networks; the gain was not
+            // measured. Off because no default can tell the guests' bridges from others. Set it if
+            // the host has a bridge that guests must not join. See
+            // journal/bug-k38-another-vms-disk-or-tap.md.
+            interfaces: vec!["*".into()],
+            // Moves the domains that the engine refuses, which are most real ones; its pause was
+            // not timed (docs/results.md). Off because each libvirtd must then reach the others
+            // with no password. Set it if a dry run shows such domains. No journal entry is about
+            // the setting; journal/bug-l1-fallback-runs-two-copies.md has that migration's risks.
+            fallback_uri: None,
+            fallback_migrate_uri: "tcp://{address}".into(),
+            // Spares QEMU its certificates and the load of TLS, which was not measured. Off because
+            // guests' memory and disks can then be read on the wire. Turn it on only if nobody else
+            // can watch that network. See journal/bug-k39-fallback-in-the-clear.md.
+            fallback_plaintext: false,
+            // Lets domains with local disks move; the gain was not measured. Empty because a peer's
+            // move then writes there. List them, with `fallback_uri`, if such domains must be
+            // drained. See journal/bug-l8-local-block-device-not-copied.md.
+            local_directories: Vec::new(),
+            // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
+            // (docs/openstack-lab.md). Off because no controller can then order this host's moves.
+            // Set it where a cloud keeps its own record of where VMs are. See journal/proxy.md.
+            proxy_socket: None,
+            // Generous, since it also ends a guest whose source's agent is only slow to come back.
+            proxy_timeout_s: NonZeroU32::new(120).expect("it is not zero"),
+        }
+    }
+}
+
+/// One end of a domain's move.
+pub trait Mover: Vmm {
+    /// Hands the domain back to libvirt once the engine has finished with it. This fails while
+    /// libvirtd is away, and must then be repeated.
+    fn conclude(&self, end: End) -> Result<(), Error>;
+}
+
+/// What a move has left of this host's copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// It is the VM.
+    Runs,
+    /// The VM is on the other host, so its definition goes too.
+    Gone,
+    /// It is ended, but keeps its definition, which may be the only one.
+    Dead,
+}
+
+impl Libvirt {
+    /// Whether the table makes sense.
+    pub fn validate(&self) -> Result<(), String> {
+        let lists = [
+            &self.directories,
+            &self.vouched_directories,
+            &self.emulators,
+            &self.local_directories,
+        ];
+        let singles = [&self.socket, &self.memory_backing_dir];
+        let mut paths = lists.into_iter().flatten().chain(singles).chain(&self.proxy_socket);
+        if let Some(path) = paths.find(|path| path.is_relative()) {
+            return Err(format!("{} must be an absolute path", path.display()));
+        }
+        if self.proxy_socket.as_ref() == Some(&self.socket) {
+            return Err("`proxy_socket` must not be libvirtd's own socket".into());
+        }
+        // Copying a disk that is shared would write it onto itself.
+        let overlap = |a: &PathBuf, b: &PathBuf| a.starts_with(b) || b.starts_with(a);
+        let is_shared = |local| self.directories.iter().any(|shared| overlap(shared, local));
+        if self.local_directories.iter().any(is_shared) {
+            return Err("`local_directories` and `directories` must not overlap".into());
+        }
+        let mut uris = self.fallback_uri.iter().chain([&self.fallback_migrate_uri]);
+        match uris.find(|uri| !uri.contains("{host}") && !uri.contains("{address}")) {
+            Some(uri) => {
+                Err(format!("`{uri}` must name the destination, by {{host}} or {{address}}"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether libvirt leases disks, through virtlockd or sanlock. No call tells.
+    pub fn has_lock_manager(&self) -> bool {
+        let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
+        settings.lines().any(|line| line.trim_start().starts_with("lock_manager"))
+    }
+
+    /// Keeps libvirtd from hanging as it starts its first domains side by side.
+    ///
+    /// Between its fork and its exec, the child for a QEMU calls virtlockd. If libvirtd itself has
+    /// never called another daemon, the child first registers the types for that, under a lock of
+    /// GLib's. It waits for ever if another thread had that lock at the fork.
+    pub fn prime(&self) -> Result<(), decant_libvirt::Error> {
+        if self.has_lock_manager() { Connection::knock_at_virtlockd(&self.socket) } else { Ok(()) }
+    }
+
+    /// A new connection to libvirtd.
+    pub fn connect(&self) -> Result<Connection, decant_libvirt::Error> {
+        Connection::open(&self.socket)
+    }
+
+    /// Whether the engine can bring domains here, as far as can be told without one.
+    pub fn check_destination(&self) -> Result<(), String> {
+        self.check_injection()?;
+        decant_memory::check_memory_dir(&self.memory_backing_dir)
+            .map_err(|error| format!("`memory_backing_dir` will not do: {error}"))
+    }
+
+    /// `fallback_uri` and `fallback_migrate_uri` for one destination, if the fallback is allowed.
+    pub fn fallback_uris(&self, host: &str, address: IpAddr) -> Option<[String; 2]> {
+        let address = if address.is_ipv6() { format!("[{address}]") } else { address.to_string() };
+        let fill = |uri: &String| uri.replace("{host}", host).replace("{address}", &address);
+        Some([self.fallback_uri.as_ref()?, &self.fallback_migrate_uri].map(fill))
+    }
+
+    /// The mover that an earlier agent made for the copy whose stand-in for a RAM file is `file`.
+    /// Its QEMU may have ended since.
+    pub fn recover(&self, file: &Path) -> Result<Option<Arc<dyn Mover>>, Error> {
+        let record = Record::load(file).map_err(|error| Error::failed("be found", error))?;
+        let recover = |record: Record| match record.side {
+            Side::Source(_) => Departure::recover(self, file, record).map(|it| it as _),
+            Side::Destination { .. } => Arrival::recover(self, file, record).map(|it| it as _),
+        };
+        record.map(recover).transpose()
+    }
+
+    fn check_injection(&self) -> Result<(), String> {
+        if !self.inject {
+            return Err("`inject = true` is not set in [vmm.libvirt]".into());
+        }
+        decant_memory::check_injection().map_err(|error| error.to_string())
+    }
+
+    fn policy(&self) -> Policy<'_> {
+        let Self { directories, emulators, interfaces, .. } = self;
+        Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }
+    }
+}
+
+/// One QEMU of a domain. A handle on the domain may come to mean a later one.
+pub struct DomainQemu {
+    process: Process,
+    /// Tells it from any other process.
+    pub identity: String,
+    /// Whether it was started to load a guest, and not to boot one.
+    pub is_incoming: bool,
+}
+
+impl DomainQemu {
+    /// The one that the domain has now, if any.
+    pub fn find(domain: &Domain) -> io::Result<Option<Self>> {
+        let Some(process) = find_qemu(domain)? else { return Ok(None) };
+        let arguments = fs::read(format!("/proc/{}/cmdline", process.pid()))?;
+        let is_incoming = String::from_utf8_lossy(&arguments).contains("\0-incoming\0");
+        Ok(Some(Self { identity: process.identity()?, is_incoming, process }))
+    }
+
+    /// Call it before an arrived guest first runs, or it may read zeros where its images have grown.
+    ///
+    /// Finish may have activated the disks, and then QEMU has kept the size that the kernel had. So
+    /// they are made inactive again, and QEMU looks anew as it resumes.
+    pub fn refresh_disk_sizes(&self, libvirt: &mut Connection, domain: &Domain) -> io::Result<()> {
+        decant_vmm::disks::handover::refresh_sizes(self.process.pid())?;
+        let deactivate = |libvirt: &mut Connection| {
+            let inactive = libvirt.qmp(domain, "blockdev-set-active", json!({ "active": false }));
+            inactive.map(drop).map_err(io::Error::other)
+        };
+        let nodes = match libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true })) {
+            // It reads each disk, and fails with any. A QEMU that cannot take the bar cannot deactivate.
+            Err(decant_libvirt::Error::Monitor(_)) => {
+                let is_old =
+                    resume_blocker::why_not(libvirt, domain).map_err(io::Error::other)?.is_some();
+                return if is_old { Ok(()) } else { deactivate(libvirt) };
+            }
+            nodes => nodes.map_err(io::Error::other)?,
+        };
+        let (nodes, storage) = (nodes.as_array().into_iter().flatten(), Storage::spawn()?);
+        for node in nodes.filter(|it| it["drv"] == "file" && it["active"] == true) {
+            let path = Path::new(node["file"].as_str().unwrap_or_default());
+            let bytes = match storage.find(path).and_then(|it| storage.cached_stat(it)) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                file => file.map_or(0, |it| it.bytes),
+            };
+            if node["image"]["virtual-size"].as_u64().is_some_and(|known| known < bytes) {
+                return deactivate(libvirt);
+            }
+        }
+        Ok(())
+    }
+
+    /// A proven path by which the guest would run on another file. Call it just before it first runs.
+    pub fn find_changed_disk<'a>(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        proven: &'a Proven,
+    ) -> io::Result<Option<&'a Path>> {
+        disks::plan::find_changed(libvirt, (domain, self.process.pid()), proven)
+    }
+
+    /// Ends it before it can write anything more.
+    pub fn kill(&self) {
+        self.process.kill();
+    }
+}
+
+/// A domain's QEMU, if it has one.
+fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
+    let find = || {
+        let pid = fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.pid", domain.name)))?;
+        let Some(process) = pid.trim().parse().ok().map(Process::adopt).transpose()?.flatten()
+        else {
+            return Ok(None);
+        };
+        // The file may be stale, and its pid reused.
+        let arguments = fs::read(format!("/proc/{}/cmdline", process.pid()))?;
+        let wanted = format!("\0-uuid\0{}\0", domain.uuid);
+        let is_its_qemu = String::from_utf8_lossy(&arguments).contains(&wanted);
+        io::Result::Ok(Some(process).filter(|process| is_its_qemu && process.is_alive()))
+    };
+    match find() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found,
+    }
+}
+
+/// libvirt uses it wherever the host has it, and the XML does not say. In doubt, this refuses.
+fn check_no_vhost_net(qemu: &Process) -> Result<(), String> {
+    let is_vhost_net = |it: io::Result<fs::DirEntry>| {
+        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new(VHOST_NET))
+    };
+    match fs::read_dir(format!("/proc/{}/fd", qemu.pid())).map(|mut all| all.any(is_vhost_net)) {
+        Ok(false) => Ok(()),
+        _ => Err(VHOST_NET_UNTESTED.into()),
+    }
+}
+
+fn check_qemu_version((major, minor): (u64, u64)) -> Result<(), String> {
+    match is_tested_qemu((major, minor)) {
+        true => Ok(()),
+        false => Err(format!("QEMU {major}.{minor} is untested with decant's engine")),
+    }
+}
+
+/// Whether an incoming migration has yet to be sent its Finish, in which libvirt defines the domain.
+pub fn awaits_finish(domain: &Domain) -> bool {
+    read_status(domain).is_ok_and(|it| it.contains(" async='migration in' phase='prepare'"))
+}
+
+/// What libvirtd has saved of a running domain, for its own restart.
+fn read_status(domain: &Domain) -> io::Result<String> {
+    fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))
+}
+
+fn install_align_library() -> io::Result<()> {
+    install(ALIGN_LIBRARY, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
+}
+
+/// Replaces the file by `rename(2)`, since QEMUs may be using the old one.
+fn install(path: &str, contents: &[u8]) -> io::Result<()> {
+    let path = Path::new(path);
+    if fs::read(path).is_ok_and(|installed| installed == contents) {
+        return Ok(());
+    }
+    let directory = path.parent().expect("it has a directory");
+    DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
+    let draft = path.with_extension(format!("{:x}", rand::random::<u64>()));
+    fs::write(&draft, contents)?;
+    for readable in [directory, &draft] {
+        fs::set_permissions(readable, fs::Permissions::from_mode(0o755))?;
+    }
+    fs::rename(draft, path)
+}

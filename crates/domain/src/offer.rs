@@ -1,0 +1,270 @@
+//! What a destination makes of an offer. It comes from a host that may have been taken over, and
+//! goes to libvirt, which is root.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use decant_api::agent::Offer;
+use decant_libvirt::files::{LOG_DIRECTORY, NamedFile};
+use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cookie};
+use parking_lot::Mutex;
+
+use crate::disks::real_paths::Resolved;
+use crate::{
+    ALIGN_LIBRARY, Libvirt, VHOST_NET, VHOST_NET_UNTESTED, check_no_vhost_net, check_qemu_version,
+};
+use decant_vmm::{Error, Process};
+
+/// Storage that hangs must not hide the host's other domains for long.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// An offer that has passed every check.
+pub struct Accepted {
+    /// What libvirt gets. All its XML is written here, and was vetted as it now stands.
+    pub offer: Offer,
+    files: Resolved,
+}
+
+impl Accepted {
+    /// Vets an offer, which must be of `domain`, and makes it fit for this host.
+    pub fn new(
+        libvirt: &Libvirt,
+        (domain, memory_mib): (&Domain, u64),
+        offer: &Offer,
+    ) -> Result<Self, String> {
+        libvirt.check_destination()?;
+        let vet = |text: &str| {
+            let xml = parse(text)?;
+            libvirt.policy().vet(&xml)?;
+            match xml.domain().is_ok_and(|it| it == *domain) {
+                true => Ok(xml.files()),
+                false => Err("the XML describes another domain".to_owned()),
+            }
+        };
+        let definition = offer.definition.as_deref().map(|it| parse(it).map(|it| it.rewritten()));
+        let definition = definition.transpose()?;
+        let defined = definition.as_deref().map(vet).transpose()?.unwrap_or_default();
+        let defined = Resolved::definition(defined, &libvirt.directories)?;
+
+        let files = Resolved::live(vet(&offer.xml)?, &libvirt.directories)?;
+        let xml =
+            parse(&files.close_chains(&parse(&offer.xml)?))?.with_shared_memory(ALIGN_LIBRARY);
+        vet(&xml)?;
+        let parsed = parse(&xml)?;
+        if parsed.memory_mib().ok() != Some(memory_mib) {
+            return Err("its memory has changed in size".into());
+        }
+        let others =
+            libvirt.connect().and_then(|mut it| it.other_domains(|it| it.name != domain.name));
+        let wanted = Wanted { taps: parsed.taps().collect(), files: [&files, &defined] };
+        for (other, is_active, xml) in others.map_err(|error| error.to_string())? {
+            // One that cannot be read must not keep every other domain away.
+            let Ok(xml) = parse(&xml) else { continue };
+            if let Some(taken) = wanted.taken_from(&other, is_active, &xml, &libvirt.directories) {
+                return Err(format!("{taken} belongs to `{}` on this host", other.name));
+            }
+        }
+        let cookie = rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?;
+        Ok(Self { offer: Offer { xml, cookie, definition, ..offer.clone() }, files })
+    }
+
+    /// Checks the QEMU that libvirt has started, before it gets a byte from the source. This
+    /// host's libvirt may have added to the domain, and a link may have been swapped meanwhile.
+    pub fn check_started(
+        &self,
+        libvirt: &Libvirt,
+        job: &mut Connection,
+        (domain, qemu): (&Domain, &Process),
+    ) -> Result<(), Error> {
+        let failed = |reason| Error::failed("be prepared", reason);
+        let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
+        let version = version_of(qemu).map_err(failed)?;
+        let tested = (libvirt.policy().vet(&parse(&xml).map_err(failed)?))
+            .and_then(|()| check_no_vhost_net(qemu))
+            .and_then(|()| check_qemu_version(version));
+        self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
+    }
+
+    /// What [`Self::check_started`] would find untested, by what libvirt makes of a domain here.
+    pub fn foresee(&self) -> Result<Option<String>, String> {
+        let xml = parse(&self.offer.xml)?;
+        if xml.would_use_vhost_net() && Path::new(VHOST_NET).exists() {
+            return Ok(Some(VHOST_NET_UNTESTED.into()));
+        }
+        // Vetting has found it among `emulators`.
+        let emulator = xml.emulator().map_err(|error| error.to_string())?;
+        probe(&emulator, |qemu| {
+            let version = version_of(qemu)?;
+            Ok(check_no_vhost_net(qemu).and_then(|()| check_qemu_version(version)).err())
+        })
+    }
+
+    fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
+        let files = self.files.files.iter().map(|it| it.0.clone()).collect();
+        Resolved::live(files, &libvirt.directories)?;
+        match self.files.is_open_in(qemu.pid()).map_err(|error| error.to_string())? {
+            true => Ok(()),
+            false => Err("one of its images was replaced while libvirt was opening it".into()),
+        }
+    }
+}
+
+/// What an arriving domain would use of this host's.
+struct Wanted<'a> {
+    taps: Vec<&'a str>,
+    files: [&'a Resolved; 2],
+}
+
+impl Wanted<'_> {
+    /// A tap or a file that `other` has, unless both only read it. Definitions may share a disk in
+    /// the shared storage, as one for rescue does.
+    fn taken_from(
+        &self,
+        other: &Domain,
+        is_active: bool,
+        xml: &DomainXml<'_>,
+        directories: &[PathBuf],
+    ) -> Option<String> {
+        let log = Path::new(LOG_DIRECTORY).join(format!("{}.log", other.name));
+        let log = NamedFile { is_written: true, ..NamedFile::backing(log, false) };
+        let is_shared = |file: &NamedFile| directories.iter().any(|it| file.path.starts_with(it));
+        let mut theirs =
+            xml.files().into_iter().chain([log]).filter(|it| is_active || !is_shared(it));
+        let file = theirs.find(|theirs| {
+            self.files.iter().flat_map(|it| &it.files).any(|(ours, real)| {
+                (ours.is_written || theirs.is_written)
+                    && [&ours.path, real].iter().any(|it| is_same_or_rotated(it, &theirs.path))
+            })
+        });
+        let tap = xml.taps().find(|it| is_active && self.taps.contains(it));
+        file.map(|it| it.path.display().to_string()).or(tap.map(String::from))
+    }
+}
+
+/// A log is rotated to `NAME.0`, `NAME.1.gz` and so on, over whatever has those names.
+fn is_same_or_rotated(one: &Path, other: &Path) -> bool {
+    let is_rotated = |old: &Path, log: &Path| {
+        let name = |it: &Path| Some(it.strip_prefix(LOG_DIRECTORY).ok()?.to_str()?.to_owned());
+        let Some((old, log)) = name(old).zip(name(log)) else { return false };
+        let suffix = old.strip_prefix(&log).and_then(|it| it.strip_prefix('.'));
+        suffix.is_some_and(|it| it.trim_end_matches(".gz").parse::<u32>().is_ok())
+    };
+    one == other || is_rotated(one, other) || is_rotated(other, one)
+}
+
+pub const HANGS: &str = "its storage does not answer";
+
+/// On a source: why any destination would refuse the domain's files, if it would.
+pub fn check_files(
+    directories: &[PathBuf],
+    domain: &Domain,
+    [live, defined]: [Vec<NamedFile>; 2],
+) -> Result<(), String> {
+    static HUNG: Mutex<BTreeMap<Uuid, JoinHandle<()>>> = Mutex::new(BTreeMap::new());
+    HUNG.lock().retain(|_, thread| !thread.is_finished());
+    if HUNG.lock().contains_key(&domain.uuid) {
+        return Err(HANGS.into());
+    }
+    let (directories, (sender, outcome)) = (directories.to_vec(), mpsc::channel());
+    let thread = std::thread::Builder::new().name("check-files".into()).spawn(move || {
+        let live = Resolved::live(live, &directories);
+        _ = sender.send(live.and_then(|_| Resolved::definition(defined, &directories)).map(drop));
+    });
+    let thread = thread.map_err(|error| error.to_string())?;
+    outcome.recv_timeout(STORAGE_TIMEOUT).unwrap_or_else(|_| {
+        HUNG.lock().insert(domain.uuid, thread);
+        Err(HANGS.into())
+    })
+}
+
+fn parse(text: &str) -> Result<DomainXml<'_>, String> {
+    DomainXml::parse(text).map_err(|error| error.to_string())
+}
+
+/// Looks at an emulator that runs with no machine. It may be a script, and only the QEMU that it starts tells.
+fn probe<T>(emulator: &str, look: impl FnOnce(&Process) -> Result<T, String>) -> Result<T, String> {
+    let run = || {
+        let (mut monitor, theirs) = UnixStream::pair()?;
+        monitor.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        let mut child = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL", emulator, "-machine", "none", "-S", "-nodefaults"])
+            .args(["-no-user-config", "-display", "none", "-qmp", "stdio"])
+            .stdin(OwnedFd::from(theirs.try_clone()?))
+            .stdout(OwnedFd::from(theirs))
+            .stderr(Stdio::null())
+            .spawn()?;
+        let qemu = monitor.read_exact(&mut [0]).and_then(|()| Process::adopt(child.id()));
+        let seen = qemu.and_then(|it| Ok(look(&it.ok_or(io::ErrorKind::NotFound)?)));
+        _ = child.kill();
+        child.wait().and(seen)
+    };
+    run().map_err(|error| format!("{emulator} does not start: {error}"))?
+}
+
+/// libvirt keeps the monitor of an arriving domain to itself, so this asks its program.
+fn version_of(qemu: &Process) -> Result<(u64, u64), String> {
+    let program = Command::new(format!("/proc/{}/exe", qemu.pid())).arg("-version").output();
+    let words = program.map_err(|error| format!("QEMU's version cannot be told: {error}"))?.stdout;
+    let words = String::from_utf8_lossy(&words);
+    let version = words.split_once("version ").map_or("", |it| it.1);
+    let mut numbers = version.split('.').map(|it| it.parse().unwrap_or(0));
+    Ok((numbers.next().unwrap_or(0), numbers.next().unwrap_or(0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "any bridge is allowed")]
+    fn known_issue_k38_a_domain_may_join_any_bridge_until_interfaces_is_set() {
+        let joins = |libvirt: Libvirt| {
+            let xml = "<domain type='qemu'><name>web</name><devices><interface type='bridge'>\
+                       <source bridge='management'/><model type='virtio'/></interface></devices></domain>";
+            libvirt.policy().vet(&parse(xml).unwrap())
+        };
+        let listed = Libvirt { interfaces: vec!["br0".into()], ..Libvirt::default() };
+        assert!(joins(listed).unwrap_err().contains("management"));
+        assert!(joins(Libvirt::default()).is_err(), "any bridge is allowed");
+    }
+
+    #[test]
+    fn an_arriving_domain_takes_no_tap_and_no_written_file_of_another() {
+        let shared = tempfile::tempdir().unwrap();
+        let directories = [shared.path().canonicalize().unwrap()];
+        std::fs::write(directories[0].join("disk"), "").unwrap();
+        let xml = |devices: &str| {
+            let devices = devices.replace('@', directories[0].to_str().unwrap());
+            format!("<domain><devices>{devices}</devices></domain>")
+        };
+        let takes = |ours: &str, theirs: &str, is_active| {
+            let (ours, theirs) = (xml(ours), xml(theirs));
+            let (ours, theirs) = (parse(&ours).unwrap(), parse(&theirs).unwrap());
+            let files = Resolved::live(ours.files(), &directories).unwrap();
+            let wanted = Wanted { taps: ours.taps().collect(), files: [&files; 2] };
+            let other = Domain { name: "db".into(), uuid: Uuid([0; 16]) };
+            wanted.taken_from(&other, is_active, &theirs, &directories).is_some()
+        };
+        let written = "<disk><source file='@/disk'/></disk>";
+        let read = "<disk><source file='@/disk'/><readonly/></disk>";
+        let tap = "<interface><target dev='tap7'/></interface>";
+        let nvram = "<nvram>/var/lib/libvirt/qemu/nvram/decant-test.fd</nvram>";
+        let log = "<log file='/var/log/libvirt/qemu/db.log'/>";
+        assert!(takes(written, read, true) && takes(read, written, true) && takes(tap, tap, true));
+        assert!(takes(nvram, nvram, false) && takes(log, "", false));
+        let [serial, rotated, zipped, another] = ["tty", "tty.0", "db.log.1.gz", "tty.1"]
+            .map(|name| format!("<log file='/var/log/libvirt/qemu/{name}'/>"));
+        assert!(takes(&rotated, &serial, true) && takes(&serial, &rotated, true));
+        assert!(takes(&zipped, "", false) && !takes(&another, &rotated, true));
+        assert!(!takes(read, read, true) && !takes(written, written, false));
+    }
+}

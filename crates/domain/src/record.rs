@@ -1,0 +1,85 @@
+//! What the next agent needs to know of a domain's move.
+//!
+//! The record is an extended attribute of the file that stands in for the copy's RAM file. So it
+//! changes atomically, and cannot be put back to an older one with `state_dir`.
+
+use std::io;
+use std::path::Path;
+
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::definition::Stamp;
+use crate::disks::owners::DiskOwner;
+use decant_vmm::Region;
+
+const ATTRIBUTE: &str = "trusted.decant.domain";
+/// The kernel's limit.
+const MAX_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub name: String,
+    pub uuid: String,
+    /// See [`decant_vmm::Process::identity`].
+    pub process: String,
+    /// Kept here since QEMU does not answer while it waits for a page.
+    pub regions: Vec<Region>,
+    /// Whether the domain starts when its host boots.
+    pub autostart: bool,
+    #[serde(default)]
+    pub disk_owners: Vec<DiskOwner>,
+    /// Whether a source keeps its definition when the domain has left.
+    #[serde(default)]
+    pub keeps_definition: bool,
+    /// Of the definition that the move may remove: a source's at its pause, or the one that a
+    /// destination wrote.
+    #[serde(default)]
+    pub stamp: Option<Stamp>,
+    /// The definition that a destination had of its own, to be put back if the guest never runs.
+    #[serde(default)]
+    pub replaced_definition: Option<String>,
+    pub side: Side,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Side {
+    Source(Pause),
+    Destination {
+        /// Whether the move adds the domain's definition to this host.
+        adds_definition: bool,
+        /// Set before libvirt is asked to resume the guest.
+        may_have_run: bool,
+    },
+}
+
+/// How far the source's pause has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Pause {
+    /// If the guest is paused, that is someone else's doing.
+    None,
+    /// decant may have barred and paused it, and no other host can run it.
+    Asked,
+    /// Its devices are saved, so it may be running elsewhere.
+    Saved,
+    /// And then it ran here, so its pages no longer go with that state.
+    Broken,
+}
+
+impl Record {
+    pub fn load(file: &Path) -> io::Result<Option<Self>> {
+        let mut json = vec![0; MAX_BYTES];
+        match getxattr(file, ATTRIBUTE, &mut json) {
+            Ok(length) => Ok(Some(serde_json::from_slice(&json[..length])?)),
+            Err(Errno::NODATA | Errno::NOENT) => Ok(None),
+            Err(errno) => Err(errno.into()),
+        }
+    }
+
+    pub fn save(&self, file: &Path) -> io::Result<()> {
+        Ok(setxattr(file, ATTRIBUTE, &serde_json::to_vec(self)?, XattrFlags::empty())?)
+    }
+}

@@ -1,0 +1,483 @@
+//! The source's end of a domain's move.
+//!
+//! Begin opens a job in libvirt, which keeps others from changing, resuming or migrating the domain.
+//! The job ends with its connection, so it is opened again whenever libvirtd or the agent has been
+//! away during the pause. Meanwhile [the bar](crate::resume_blocker) keeps the guest from being resumed.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use decant_api::agent::Offer;
+use decant_libvirt::PauseReason::{ApiError, Migration, User};
+use decant_libvirt::{Connection, Domain, DomainXml, State, flags};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::carrier::layout::Layout;
+use crate::carrier::saver::Saver;
+use crate::copy::DomainCopy;
+use crate::definition::{self, Stamp};
+use crate::disks::open_images::ImageWatch;
+use crate::disks::owners::DiskOwner;
+use crate::disks::unlocked::has_reloaded_bitmaps;
+use crate::job::{JOB, Job};
+use crate::record::{Pause, Record, Side};
+use crate::resume_blocker;
+use crate::steps::{RUN_AGAIN, STOP, Step};
+use crate::{End, Libvirt, Mover, find_qemu, read_status};
+use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
+use decant_vmm::{Attachment, Error, Throttle, Vmm, Whereabouts};
+
+/// How often a paused source checks that it still has its job.
+const GUARD_INTERVAL: Duration = Duration::from_millis(10);
+
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A domain that is leaving this host.
+pub struct Departure {
+    copy: DomainCopy,
+    /// One whose connection is closed has ended.
+    job: Mutex<Option<Job>>,
+    /// For calls during precopy, which may wait for a disk and must not hold up the job's.
+    monitor: Mutex<Option<Connection>>,
+    /// `None` once the move has ended, and in a later agent.
+    saver: Mutex<Option<Saver>>,
+    disks: Disks,
+    /// The definition that the destination was given. A later agent has no use for it.
+    offered_definition: Option<String>,
+}
+
+impl Departure {
+    /// What a destination needs in order to prepare for the domain. Nothing here changes.
+    pub fn offer(libvirt: &Libvirt, domain: &Domain) -> Result<Offer, Error> {
+        let ask = || {
+            let mut connection = libvirt.connect()?;
+            let begun = connection.begin(domain, flags::LIVE)?;
+            let definition = connection.definition(domain)?;
+            let Layout { regions, sizes, .. } = Layout::query(&mut connection, domain)?;
+            Ok::<_, decant_libvirt::Error>(Offer {
+                xml: begun.xml,
+                cookie: begun.cookie,
+                autostart: definition.is_some() && connection.autostart(domain)?,
+                definition,
+                checkpoints: connection.checkpoints(domain)?,
+                regions: regions.into_iter().map(|region| region.name).collect(),
+                small_blocks: sizes,
+            })
+        };
+        ask().map_err(|error| Error::failed("begin its migration", error))
+    }
+
+    /// Opens the job for the domain that was offered, unless it has changed since.
+    pub fn begin(libvirt: &Libvirt, offer: &Offer, file: &Path) -> Result<Arc<Self>, Error> {
+        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
+        let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
+        let domain = xml.domain().map_err(|error| failed(&error))?;
+        let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
+        let process = Arc::new(process);
+        let open = || {
+            let (mut job, now) = Job::begin(libvirt, &domain, process.clone())?;
+            let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
+                && job.definition(&domain)? == offer.definition
+                && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
+                && job.checkpoints(&domain)? == offer.checkpoints;
+            let refusal = match is_same {
+                true => libvirt.refusal(&mut job, &domain, &process)?,
+                false => Some("it was changed while its destination was being prepared".into()),
+            };
+            let layout = Layout::query(&mut job, &domain)?;
+            Ok::<_, decant_libvirt::Error>((job, refusal, layout))
+        };
+        let (mut job, refusal, layout) = open().map_err(|error| failed(&error))?;
+        if let Some(reason) = refusal {
+            return Err(failed(&reason));
+        }
+        resume_blocker::install_anchor().map_err(|error| failed(&error))?;
+        let record = Record {
+            name: domain.name,
+            uuid: domain.uuid.to_string(),
+            process: process.identity().map_err(|_| Error::Exited)?,
+            regions: layout.regions,
+            autostart: offer.autostart,
+            disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
+            keeps_definition: false,
+            stamp: None,
+            replaced_definition: None,
+            side: Side::Source(Pause::None),
+        };
+        let copy = DomainCopy::create(libvirt, file, record)?;
+        let saver = Saver::track(&copy, &mut job, layout.small_blocks, offer)
+            .map_err(|error| copy.blame("be tracked", error))?;
+        let disks = if !xml.has_disks() {
+            Disks::None
+        } else if xml.reads_disks_by_threads() {
+            let vcpus =
+                job.qmp(&copy.domain, "query-cpus-fast", json!({})).map_err(|it| failed(&it))?;
+            Disks::Threads { vcpus: vcpu_threads(&vcpus) }
+        } else {
+            Disks::Drain
+        };
+        Self::start(copy, Some(job), Some(saver), disks, offer.definition.clone())
+    }
+
+    /// Leaves the domain's definition on this host, as `virsh migrate` does by default.
+    pub fn keep_definition(&self) -> Result<(), Error> {
+        self.copy.change(|record| Record { keeps_definition: true, ..record })
+    }
+
+    pub(crate) fn recover(
+        libvirt: &Libvirt,
+        file: &Path,
+        record: Record,
+    ) -> Result<Arc<Self>, Error> {
+        let copy = DomainCopy::open(libvirt, file, record)?;
+        // The engine is about to serve pages, and libvirtd may be away. Its status file can tell.
+        let is_still_paused = match read_status(&copy.domain) {
+            Ok(status) => {
+                is_paused_for(&status, "migration") || is_paused_for(&status, "api error")
+            }
+            Err(_) if !copy.is_alive() => true,
+            Err(error) => return Err(copy.blame("be found", error)),
+        };
+        if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
+            copy.set_side(Side::Source(Pause::Broken))?;
+        }
+        Self::start(copy, None, None, Disks::Drain, None)
+    }
+
+    fn start(
+        copy: DomainCopy,
+        job: Option<Job>,
+        saver: Option<Saver>,
+        disks: Disks,
+        offered_definition: Option<String>,
+    ) -> Result<Arc<Self>, Error> {
+        let (job, monitor, saver) = (job.into(), None.into(), saver.into());
+        let this = Arc::new(Self { copy, job, monitor, saver, disks, offered_definition });
+        let guarded = Arc::downgrade(&this);
+        let thread = std::thread::Builder::new().name("guard-domain".into());
+        thread
+            .spawn(move || Self::guard(&guarded))
+            .map_err(|it| Error::failed("be guarded", it))?;
+        Ok(this)
+    }
+
+    /// Keeps a guest that may be running elsewhere from being resumed here.
+    fn guard(this: &Weak<Self>) {
+        while let Some(this) = this.upgrade().filter(|this| this.copy.is_alive()) {
+            // Whoever has the lock either has the job, or is ending it.
+            if let Some(mut job) = this.job.try_lock()
+                && this.may_run_elsewhere()
+                && job.as_ref().is_none_or(|job| job.is_closed())
+                && (this.stop_again(&mut job).is_err() || !this.may_run_elsewhere())
+            {
+                *job = None;
+            }
+            drop(this);
+            std::thread::sleep(GUARD_INTERVAL);
+        }
+    }
+
+    /// Takes the job back, and pauses a guest that someone has resumed meanwhile, having removed the
+    /// bar. `ApiError` is what libvirt says once the bar has refused its own attempt.
+    fn stop_again(&self, job: &mut Option<Job>) -> Result<(), Error> {
+        let failed = |error| Error::failed("stay paused", error);
+        let job = self.ensure_job(job)?;
+        let state = job.state(&self.copy.domain).map_err(failed)?;
+        // The move's guard resumes the guest if this agent stands still, and records that first.
+        self.copy.reload()?;
+        if self.may_run_elsewhere() && !matches!(state, State::Paused(Migration | ApiError)) {
+            tracing::error!(
+                vm = self.copy.domain.name,
+                "someone resumed a guest that was handed over"
+            );
+            self.set_pause(Pause::Broken)?;
+            self.copy.watch(job.suspend(&self.copy.domain)).map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    /// Begin waits for any earlier call on the domain, so one that timed out cannot take effect later.
+    fn ensure_job<'a>(&self, job: &'a mut Option<Job>) -> Result<&'a mut Job, Error> {
+        self.copy.process()?;
+        if job.as_ref().is_none_or(|job| job.is_closed()) {
+            let begun = Job::begin_again(&self.copy.libvirt, &self.copy.domain);
+            let begun = begun.map_err(|error| self.copy.blame("be locked", error))?;
+            self.copy.process()?;
+            *job = Some(begun);
+        }
+        Ok(job.as_mut().expect("it was just opened"))
+    }
+
+    /// Confirm, unlike `virsh destroy` or a signal, does not hand the shared disks back to root.
+    ///
+    /// It removes the definition within the job, or a `virsh start` that waits for that would boot
+    /// the domain again.
+    fn confirm(&self, undefines: bool) -> Result<(), Error> {
+        let (mut job, domain) = (self.job.lock(), &self.copy.domain);
+        let confirmed = self.ensure_job(&mut job).and_then(|job| {
+            let failed = |error| self.copy.blame("be ended", error);
+            if self.may_run_elsewhere() && has_reloaded_bitmaps(job, domain).map_err(failed)? {
+                self.copy.kill();
+                return Err(Error::failed("be ended", "its QEMU has outlived a kill"));
+            }
+            let undefines =
+                undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
+            let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
+            job.confirm(domain, flags, false).map_err(failed)
+        });
+        *job = None;
+        confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })
+    }
+
+    /// After Confirm libvirt says that the last job completed, but only to the first who asks.
+    fn forget_job(&self) -> Result<(), Error> {
+        self.copy.ask("be ended", |connection, domain| match connection.job(domain, true) {
+            Err(decant_libvirt::Error::Refused { .. }) => Ok(()),
+            outcome => outcome.map(drop),
+        })
+    }
+
+    /// `virsh define` and `virsh edit` take no job, so the job does not keep them out.
+    fn stamp_definition(&self, job: &mut Job) -> Result<(), Error> {
+        let stamp = Some(Stamp::of(&self.copy.domain)?);
+        let now = job.definition(&self.copy.domain).map_err(|it| self.copy.blame("pause", it))?;
+        if now != self.offered_definition && !self.copy.record().keeps_definition {
+            return Err(Error::failed("pause", "its definition was changed during the move"));
+        }
+        self.copy.change(|record| Record { stamp, ..record })
+    }
+
+    fn has_same_definition(&self) -> Result<bool, Error> {
+        definition::is_unchanged(&self.copy.domain, self.copy.record().stamp)
+    }
+
+    fn take_steps(&self, action: &'static str, job: &mut Job, steps: &[Step]) -> Result<(), Error> {
+        let (domain, failed) = (&self.copy.domain, |error| self.copy.blame(action, error));
+        steps.iter().try_for_each(|step| match *step {
+            Step::Record(pause) => self.set_pause(pause),
+            Step::RemoveAutostart => definition::put_aside_autostart_once(domain).and_then(|()| {
+                if self.copy.autostart { definition::remove_autostart_link(domain) } else { Ok(()) }
+            }),
+            Step::RaiseBar => resume_blocker::raise(job, domain)
+                .and_then(|()| resume_blocker::anchor(job, domain))
+                .map_err(failed),
+            Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
+            Step::LowerBar => resume_blocker::lower(job, domain).map_err(failed),
+            Step::Resume => self.cancel_and_resume(job).map_err(failed),
+            Step::RestoreAutostart => definition::put_back_autostart_once(domain)
+                .and_then(|()| self.copy.set_autostart(true)),
+        })
+    }
+
+    fn cancel_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        let domain = &self.copy.domain;
+        self.copy.watch(job.confirm(domain, JOB, true))?;
+        // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
+        // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
+        match job.state(domain)? {
+            State::Paused(Migration | ApiError | User) => self.copy.resume(job),
+            _ => Ok(()),
+        }
+    }
+
+    fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
+        let mut kept = self.monitor.lock();
+        let call = || {
+            let mut monitor = kept.take().map_or_else(|| self.copy.libvirt.connect(), Ok)?;
+            let reply = monitor.qmp(&self.copy.domain, command, arguments)?;
+            *kept = Some(monitor);
+            Ok::<_, decant_libvirt::Error>(reply)
+        };
+        call().map_err(|error| self.copy.blame(action, error))
+    }
+
+    fn pause_reached(&self) -> Pause {
+        let Side::Source(pause) = self.copy.side() else { unreachable!("it is a source") };
+        pause
+    }
+
+    fn may_run_elsewhere(&self) -> bool {
+        matches!(self.pause_reached(), Pause::Saved | Pause::Broken)
+    }
+
+    fn set_pause(&self, pause: Pause) -> Result<(), Error> {
+        self.copy.set_side(Side::Source(pause))
+    }
+}
+
+impl Vmm for Departure {
+    fn attachment(&self) -> Attachment<'_> {
+        self.copy.attachment()
+    }
+
+    /// Only the first job will do: without it, anything may have changed in the domain.
+    fn pause(&self) -> Result<(), Error> {
+        let failed = |error: &dyn ToString| self.copy.blame("pause", error.to_string());
+        let mut job = self.job.lock();
+        let job = job.as_mut().filter(|job| !job.is_closed());
+        let job = job.ok_or_else(|| failed(&"libvirtd was restarted during the move"))?;
+        self.copy.process()?;
+        let domain = &self.copy.domain;
+        let stopped = || failed(&"its guest has stopped; `virsh domstate --reason` says why");
+        // `virsh suspend` during the job asks for the switchover, as it does in libvirt's own migration.
+        let is_paused_for_us = |state| state == State::Paused(Migration);
+        let before = job.state(domain).map_err(|it| failed(&it))?;
+        if before != State::Running && !is_paused_for_us(before) {
+            return Err(stopped());
+        }
+        self.stamp_definition(job)?;
+        job.keep_paused();
+        self.take_steps("pause", job, &STOP)?;
+        let after = job.state(domain).map_err(|it| failed(&it))?;
+        if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
+    }
+
+    fn save(&self) -> Result<Vec<u8>, Error> {
+        const ACTION: &str = "save its devices";
+        let (mut job, mut saver) = (self.job.lock(), self.saver.lock());
+        let (Some(job), Some(saver)) = (job.as_mut(), saver.as_mut()) else {
+            return Err(Error::failed(ACTION, "its move has ended"));
+        };
+        let stream = saver.save(job, &self.copy, self.copy.process()?);
+        let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
+        self.set_pause(Pause::Saved)?;
+        // The move's guard ends the job before it reads the record. If it has, the guest may be running
+        // here, and this state goes nowhere.
+        if job.is_closed() {
+            self.set_pause(Pause::Asked)?;
+            return Err(self.copy.blame(ACTION, "its job in libvirt has ended"));
+        }
+        Ok(stream)
+    }
+
+    fn load(&self, _: &[u8]) -> Result<(), Error> {
+        Err(Error::failed("load a state", "it is a source"))
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        let mut job = self.job.lock();
+        if self.pause_reached() == Pause::None {
+            *job = None;
+            self.copy.process()?;
+            // Someone may have paused it to force the move through, under a job that was then lost.
+            if !read_status(&self.copy.domain).is_ok_and(|it| is_paused_for(&it, "migration")) {
+                return Ok(());
+            }
+        }
+        self.ensure_job(&mut job)?;
+        // The lock is kept, so that the guard takes no new job meanwhile.
+        let mut job = job.take().expect("it was just opened");
+        self.take_steps("resume", &mut job, &RUN_AGAIN)?;
+        // The destination announced the guest's addresses as soon as it had loaded the state.
+        self.copy.announce(&mut job);
+        Ok(())
+    }
+
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        let (socket, uuid) = (self.copy.libvirt.socket.clone(), self.copy.domain.uuid.to_string());
+        Some(Whereabouts::Domain { socket, uuid })
+    }
+
+    /// A guest that was never asked to pause needs no job, as a rule.
+    fn await_turn(&self) -> Result<(), Error> {
+        match self.pause_reached() {
+            Pause::None => Ok(()),
+            _ => self.ensure_job(&mut self.job.lock()).map(drop),
+        }
+    }
+
+    fn has_run(&self) -> Result<bool, Error> {
+        Ok(true)
+    }
+
+    /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
+    fn is_suspended(&self) -> bool {
+        read_status(&self.copy.domain).is_ok_and(|status| is_paused_for(&status, "migration"))
+    }
+
+    fn has_run_since_pause(&self) -> bool {
+        self.pause_reached() == Pause::Broken
+    }
+
+    fn await_device_writes(&self) -> Result<(), Error> {
+        const ACTION: &str = "wait for its disks";
+        match &self.disks {
+            Disks::None => Ok(()),
+            Disks::Threads { vcpus } => {
+                await_reads(self.copy.process()?.pid(), vcpus, READ_TIMEOUT)
+                    .map_err(|error| self.copy.blame(ACTION, error))
+            }
+            Disks::Drain => {
+                await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+                // QEMU has no command to drain its disks, but does so before any transaction.
+                self.qmp(ACTION, "transaction", json!({ "actions": [] })).map(drop)
+            }
+        }
+    }
+
+    fn check_before_pause(&self) -> Result<(), Error> {
+        const ACTION: &str = "hand its disks over";
+        if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
+            return Err(Error::failed(ACTION, refusal));
+        }
+        if let Disks::Drain = self.disks {
+            await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+        }
+        let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);
+        checked.map_err(|error| self.copy.blame(ACTION, error))
+    }
+
+    fn has_untracked_writes(&self) -> bool {
+        !matches!(self.disks, Disks::None)
+    }
+
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        let vcpus = self.qmp("be throttled", "query-cpus-fast", json!({}))?;
+        Throttle::start(self.copy.process()?, vcpu_threads(&vcpus), percent)
+    }
+
+    /// A guest that was handed over stays paused until [`Mover::conclude`], which knows whether its
+    /// definition goes with it.
+    fn kill(&self) {
+        if !self.may_run_elsewhere() {
+            self.copy.kill();
+        }
+    }
+
+    fn is_alive(&self) -> bool {
+        self.copy.is_alive()
+    }
+}
+
+impl Mover for Departure {
+    fn conclude(&self, end: End) -> Result<(), Error> {
+        self.saver.lock().take();
+        if end == End::Runs {
+            return self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) });
+        }
+        let undefines = end == End::Gone && !self.copy.record().keeps_definition;
+        self.confirm(undefines)?;
+        if self.may_run_elsewhere() {
+            self.copy.await_cleanup()?;
+            if end == End::Dead {
+                self.forget_job()?;
+            }
+        }
+        // QEMU may have ended without Confirm, or libvirtd in the middle of it.
+        if undefines && self.copy.undefine()? {
+            return Ok(());
+        }
+        definition::unlock(&self.copy.domain)?;
+        match self.may_run_elsewhere() && self.has_same_definition()? {
+            true => self.copy.set_autostart(false),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Reads libvirtd's status file, which is there while libvirtd is not.
+fn is_paused_for(status: &str, reason: &str) -> bool {
+    status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
+}

@@ -1,0 +1,36 @@
+//! The order in which a source stops its guest, and lets it run again.
+//!
+//! The agent or libvirtd may die between any two steps, or in one. So the record comes before what
+//! it says to undo, and each step may be repeated. `model.rs` checks every such death.
+
+#[cfg(test)]
+mod model;
+
+use crate::record::Pause;
+
+/// One change to a source's record, files or QEMU.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    Record(Pause),
+    /// Or a reboot of this host would start a second copy.
+    RemoveAutostart,
+    RaiseBar,
+    Suspend,
+    LowerBar,
+    /// Ends the job too.
+    Resume,
+    RestoreAutostart,
+}
+
+/// The guest runs until the last, so the others add nothing to its pause.
+pub const STOP: [Step; 4] =
+    [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
+
+/// Undoes any part of [`STOP`], or of itself.
+pub const RUN_AGAIN: [Step; 5] = [
+    Step::Record(Pause::Asked),
+    Step::LowerBar,
+    Step::Resume,
+    Step::RestoreAutostart,
+    Step::Record(Pause::None),
+];

@@ -1,0 +1,401 @@
+//! Finds the host's domains, and works out how each would be moved.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use decant_api::{DomainSettings, MigrationEngine};
+use decant_libvirt::{
+    Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
+};
+use serde_json::json;
+
+use crate::carrier::layout::{Layout, check_small};
+use crate::carrier::nesting;
+use crate::disks::open_images::{Recorder, has_hung_image};
+use crate::offer::{HANGS, check_files};
+use crate::workarounds::interrupts;
+use crate::workarounds::stuck_prepare;
+use crate::{
+    Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, read_status, veto,
+};
+use decant_vmm::Process;
+
+/// One QEMU that does not answer must not hide the other domains for long.
+const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A refusal may have a cause that passes, and a guest may begin to run guests of its own. So
+/// those are looked into again after this long.
+const VERDICT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// QEMU says that it has resumed a guest before it has started the devices, which may take this long.
+const RESUME_TIME: Duration = Duration::from_secs(10);
+
+/// A reason may quote the XML, and a controller rejects a report with settings that are too long.
+const MAX_REASON_CHARS: usize = 1000;
+
+const BUSY: &str = "a call of libvirt's on it does not return, as when its storage hangs";
+
+const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
+
+/// A domain that has a QEMU.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Found {
+    /// The domain's name.
+    pub name: String,
+    /// The size of the domain's RAM.
+    pub memory_mib: u64,
+    /// The domain's UUID, and how it would be moved.
+    pub settings: DomainSettings,
+    /// What the domain is doing.
+    pub activity: Activity,
+}
+
+/// What a domain is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// libvirt is starting the domain.
+    Starting,
+    /// A migration that is not decant's is bringing it here.
+    Incoming,
+    /// The domain runs.
+    Running,
+    /// The domain does not run, for this reason.
+    Stopped(&'static str),
+}
+
+/// A view of libvirt's domains. After an error, make a new one.
+pub struct Survey {
+    libvirt: Libvirt,
+    connection: Connection,
+    verdicts: BTreeMap<Uuid, Verdict>,
+    /// Whether libvirt would migrate each domain that is left to it.
+    answers: BTreeMap<Uuid, Answer>,
+    recorder: Recorder,
+    /// When a guest may last have been resumed, until a scan has begun [`RESUME_TIME`] after that.
+    last_event: Option<Instant>,
+}
+
+/// What Begin said of a domain with this XML.
+struct Answer {
+    xml: String,
+    refusal: Option<String>,
+    at: Instant,
+}
+
+/// Whether the engine can move a domain.
+struct Verdict {
+    /// The QEMU that it is of.
+    process: String,
+    /// The domain's XML and definition.
+    texts: (String, Option<String>),
+    refusal: Option<String>,
+    at: Instant,
+}
+
+impl Survey {
+    /// Connects to libvirtd.
+    pub fn open(libvirt: &Libvirt) -> Result<Self, Error> {
+        let mut connection = libvirt.connect()?;
+        connection.subscribe()?;
+        Ok(Self {
+            libvirt: libvirt.clone(),
+            connection,
+            verdicts: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            recorder: Recorder::default(),
+            last_event: Some(Instant::now()),
+        })
+    }
+
+    /// Why the engine can bring no domain here, if libvirt would confine each.
+    pub fn confinement(&mut self) -> Result<Option<String>, Error> {
+        // For its first answer libvirt probes every emulator, which takes seconds.
+        let has_apparmor = fs::read("/sys/module/apparmor/parameters/enabled");
+        if !has_apparmor.is_ok_and(|it| it.starts_with(b"Y"))
+            && !Path::new("/sys/fs/selinux/enforce").exists()
+        {
+            return Ok(None);
+        }
+        let model = self.connection.security_model()?;
+        let is_confined = ["apparmor", "selinux"].contains(&&*model);
+        Ok(is_confined
+            .then(|| format!("its libvirt labels domains for {model}, which is untested")))
+    }
+
+    /// Returns when a domain may have changed, or after `timeout`.
+    pub fn wait(&mut self, timeout: Duration) -> Result<(), Error> {
+        if self.connection.wait_for_event(timeout)? {
+            self.last_event = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
+    pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
+        crate::workarounds::tpm_placeholder::finish_all(&mut self.connection, is_moving);
+    }
+
+    /// Every domain that has a QEMU, but for those that are `skipped` by name.
+    pub fn scan(&mut self, skipped: impl Fn(&str) -> bool) -> Result<Vec<Found>, Error> {
+        let domains = self.connection.active_domains()?;
+        self.verdicts.retain(|uuid, _| domains.iter().any(|domain| domain.uuid == *uuid));
+        self.answers.retain(|uuid, _| self.verdicts.contains_key(uuid));
+        self.recorder.forget_all_but(&domains);
+        let (mut found, began) = (Vec::new(), Instant::now());
+        for domain in domains.iter().filter(|domain| !skipped(&domain.name)) {
+            match self.look_at(domain) {
+                Err(error) if error.is_no_domain() => {}
+                outcome => found.extend(outcome?),
+            }
+        }
+        self.last_event.take_if(|at| began > *at + RESUME_TIME);
+        Ok(found)
+    }
+
+    fn look_at(&mut self, domain: &Domain) -> Result<Option<Found>, Error> {
+        let activity = match self.connection.state(domain)? {
+            State::ShutOff { .. } => return Ok(None),
+            State::Running => Activity::Running,
+            State::Paused(PauseReason::StartingUp) => {
+                if stuck_prepare::remove(&mut self.connection, domain)? {
+                    return Ok(None);
+                }
+                Activity::Starting
+            }
+            State::Paused(PauseReason::Migration) if is_incoming(domain) => Activity::Incoming,
+            State::Paused(PauseReason::Migration) => {
+                Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
+            }
+            State::Paused(PauseReason::IoError) => Activity::Stopped("a disk request has failed"),
+            State::Paused(_) => Activity::Stopped("it is paused in libvirt; see `virsh resume`"),
+            State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
+            State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
+        };
+        if self.libvirt.proxy_socket.is_some()
+            && crate::awaits_finish(domain)
+            && let Err(error) =
+                crate::workarounds::tpm_placeholder::protect_incoming(&mut self.connection, domain)
+        {
+            tracing::warn!(vm = domain.name, %error, "cannot protect its TPM's state");
+        }
+        // A move that the proxy leaves to libvirt may have no step here that follows its pause.
+        if self.libvirt.proxy_socket.is_some()
+            && self.last_event.is_some()
+            && activity == Activity::Running
+        {
+            interrupts::repeat(&mut self.connection, domain)?;
+        }
+        // A controller rejects a whole report for one such name.
+        let is_printable = !domain.name.contains(char::is_control);
+        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
+        let xml = match self.connection.xml(domain, XmlView::Live) {
+            // It is still listed, so that its host is not taken for empty.
+            Err(error) if error.is_timeout() => {
+                let why = Some(format!("{BUSY}; {error}").chars().take(MAX_REASON_CHARS).collect());
+                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
+                let memory_mib = self.connection.memory_mib(domain)?;
+                return Ok(Some(Found { name, memory_mib, settings, activity }));
+            }
+            xml => xml?,
+        };
+        if !matches!(activity, Activity::Starting | Activity::Incoming)
+            && let Err(error) = self.recorder.look_at(&mut self.connection, domain)
+        {
+            tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
+        }
+        let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));
+        let (memory_mib, cloud) = match facts {
+            Ok(facts) if is_printable => facts,
+            facts => {
+                let why = match facts {
+                    Ok(_) => format!("its name, {:?}, has a control character", domain.name),
+                    Err(error) => error.to_string(),
+                };
+                let why = Some(format!("{why}; mend that, or move it with `virsh migrate`"));
+                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
+                let memory_mib = self.connection.memory_mib(domain)?;
+                return Ok(Some(Found { name, memory_mib, settings, activity }));
+            }
+        };
+        let (engine, why) = match cloud {
+            Some(cloud) => (
+                None,
+                Some(format!("{cloud} runs it and would lose track of it; have {cloud} move it")),
+            ),
+            None if self.libvirt.proxy_socket.is_some() => (None, Some(PROXIED.into())),
+            None => self.choose_engine(domain, xml, &activity),
+        };
+        let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
+        let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
+        Ok(Some(Found { name, memory_mib, settings, activity }))
+    }
+
+    /// Also says why, unless it is decant's.
+    fn choose_engine(
+        &mut self,
+        domain: &Domain,
+        xml: String,
+        activity: &Activity,
+    ) -> (Option<MigrationEngine>, Option<String>) {
+        const REMEDY: &str = "mend that, or allow libvirt's own migration with `fallback_uri`";
+        match veto::of_domain(&mut self.connection, domain, &xml) {
+            Ok(None) => {}
+            Ok(why) => return (None, why),
+            Err(cause) => return (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        }
+        // Neither engine could move it safely.
+        match self.libvirt.plan_disks(&mut self.connection, domain).map(|plan| plan.refusal) {
+            Ok(None) => {}
+            Ok(why) => return (None, why),
+            Err(cause) => return (None, Some(format!("its disks cannot be found: {cause}"))),
+        }
+        match self.judge(domain, xml.clone(), activity) {
+            Ok(None) => (Some(MigrationEngine::Decant), None),
+            // Begin would hang too, and hold the domain's job against every other caller.
+            Ok(Some(why)) if why == HANGS => (None, Some(why)),
+            Ok(why) if self.libvirt.fallback_uri.is_some() => {
+                match self.libvirt.check_fallback_tls() {
+                    Ok(()) => match self.ask_libvirt(domain, xml, activity) {
+                        None => (Some(MigrationEngine::Libvirt), why),
+                        refusal => (None, refusal),
+                    },
+                    Err(cause) => (None, why.map(|why| format!("{why}, and {cause}"))),
+                }
+            }
+            Ok(why) => (None, why.map(|why| format!("{why}; {REMEDY}"))),
+            Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
+        }
+    }
+
+    /// Why libvirt would not migrate a domain, as for a host device. A Begin that opens no job tells.
+    fn ask_libvirt(&mut self, domain: &Domain, xml: String, activity: &Activity) -> Option<String> {
+        let last = self.answers.get(&domain.uuid).filter(|last| last.xml == xml);
+        let is_current = |it: &Answer| it.refusal.is_none() || it.at.elapsed() < VERDICT_LIFETIME;
+        // Begin would wait for another job.
+        let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
+        if last.is_some_and(is_current) || *activity != Activity::Running || !is_idle() {
+            return last?.refusal.clone();
+        }
+        if has_hung_image(&mut self.connection, domain) {
+            return Some(HANGS.into());
+        }
+        let begun = self.libvirt.connect().and_then(|mut connection| {
+            connection.set_timeout(Some(MONITOR_TIMEOUT))?;
+            // The disks have been judged already, and may be copied.
+            connection.begin(domain, flags::LIVE | flags::UNSAFE)
+        });
+        let refusal = match begun {
+            Ok(_) => None,
+            Err(error @ Error::Refused { .. }) => Some(format!("it cannot be migrated; {error}")),
+            Err(_) => return last?.refusal.clone(),
+        };
+        let answer = Answer { xml, refusal: refusal.clone(), at: Instant::now() };
+        self.answers.insert(domain.uuid, answer);
+        refusal
+    }
+
+    /// What keeps the engine from moving a domain, if that can be told.
+    fn judge(
+        &mut self,
+        domain: &Domain,
+        xml: String,
+        activity: &Activity,
+    ) -> Result<Option<String>, Box<dyn std::error::Error>> {
+        let qemu = find_qemu(domain)?.ok_or(format!("{STATUS_DIR} does not lead to its QEMU"))?;
+        let (process, texts) = (qemu.identity()?, (xml, self.connection.definition(domain)?));
+        let last = self.verdicts.get(&domain.uuid).filter(|last| last.process == process);
+        let uses_kvm = DomainXml::parse(&texts.0)?.uses_kvm();
+        let is_unchanged = last.is_some_and(|last| last.texts == texts);
+        let has_passed = is_unchanged && last.is_some_and(|last| last.refusal.is_none());
+        let is_current = |last: &&Verdict| {
+            is_unchanged && last.at.elapsed() < VERDICT_LIFETIME || has_passed && !uses_kvm
+        };
+        if let Some(last) = last.filter(is_current) {
+            return Ok(last.refusal.clone());
+        }
+        let inspect = || {
+            // libvirt keeps the monitor of a domain that is starting or arriving to itself.
+            if matches!(activity, Activity::Starting | Activity::Incoming) {
+                return Err("it has not started yet".into());
+            }
+            let mut connection = self.libvirt.connect()?;
+            connection.set_timeout(Some(MONITOR_TIMEOUT))?;
+            Ok(match has_passed {
+                true => nesting::refusal(&mut connection, domain)?,
+                false => self.libvirt.refusal(&mut connection, domain, &qemu)?,
+            })
+        };
+        // A move asks again when it begins, so an old verdict does no harm.
+        let refusal = match inspect() {
+            Ok(refusal) => refusal,
+            Err(error) => return last.map(|last| last.refusal.clone()).ok_or(error),
+        };
+        let verdict = Verdict { process, texts, refusal: refusal.clone(), at: Instant::now() };
+        self.verdicts.insert(domain.uuid, verdict);
+        Ok(refusal)
+    }
+}
+
+impl Libvirt {
+    /// What keeps the engine from moving a domain away, if anything does.
+    pub(crate) fn refusal(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        qemu: &Process,
+    ) -> Result<Option<String>, Error> {
+        let (live, defined) =
+            (connection.xml(domain, XmlView::Live)?, connection.definition(domain)?);
+        let live = DomainXml::parse(&live)?;
+        let defined = defined.as_deref().map(DomainXml::parse).transpose()?;
+        let files = [live.files(), defined.iter().flat_map(DomainXml::files).collect()];
+        let checked = (self.check_injection())
+            .and_then(|()| self.policy().vet(&live))
+            .and_then(|()| {
+                let vetted = defined.iter().try_for_each(|xml| self.policy().vet(xml));
+                vetted.map_err(|reason| format!("in its definition, {reason}"))
+            })
+            .and_then(|()| check_no_vhost_net(qemu))
+            .and_then(|()| check_files(&self.directories, domain, files));
+        if let Err(refusal) = checked {
+            return Ok(Some(refusal));
+        }
+        let version = connection.qmp(domain, "query-version", json!({}))?;
+        let version = ["major", "minor"].map(|it| version["qemu"][it].as_u64().unwrap_or(0));
+        if let Err(refusal) = check_qemu_version(version.into()) {
+            return Ok(Some(refusal));
+        }
+        if live.uses_kvm()
+            && let Some(refusal) = nesting::refusal(connection, domain)?
+        {
+            return Ok(Some(refusal));
+        }
+        let Layout { regions, small_blocks, .. } = match Layout::query(connection, domain) {
+            Err(Error::Monitor(refusal)) => return Ok(Some(refusal)),
+            layout => layout?,
+        };
+        // With its RAM in shared files, a destination would have a block for each cell.
+        if live.has_numa_cells() && regions.iter().any(|region| region.name == "pc.ram") {
+            return Ok(Some(
+                "its old machine type keeps all NUMA cells in one block of RAM".into(),
+            ));
+        }
+        if let Err(refusal) = check_small(&small_blocks) {
+            return Ok(Some(refusal));
+        }
+        Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
+    }
+}
+
+/// Whether the status shows a migration, a save, a backup or the like.
+fn has_long_job(status: &str) -> bool {
+    status.contains(" async='") && !status.contains(" async='none'")
+}
+
+/// Neither its state nor its job's statistics say which way a domain is migrating.
+fn is_incoming(domain: &Domain) -> bool {
+    read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
+}

@@ -1,0 +1,73 @@
+//! What keeps a domain from moving at all, or by libvirt's own migration. None of it asks QEMU.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
+
+use crate::workarounds::interrupts;
+use crate::{Libvirt, check_no_mapped_file, read_status};
+
+/// Why neither the engine nor libvirt's own migration may move the domain, if so.
+pub fn of_domain(
+    connection: &mut Connection,
+    domain: &Domain,
+    xml: &str,
+) -> Result<Option<String>, Error> {
+    if let Some(reason) = interrupts::why_not(domain, xml) {
+        return Ok(Some(reason));
+    }
+    if let Err(reason) = check_no_mapped_file(&DomainXml::parse(xml)?) {
+        return Ok(Some(reason));
+    }
+    if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
+        let why = "libvirt migrates no domain that has a block job; see `virsh blockjob`";
+        return Ok(Some(why.into()));
+    }
+    const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
+                             see `virsh snapshot-delete --metadata`";
+    Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
+}
+
+impl Libvirt {
+    /// Whether libvirt's own migration can be encrypted from here, unless it need not be.
+    pub fn check_fallback_tls(&self) -> Result<(), String> {
+        let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
+        let authority = certificate_directory(&settings).join("ca-cert.pem");
+        // `doctor` may be run by a user who cannot look there.
+        if self.fallback_plaintext || authority.try_exists().unwrap_or(true) {
+            return Ok(());
+        }
+        Err(format!(
+            "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
+             host, or set `fallback_plaintext = true` to send the guest's memory in the clear",
+            authority.display()
+        ))
+    }
+}
+
+/// Where libvirt looks for a migration's certificates, by its `qemu.conf`.
+fn certificate_directory(settings: &str) -> PathBuf {
+    let find = |key: &str| {
+        settings.lines().find_map(|line| {
+            let value = line.trim_start().strip_prefix(key)?.trim_start().strip_prefix('=')?;
+            value.split(['"', '\'']).nth(1).map(Path::new)
+        })
+    };
+    let own = || Some(Path::new("/etc/pki/libvirt-migrate")).filter(|it| it.exists());
+    let found =
+        find("migrate_tls_x509_cert_dir").or_else(own).or(find("default_tls_x509_cert_dir"));
+    found.unwrap_or(Path::new("/etc/pki/qemu")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_migrations_own_certificates_come_first() {
+        let settings = "#migrate_tls_x509_cert_dir = \"/no\"\ndefault_tls_x509_cert_dir = \"/all\"\n\
+                        migrate_tls_x509_cert_dir='/own' # ours";
+        assert_eq!(certificate_directory(settings), Path::new("/own"));
+    }
+}
