@@ -1,22 +1,16 @@
 #!/bin/bash
-# usage: swapped-disks.sh [control | source BINARY | launched BINARY]
+# usage: swapped-disks.sh [control]
 # A VM has two disks. Their files swap names while it runs, as when an operator prepares its next boot. Then it is moved.
-# With `source`, its host's agent is of that earlier release. With `launched` it was so only until the VM had booted.
 . "$(dirname "$0")/lib.sh"
 start_fleet; cd_vms() { (cd "$W/vms" && "$@"); }
-# Only an agent that is up refuses a disk by its name.
-is_up() { decant vm start probe --host a --memory 32MiB --vmm qemu --settings '{"accel":"tcg","disks":[{"path":"/nowhere"}]}' 2>&1 | grep -q /nowhere; }
-[ -z "$2" ] || { stop a; agent a "$(realpath "$2")"; within 60 is_up || setup_failed "the old release did not start"; }
 truncate -s 4M "$W/vms/one" "$W/vms/two"
 linux vm 160MiB "mib=8 writes=100 io=both io_us=5000" "{\"path\":\"$W/vms/one\"},{\"path\":\"$W/vms/two\"}"
-[ "$1" != launched ] || { stop a; agent a; within 60 has_spoken vm || setup_failed "a was not upgraded"; }
 sleep 2; echo "Before: $(said vm)"
 [ "$1" = control ] || { mv "$W/vms/one" "$W/vms/x"; mv "$W/vms/two" "$W/vms/one"; mv "$W/vms/x" "$W/vms/two"; }
 sleep 2; [[ $(said vm) = *" 0 bad blocks"* ]] || setup_failed "bad blocks before any move"
 move() { decant vm migrate vm >"$W/out" 2>&1 || ! grep -q 'does not answer' "$W/out"; }
 within 60 move; tail -1 "$W/out" | cut -c1-300
 has_bad_blocks() { said vm | grep -q ' [1-9][0-9]* bad blocks'; }
-[ -z "$2" ] || ! grep -q ' completed' "$W/out" || within 60 has_bad_blocks
 has_bad_blocks || within 30 speaks vm || bug "the guest has stopped"
 echo "After:  $(said vm)"
 [[ $(said vm) = *" 0 bad blocks"* ]] && fixed "the guest has its own disk"

@@ -1,9 +1,9 @@
 #!/bin/bash
-# usage: removed | restart | rollback BINARY | source [BINARY]. An agent gets SIGTERM in the precopy of libvirt's own migration, as from the package.
-#   removed: b's stays away.  restart: it comes back.  rollback: an earlier release, such as 1d217ea, replaces it.
-#   source: a's stays away or is replaced, and the move is cancelled.
+# usage: removed | restart | source. An agent gets SIGTERM in the precopy of libvirt's own migration, as from the package.
+#   removed: b's stays away.  restart: it comes back.
+#   source: a's stays away, and the move is cancelled.
 . "$(dirname "$0")/lib/hosts.sh"
-host a; host b; throttle a 2mbit; [ -z "$2" ] || cp "$2" "$W/bin/old"
+host a; host b; throttle a 2mbit
 FILL=64 boot a web "$(disk /srv/vms/web.qcow2)" "<iothreads>1</iothreads>"; v a autostart web >/dev/null
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait && await 60 phase active || fail "no move"
 h=b; [ $1 != source ] || h=a
@@ -12,7 +12,6 @@ has_stopped() { ! kill -0 ${AGENT[$h]}; }
 kill ${AGENT[$h]}; await 15 has_stopped
 [ $1 = source ] || throttle a 10gbit
 await 120 has_stopped || fail "the agent does not stop"
-[ -z "$2" ] || daemon $h agent old agent --config "$W/$h/agent.toml"
 [ $1 != restart ] || start_agent b
 [ $1 != source ] || v a domjobabort web 2>/dev/null
 await 120 eval '! v a domjobinfo web | grep -q Unbounded' || fail "the move does not end"

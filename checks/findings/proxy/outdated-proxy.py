@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """The proxy outlives an upgrade. The doctor must say so, and the agent must leave no move to libvirt by way of a proxy that asks for no proof.
 
-It needs no earlier release: it sends the order of 1d217ea's proxy by itself. proxy-left-running.py runs that proxy."""
+It needs no earlier release: it sends the order of 1d217ea's proxy by itself."""
 from rig import *
 
 def test():
