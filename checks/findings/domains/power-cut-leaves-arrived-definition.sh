@@ -8,7 +8,7 @@ FALLBACK_URI='qemu+tcp://{host}:16510/system'
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 hold 306 "$W/struck" & relay=$!
-boot a web "" "$([ $ENGINE = engine ] || echo '<iothreads>1</iothreads>')"
+boot a web "" "$([ $ENGINE = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
 echo "28: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never --postcopy-timeout 5s || fail "the order"

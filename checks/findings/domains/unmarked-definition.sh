@@ -14,7 +14,7 @@ nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 127.0.0.1:16511 127.0.0.1:165
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16511 hold $FINISH "$W/struck" & relay=$!
 is_listening() { [ -S "$W/relay.sock" ] && [ "$(nsenter -t "${INIT[b]}" -n ss -Hltn | grep -c ':1651[01] ')" = 2 ]; }
 await 60 is_listening || fail "the relays"
-boot a web "" "$([ "$1" != agent-down ] || echo '<iothreads>1</iothreads>')"
+boot a web "" "$([ "$1" != agent-down ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
 case $1 in
 no-xattrs) echo "$RESUME: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}; touch $W/struck" >"$W/steps" ;;

@@ -2,7 +2,7 @@
 # b's agent dies in the precopy of libvirt's own migration, and there is no controller to cancel that. The guest must run somewhere.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
-FILL=32 boot a web "" "<iothreads>1</iothreads>"; throttle a 1mbit
+FILL=32 boot a web "" "$BY_LIBVIRT"; throttle a 1mbit
 fleet a b; await 60 listed web || fail "it is not listed"
 decant vm migrate web --to b --postcopy never --no-wait >/dev/null 2>&1 && await 60 phase active && await 60 qemu_pid b web || fail "no move"
 is_copying() { v a domjobinfo web | grep -q 'Data processed: *[1-9]'; }

@@ -4,7 +4,7 @@
 CASE=$1
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = \"$W/relay.sock\"" host a; host b
-[ $CASE = engine ] && call=xen-save-devices-state || { call="blockdev-add decant-bar-2"; more="<iothreads>1</iothreads>"; }
+[ $CASE = engine ] && call=xen-save-devices-state || { call="blockdev-add decant-bar-2"; more="$BY_LIBVIRT"; }
 LINK=$W/a/etc/libvirt/qemu/autostart/web.xml.once
 [ $CASE = engine ] && fault="kill -9 \$(cat $W/b/run/libvirt/qemu/web.pid)" || fault="kill -9 ${LIBVIRTD[b]}"
 echo "$call: [ ! -L $LINK ] || touch $W/linked; $fault" >"$W/steps"

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" & RELAY=$!
-FILL=100 boot a web "" "<iothreads>1</iothreads>"
+FILL=100 boot a web "" "$BY_LIBVIRT"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
 await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
 [ "$1" != frozen ] || { await 60 grep -qF "Destination(Receiving)" "$W/b-agent.log" && kill -STOP $RELAY; } || fail "b's agent has not seen it"

@@ -3,7 +3,7 @@
 # With `engine` the domain moves by the engine, as a control.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
-[ "$1" = engine ] || more="<iothreads>1</iothreads>"
+[ "$1" = engine ] || more="$BY_LIBVIRT"
 FILL=32 boot a web "" "$more"; throttle a 20mbit
 fleet a b; await 20 listed web || fail "it is not listed"
 decant vm migrate web --to b --postcopy never --no-wait >/dev/null 2>&1 && await 30 phase active || fail "no move"

@@ -5,7 +5,7 @@
 host a; TABLE="socket = '$W/relay.sock'" host b
 echo query-named-block-nodes blockdev-set-active >"$W/refused"
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" spoil "$W/refused" &
-boot a web "$(disk /srv/vms/web.qcow2)" "<iothreads>1</iothreads>"
+boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait || fail "the order"
 await 120 grep -q 'Source(Left)' "$W/a-agent.log" || fail "the guest did not leave"
 is_told() { runs b web || decant --json migration list | grep -q 'resume_error.*QEMU says'; }

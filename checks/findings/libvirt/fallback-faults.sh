@@ -37,7 +37,7 @@ agents-die | edit | unseen-confirm) FILL=100 slowly='--bandwidth 8mbit' ;&
 esac
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "${fault[@]}" & relay=$!
 HOST=b disk /var/lib/libvirt/images/web.qcow2 >/dev/null; devices=$(disk /var/lib/libvirt/images/web.qcow2)
-boot a web "$devices" "<iothreads>1</iothreads>"
+boot a web "$devices" "$BY_LIBVIRT"
 v a autostart web >/dev/null && v a checkpoint-create-as web one >/dev/null || fail "autostart and the checkpoint"
 fleet a b; await 60 listed web || fail "web is not listed"
 [ "$CASE" != after-confirm ] || touch "$W/armed"
@@ -63,7 +63,7 @@ agents-die)
     copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000
     await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" || fail "libvirt did not finish"; start_agent a; start_agent b ;;
 edit)
-    xml web "$devices" "<iothreads>1</iothreads><title>edited</title>" >"$W/edited.xml"
+    xml web "$devices" "${BY_LIBVIRT}<title>edited</title>" >"$W/edited.xml"
     copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
     home=a ;;
 deleted-shown)

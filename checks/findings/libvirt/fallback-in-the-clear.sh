@@ -5,7 +5,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 [ -z "$1" ] || rm -r "$W"/[ab]/etc/pki/qemu
-boot a web "" "<iothreads>1</iothreads>"; fleet a b; await 60 listed web || fail "web is not listed"
+boot a web "" "$BY_LIBVIRT"; fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$1" = no-certificates ]; then
     decant host drain a --dry-run 2>&1 | grep -q fallback_plaintext || bug "the dry run does not ask for certificates"
     decant vm migrate web --to b && bug "it has moved with no certificates"

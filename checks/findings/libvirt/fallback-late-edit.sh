@@ -6,7 +6,7 @@ FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 delay 306 "$W/struck" &
-boot a web "" "<iothreads>1</iothreads>"; xml web "" "<iothreads>1</iothreads><title>edited</title>" >"$W/edited.xml"
+boot a web "" "$BY_LIBVIRT"; xml web "" "${BY_LIBVIRT}<title>edited</title>" >"$W/edited.xml"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait || fail "the order"
 await 120 test -e "$W/struck" || fail "Finish was not reached"
 if [ "$1" = power-cut ]; then

@@ -6,7 +6,7 @@ FALLBACK_URI='qemu+tcp://{host}:16510/system'
 host a; host b
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 late 306 "$W/struck" &
 device=$(disk /srv/vms/web.qcow2); on a qemu-img amend -o lazy_refcounts=on /srv/vms/web.qcow2 || fail qemu-img
-FILL=40 boot a web "$device" "<iothreads>1</iothreads>"
+FILL=40 boot a web "$device" "$BY_LIBVIRT"
 v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
 fleet a b; await 60 listed web || fail "web is not listed"
 decant vm migrate web --to b --no-wait --bandwidth 8mbit || bug "it is refused, though locks guard its disk"

@@ -6,7 +6,7 @@ CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 host a; host b
 nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 hold 306 "$W/struck" &
 [ "$CASE" = finish ] || FILL=100 slowly='--bandwidth 8mbit'
-boot a web "" "<iothreads>1</iothreads>"; v a autostart web >/dev/null
+boot a web "" "$BY_LIBVIRT"; v a autostart web >/dev/null
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait $slowly || fail "the order"
 if [ "$CASE" = finish ]; then await 120 runs b web; else await 120 phase active; fi || fail "the move did not get there"
 power_off a; power_on a; start_agent a

@@ -28,7 +28,7 @@ for h in a b; do
         block_device $h /var/lun "$image"; source="type='block'><source dev='/var/lun'/>"
     fi
 done
-FILL=40 boot a web "<disk $source<driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>" "<iothreads>1</iothreads>"
+FILL=40 boot a web "<disk $source<driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>" "$BY_LIBVIRT"
 guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
 [ "$KIND" = file ] || v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
 guest a 'write 8M 64k'

@@ -2,7 +2,7 @@
 # libvirt's own migration must not slow a guest beyond --max-throttle. With `control` that is 0%.
 . "$(dirname "$0")/lib/hosts.sh"
 gcc -m32 -O1 -ffreestanding -fno-pic -fno-stack-protector -nostdlib -static -Wl,-N,-Ttext=0x100000,--build-id=none -o "$W/shared/guest" "$LIB/counter.c" 2>"$W/gcc.log" || fail gcc
-host a; host b; boot a web "<panic model='isa'/>"; limit=25; [ "$1" != control ] || limit=0
+host a; host b; boot a web "" "$BY_LIBVIRT"; limit=25; [ "$1" != control ] || limit=0
 fleet a b; await 60 listed web || fail "not listed"; throttle a 100mbit
 decant vm migrate web --to b --postcopy never --max-throttle $limit% --timeout 25s
 peak=$(decant migration show web --json | grep -Eo '"peak_throttle_percent": *[0-9]+' | tr -dc 0-9); v a domjobinfo web | grep -i throttle

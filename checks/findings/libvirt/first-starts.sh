@@ -8,7 +8,7 @@ afresh() { end "${LIBVIRTD[$1]}"; LD_PRELOAD=$W/type-lock.so start_libvirtd "$1"
 QEMU_CONF="lock_manager = 'lockd'"; host a; TABLE="socket = \"$W/relay.sock\"" host b
 # b's agent gets no answer as it subscribes to events, and so lists no domain for 40 s.
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" hold 316 "$W/held" &
-[ "$1" = engine ] || more="<iothreads>1</iothreads>"
+[ "$1" = engine ] || more="$BY_LIBVIRT"
 boot a web "$(disk /srv/vms/web.qcow2)" "$more"; define a new; afresh a; afresh b
 [ "$1" != no-agent ] || { v a start new && fine "the child takes no such lock"; bug "a start that comes before the agent can hang libvirtd"; }
 ! v a start new 2>/dev/null || fail "this libvirt's child takes no such lock"

@@ -23,7 +23,7 @@ host b
 [ "$1" != hook ] || on b mount -nt overlay -o "index=off,lowerdir=$W/empty,upperdir=$W/shared,workdir=$W/work" server /var/fast || fail mount
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
 boot a web "$(disk /srv/vms/web.qcow2)<disk type='file' device='cdrom'><source file='/srv/vms/cd.iso'/><target dev='sda' bus='sata'/></disk>" \
-    "$([ "$2" = engine ] || echo '<iothreads>1</iothreads>')"
+    "$([ "$2" = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
 decant vm migrate web --to b --no-wait || fail "the order"
 is_held() { decant --json migration list | grep '"resume_error": *"'; }

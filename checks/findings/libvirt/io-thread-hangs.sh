@@ -21,7 +21,7 @@ END
 [ "$1" != proxy ] || TABLE="proxy_socket = '/run/decant-proxy.sock'"; host a; host b
 on a qemu-img create -q -f raw /srv/vms/web.raw 16M
 FILL='0 I' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' cache='none' iothread='1'/><source file='/srv/vms/web.raw'/>
-    <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>" "<iothreads>1</iothreads>
+    <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>" "<iothreads>1</iothreads>$BY_LIBVIRT
     <commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><env name='LD_PRELOAD' value='/srv/vms/slow.so'/></commandline>" |
     sed "s/<domain type='qemu'/<domain type='$([ "$1" = kvm ] && echo kvm || echo qemu)'/" >"$W/web.xml"
 v a define "$W/web.xml" >/dev/null && v a start web >/dev/null && await 120 advances a web || fail "the guest does not read its disk"

@@ -24,7 +24,7 @@ touch "$W"/{a,b}.steps
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & done
 HOST=b disk $other >/dev/null; chown 64055 "$W/b$other"
 disk=$(disk $file); [ "$1" != prepare ] || disk=${disk/<target/<readonly/><target}
-boot a web "$disk" "$([[ $1 != fallback && $1 != restarted && $1 != hook && $1 != proxy ]] || echo '<iothreads>1</iothreads>')"
+boot a web "$disk" "$([[ $1 != fallback && $1 != restarted && $1 != hook && $1 != proxy ]] || echo "$BY_LIBVIRT")"
 [ "$1" = proxy ] || { fleet a b; await 60 listed web; } || fail "web is not listed"
 # 34 pauses, 28 resumes, 302 is Begin, 305 Perform, 306 Finish, and 212 asks for the state.
 case $1 in

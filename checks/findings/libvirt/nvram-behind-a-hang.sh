@@ -5,7 +5,7 @@
 [ "$1" != proxy ] || TABLE=$PROXY; host a; host b; dir=/var/lib/libvirt/qemu/nvram; vars=$dir/web_VARS.fd
 cc -O2 -w -pthread "$LIB/../../host/src/storage.c" -o "$W/storage" || fail "cc"
 truncate -s 16M "$W/image"; mkdir "$W/b/var/far"; on b "$W/storage" "$W/image" /var/far || fail "this needs FUSE"
-uefi() { xml "$2" "<panic model='isa'/>" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$3</nvram>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
+uefi() { xml "$2" "" "$BY_LIBVIRT" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$3</nvram>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
 uefi a old $vars; v a start old >/dev/null || fail "start"
 ln -s $dir "$W/b/var/nvram"; uefi b web /var/nvram/web_VARS.fd; v b start web >/dev/null && v b destroy web >/dev/null || fail "start"
 # libvirt lists domains in no fixed order, and one of these must come before web.

@@ -11,9 +11,9 @@ if [ "$1" = proxy ]; then
     printf '%s\n' '#!/bin/sh' "[ \$1.\$2 != one.migrate ] || { touch $W/held; while [ -e $W/held ]; do sleep 0.1; done; }" >"$hook"
 fi
 host a; host b; host c; vars=/var/lib/libvirt/qemu/nvram/web_VARS.fd
-extra="<panic model='isa'/>"; [ "$1" != engine ] || extra=
+extra=$BY_LIBVIRT; [ "$1" != engine ] || extra=
 uefi() {
-    UUID=$(echo "$2" | md5sum | cut -c-32) xml web "$extra" |
+    UUID=$(echo "$2" | md5sum | cut -c-32) xml web "" "$extra" |
         sed "s|web.console|$2.console|; s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/>|" >"$W/domain.xml"
     { v "$1" define "$W/domain.xml" && v "$1" domrename web "$2" && v "$1" start "$2"; } >/dev/null || fail "start $2"
 }

@@ -6,8 +6,8 @@
 # and with `elsewhere` nothing is in the way, so that it must move.
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$1" != proxy ] || TABLE=$PROXY; host a; host b; dir=/var/lib/libvirt/qemu/nvram; vars=$dir/web_VARS.fd; path=$vars
-extra="<panic model='isa'/>"; [ "$2" != engine ] || extra=; p2p=--p2p; [ "$2" != direct ] || p2p=; [ "$2" != elsewhere ] || path=$dir/old.fd
-uefi() { xml "$2" "$extra" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$3</nvram>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
+extra=$BY_LIBVIRT; [ "$2" != engine ] || extra=; p2p=--p2p; [ "$2" != direct ] || p2p=; [ "$2" != elsewhere ] || path=$dir/old.fd
+uefi() { xml "$2" "" "$extra" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$3</nvram>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
 [ "$2" != engine ] || [ "$1" != link ] || { ln -s . "$W/b$dir/link"; theirs=$dir/link/web_VARS.fd; }
 [ -n "$theirs" ] || [[ " $* " != *" link "* ]] || { ln -s $dir "$W/a/var/nvram"; ln -s $dir "$W/b/var/nvram"; path=/var/nvram/web_VARS.fd; }
 uefi a old $path; v a start old >/dev/null || fail "start"

@@ -4,9 +4,9 @@
 # With `proxy`, virsh orders the move through that.
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$1" != proxy ] || TABLE=$PROXY; host a; host b; vars=/var/lib/libvirt/qemu/nvram/web_VARS.fd; first=web; [ "$1" != control ] || first=other
-uefi() { xml "$2" "$EXTRA" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
+uefi() { xml "$2" "" "$EXTRA" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/>|" >"$W/domain.xml"; v "$1" define "$W/domain.xml" >/dev/null || fail "define"; }
 # The engine would refuse the move, so the domain has a device that leaves it to libvirt.
-EXTRA="<panic model='isa'/>" UUID=$(printf %032d 1) uefi a $first; v a domrename $first old >/dev/null; v a start old >/dev/null || fail "start"
+EXTRA=$BY_LIBVIRT UUID=$(printf %032d 1) uefi a $first; v a domrename $first old >/dev/null; v a start old >/dev/null || fail "start"
 uefi b web; v b start web >/dev/null && v b destroy web >/dev/null || fail "start"
 echo "web's keys" | dd of="$W/b$vars" bs=1k seek=200 conv=notrunc status=none; before=$(md5sum <"$W/b$vars")
 if [ "$1" = proxy ]; then

@@ -8,7 +8,7 @@ file=/srv/vms/new/web.qcow2; mkdir -m 777 "$W"/{shared/new,own}; on b mount -n -
 HOST=b disk $file >/dev/null; chown 64055 "$W/own/web.qcow2"; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
 [ "$1" != slow ] || { FILL=64; slowly=(--bandwidth 8mbit); }
-boot a web "$(disk /srv/vms/web.qcow2)" '<iothreads>1</iothreads>'
+boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"
 fleet a b; await 60 listed web || fail "web is not listed"
 pivot="nsenter -t ${INIT[a]} -m -n -u virsh -q blockcopy web vda $file --transient-job --wait --pivot >/dev/null && touch $W/changed"
 # 305 is Perform, and 298 asks for the job.

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 if [ "$1" = block-job ]; then
-    boot a web "$(disk /srv/vms/web.qcow2)" "<iothreads>1</iothreads>"
+    boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"
     v a blockcopy web vda /srv/vms/copy.qcow2 --transient-job --wait >/dev/null || fail "the block job"
 elif [ "$1" = device ]; then
     boot a web "<shmem name='$(basename "$W")'><model type='ivshmem-plain'/><size unit='M'>4</size></shmem>"; rm "/dev/shm/$(basename "$W")"

@@ -6,7 +6,7 @@
 TABLE=$PROXY; host a; host b; old=/var/lib/libvirt/qemu/nvram/web_VARS.fd; new=/var/lib/libvirt/qemu/nvram/new_VARS.fd
 [ "$1" != unnamed ] || { new=$old; old=${old/web/own}; own=$old; }
 [ "$1" != lookalike ] || { new=$old; old=${old/.fd/.bin}; own=$old; set -- unnamed; }
-xml web "<panic model='isa'/>" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$own</nvram>|" >"$W/domain.xml"
+xml web "" "$BY_LIBVIRT" | sed "s|<kernel>.*</cmdline>|<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$own</nvram>|" >"$W/domain.xml"
 v a define "$W/domain.xml" >/dev/null && v a start web >/dev/null && v a destroy web >/dev/null || fail "start"
 echo "web's keys" | dd of="$W/a$old" bs=1k seek=200 conv=notrunc status=none; v a start web >/dev/null || fail "start"
 v a dumpxml --migratable web | sed "s,$old,$([ -n "$own" ] || echo $new)," >"$W/there.xml"

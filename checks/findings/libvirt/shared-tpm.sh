@@ -50,7 +50,7 @@ if [ "$2" = killed ]; then
     for h in a b; do on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount; done
     disk="<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 fi
-FILL=100 boot a web "$disk" "<iothreads>1</iothreads>"; v a undefine web >/dev/null || fail undefine
+FILL=100 boot a web "$disk" "<iothreads>1</iothreads>$BY_LIBVIRT"; v a undefine web >/dev/null || fail undefine
 fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$2" = cut-short ]; then
     echo "${AGENT[b]}" >"$W/agent"; touch "$W/armed"; relay pass

@@ -4,7 +4,7 @@
 #   source: a's stays away, and the move is cancelled.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; throttle a 2mbit
-FILL=64 boot a web "$(disk /srv/vms/web.qcow2)" "<iothreads>1</iothreads>"; v a autostart web >/dev/null
+FILL=64 boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"; v a autostart web >/dev/null
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait && await 60 phase active || fail "no move"
 h=b; [ $1 != source ] || h=a
 has_stopped() { ! kill -0 ${AGENT[$h]}; }

@@ -6,7 +6,7 @@
 host a; cc -O2 -w -pthread "$LIB/../../host/src/storage.c" -o "$W/storage" || fail "cc"
 truncate -s 16M "$W/image"; chmod 666 "$W/image"; mkdir "$W/shared/far"; on a "$W/storage" "$W/image" /srv/vms/far || fail "this needs FUSE"
 boot a stuck "<disk type='file'><driver type='raw'/><source file='/srv/vms/far/disk'/><target dev='vda' bus='virtio'/><readonly/></disk>" \
-    "$([ "$1" != fallback ] || echo '<iothreads>1</iothreads>')"
+    "$([ "$1" != fallback ] || echo "$BY_LIBVIRT")"
 # Until the kernel has nothing of it cached.
 [ "$1" = control ] || touch "$W/image.hang-all"; sleep 5
 fleet a; await 100 listed stuck || fail "not listed"

@@ -203,6 +203,9 @@ impl Policy<'_> {
     /// Says what keeps decant's engine from moving the domain, if anything does. It goes by the
     /// text of each path, and opens no file.
     pub fn vet(&self, xml: &DomainXml<'_>) -> Result<(), String> {
+        if xml.is_pinned_to_libvirt() {
+            return Err("its metadata asks for libvirt's own migration".into());
+        }
         vet_element(xml.root(), "")?;
         xml.all("devices/disk").try_for_each(vet_chain)?;
         for emulator in xml.all("devices/emulator").map(text_of) {

@@ -86,6 +86,12 @@ impl<'a> DomainXml<'a> {
             .find_map(|namespace| Some(CLOUDS.iter().find(|(site, _)| namespace.contains(site))?.1))
     }
 
+    /// Whether its `<metadata>` has the operator's word that QEMU's own stream is to carry it.
+    pub fn is_pinned_to_libvirt(&self) -> bool {
+        let mut marks = self.all("metadata").flat_map(|metadata| metadata.children());
+        marks.any(|it| it.has_tag_name(("urn:decant:engine", "engine")) && text_of(it) == "libvirt")
+    }
+
     /// The target (`vda`) and the file of each disk that is a file, and that the guest may write.
     pub fn writable_files(&self) -> impl Iterator<Item = (&str, &Path)> {
         let writable = self.all("devices/disk").filter(|disk| child(*disk, "readonly").is_none());

@@ -45,6 +45,20 @@ fn a_clouds_mark_is_told_from_other_metadata() {
 }
 
 #[test]
+fn only_decants_own_mark_pins_a_domain_to_libvirts_migration() {
+    for (namespace, word, is_pinned) in [
+        ("urn:decant:engine", "libvirt", true),
+        ("urn:decant:engine", "decant", false),
+        ("urn:other", "libvirt", false),
+    ] {
+        let mark =
+            format!("<metadata><x:engine xmlns:x='{namespace}'>{word}</x:engine></metadata>");
+        let xml = edited("<vcpu ", &format!("{mark}<vcpu "));
+        assert_eq!(DomainXml::parse(&xml).unwrap().is_pinned_to_libvirt(), is_pinned);
+    }
+}
+
+#[test]
 fn only_the_balloon_may_differ_in_the_same_machine() {
     let is_same = |other: &str| {
         DomainXml::parse(WEB).unwrap().is_same_machine(&DomainXml::parse(other).unwrap())
