@@ -11,8 +11,14 @@ AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
 CORPUS_CACHE := /var/cache/decant-lab/corpus-1
 CORPUS := $(notdir $(wildcard guests/corpus/recipes/*))
 
+CORES := $(shell nproc)
+
+# Test tools that the machine lacks are installed here, and `cargo clean` removes them.
+TOOLS := $(CURDIR)/target/tools
+NEXTEST_VERSION := 0.9.143
 DENY_VERSION := 0.22.3
-DENY_ROOT := target/cargo-deny-$(DENY_VERSION)
+DENY_ROOT := $(TOOLS)/cargo-deny-$(DENY_VERSION)
+PYTHON_LINTERS := mypy==2.4.1 ruff==0.17.5
 
 define LINT
 cargo fmt --all --check
@@ -20,7 +26,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test cargo-test findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint deny packages test-packages rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint lint-scripts deny packages test-packages test-tools rust
 
 build: rust
 	cargo build --release --locked
@@ -57,22 +63,33 @@ check:
 	cargo test --workspace --locked --quiet --lib --bins \
 		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
-# The lab's tests start the `decant` that the first line builds.
-test: test-packages lint deny sabotage
-	cargo build --workspace --locked
-	@scripts/run-stages '$(MAKE) cargo-test' \
-		'$(MAKE) try-qemu DEBIAN=trixie-backports TESTS=tracking::' \
-		'$(MAKE) findings FINDINGS=--marked'
-	@test -e /dev/kvm || echo 'NOT TESTED: this machine has no KVM, so no KVM guest was moved.'
+# Everything. For chosen tests, see scripts/test. To leave part of the machine free: make test CORES=8
+test: test-packages test-tools
+	$(MAKE) -j $(CORES) test-programs sabotage released test-guests
+	@scripts/test --cores $(CORES) --beside '$(MAKE) -k lint doc-tests test-package' --beside '$(MAKE) -k lint-scripts deny'
 
-cargo-test:
-	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+# The one build that all tests and scripts use. With `+`, cargo shares make's jobs.
+test-programs:
+	+cargo build --workspace --locked --bins --tests
+
+test-guests:
+	$(MAKE) -C guests all nested
+
+doc-tests:
+	cargo test --workspace --locked --doc
+
+test-package:
+	packaging/build target/debug/decant
+
+# The last release, from git's history, for the test that upgrades from it.
+released:
+	+scripts/build-released
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
-findings: package test-packages
-	@scripts/install-packages debootstrap git jq nodejs procps python3 systemd-container
-	$(MAKE) -C guests all nested
-	$(SUDO) env PATH="$$PATH" checks/findings/run $(FINDINGS)
+findings: test-packages test-tools test-guests test-programs
+	@scripts/install-packages debootstrap systemd-container
+	$(MAKE) test-package
+	checks/findings/run $(FINDINGS)
 
 # Tests the QEMU of one of Debian's suites without installing it: make try-qemu DEBIAN=forky. See docs/qemu.md.
 try-qemu: rust
@@ -82,7 +99,7 @@ try-qemu: rust
 
 # The programs with deliberate bugs, which the tests expect the lab's checker to catch.
 sabotage: rust
-	cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
+	+cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
 
 # The independent check of the promises: six fleets side by side on fresh seeds, then six whose pages compress. See docs/promises.md.
 soak: build
@@ -132,6 +149,9 @@ openapi: rust
 lint: rust
 	$(LINT)
 
+lint-scripts: test-tools
+	PATH="$(TOOLS)/python/bin:$$PATH" scripts/lint-scripts
+
 # The dependencies' licences, duplicates and sources. An unoptimised cargo-deny builds sooner, and is quick enough.
 deny: rust
 	test -x $(DENY_ROOT)/bin/cargo-deny || cargo install --locked --debug --root $(DENY_ROOT) cargo-deny@$(DENY_VERSION)
@@ -145,11 +165,19 @@ corpus-packages: packages
 	@$(SUDO) scripts/install-qemu
 
 test-packages: corpus-packages
-	@scripts/install-packages chromium chromium-driver kmod libnss3-tools openssl
+	@scripts/install-packages chromium chromium-driver git jq kmod libnss3-tools nodejs openssl procps
 	@$(SUDO) scripts/install-servers
 	@$(SUDO) scripts/install-qemu
 	@$(SUDO) scripts/unpack-debian trixie
 	@$(SUDO) scripts/unpack-debian trixie-backports
+
+# cargo-nextest checks .config/nextest.toml's least version. An unoptimised one builds sooner, and is quick enough.
+test-tools: rust
+	@scripts/install-packages git python3 python3-venv shellcheck
+	@PATH="$(TOOLS)/bin:$$PATH" cargo nextest show-config version >/dev/null 2>&1 || \
+		cargo install --locked --debug --root $(TOOLS) cargo-nextest@$(NEXTEST_VERSION)
+	@test -x $(TOOLS)/python/bin/pip || python3 -m venv $(TOOLS)/python
+	@$(TOOLS)/python/bin/pip install --quiet --disable-pip-version-check $(PYTHON_LINTERS)
 
 rust: packages
 	@scripts/install-rust

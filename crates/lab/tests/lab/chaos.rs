@@ -2,11 +2,10 @@
 
 use decant_lab::chaos::Summary;
 
-use crate::support::{Cores, lab, text};
+use crate::support::{lab, text};
 
 #[test]
 fn fifty_runs_keep_every_promise() {
-    let _cores = Cores::take(16);
     let output = lab(&["chaos", "--seed", "1", "--runs", "50", "--json"]).output().unwrap();
     assert!(output.status.success(), "{}", text(&output));
     let summary: Summary = serde_json::from_slice(&output.stdout).unwrap();

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use crate::support::{BUSY, Cores, LAB, eventually, lab, text, two_hosts};
+use crate::support::{BUSY, LAB, eventually, lab, text, two_hosts};
 
 fn file(contents: &str) -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();
@@ -22,7 +22,6 @@ fn file(contents: &str) -> NamedTempFile {
 struct Up {
     lab: Child,
     variables: BTreeMap<String, String>,
-    _cores: Cores,
 }
 
 impl Up {
@@ -31,7 +30,7 @@ impl Up {
     }
 
     fn with(fleet: &str) -> Self {
-        let (file, _cores) = (file(fleet), Cores::take(1));
+        let file = file(fleet);
         let mut lab = lab(&["up"])
             .arg(file.path())
             .stdout(Stdio::piped())
@@ -43,7 +42,7 @@ impl Up {
             let (name, value) = line.strip_prefix("export ").unwrap().split_once('=').unwrap();
             (name.into(), value.into())
         });
-        Self { variables: exports.collect(), lab, _cores }
+        Self { variables: exports.collect(), lab }
     }
 
     fn command(&self, arguments: &str) -> Command {
@@ -195,7 +194,6 @@ fn even_sigkill_leaves_nothing() {
 }
 
 fn run(contents: &str, flags: &[&str]) -> (Option<i32>, Value, String) {
-    let _cores = Cores::take(1);
     let output =
         lab(&["run", "--json", "--cold"]).args(flags).arg(file(contents).path()).output().unwrap();
     (

@@ -7,7 +7,7 @@ use std::process::Output;
 use decant_lab::verdict::Report;
 use decant_lab::workload::Outcome;
 
-use crate::support::{Cores, LAB, lab, text, two_hosts};
+use crate::support::{LAB, lab, text, two_hosts};
 
 /// Whole pages and parts of pages are rewritten, over a link so slow that compression pays.
 fn run(directory: &Path, contents: &str, postcopy: &str) -> Output {
@@ -18,7 +18,7 @@ fn run(directory: &Path, contents: &str, postcopy: &str) -> Output {
          contents = '{contents}'
          group = [{{ rate = 300, write = 0.9, zero = 0.1 }}, {{ rate = 300, write = 1, write_bytes = 256 }}]"
     );
-    let (file, _cores) = (directory.join("fleet.toml"), Cores::take(4));
+    let file = directory.join("fleet.toml");
     fs::write(&file, two_hosts(0.2, &vm)).unwrap();
     lab(&["run", "--json", "--cold"]).arg(file).output().unwrap()
 }

@@ -13,7 +13,7 @@ use decant_lab::testbed::{Options, Testbed};
 use decant_lab::workload::Kind::{AgentCrash, Cut, LibvirtdCrash};
 
 use crate::qemu::in_sandbox;
-use crate::support::{Cores, LAB, options, sandboxed_on};
+use crate::support::{LAB, options, sandboxed};
 
 const MEMORY_MIB: u64 = 384;
 
@@ -95,7 +95,6 @@ fn known_issue_e20_a_domain_moves_to_a_newer_qemu() {
 #[test]
 #[ignore = "it takes minutes; `make libvirt-soak` runs it"]
 fn a_domain_on_hugetlbfs_moves_to_and_fro() {
-    let _cores = Cores::take(decant_nested::CPUS);
     let decant = Path::new(LAB).with_file_name("decant");
     let script = format!(
         "modprobe -a bridge veth && cd ../.. &&
@@ -164,7 +163,7 @@ fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_loca
 
 #[test]
 fn unlike_domains_are_drained_and_their_hosts_patched() {
-    sandboxed_on(10, || {
+    sandboxed(|| {
         use Kind::*;
         let kinds = [HotAdded, Memfd, Uefi, Ballooned, I440fx, IoUring, VhostUser];
         let domains: Vec<_> = Domain::series(&kinds, MEMORY_MIB, 1).take(kinds.len()).collect();

@@ -23,4 +23,3 @@ mod stores;
 mod support;
 mod swap;
 mod throttle;
-mod workloads;

@@ -8,7 +8,7 @@ use std::{fs, thread};
 use nix::sched::{CloneFlags, unshare};
 use serde_json::Value;
 
-use crate::support::{LAB, eventually, lab, sandboxed_on, text};
+use crate::support::{LAB, eventually, lab, sandboxed, text};
 
 const ACCESS: [&str; 4] = ["--controller", "127.0.0.1:7400", "--certs", "certs"];
 const CONTROLLER: &str = "listen = '127.0.0.1:7400'\ncerts = 'certs/controller'\nstore = 'store'";
@@ -42,7 +42,7 @@ fn is_rolling_out() -> bool {
 #[test]
 #[expect(clippy::zombie_processes, reason = "they end with the sandbox")]
 fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         let directory = tempfile::tempdir().unwrap();
         std::env::set_current_dir(&directory).unwrap();
         unshare(CloneFlags::CLONE_NEWNET).unwrap();

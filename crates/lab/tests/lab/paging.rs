@@ -14,7 +14,7 @@ use decant_lab::verdict::violations;
 use decant_memory::HUGE_PAGE_BYTES;
 use decant_nested::kernel::{self, Cgroup, Migrator};
 
-use crate::support::{Cores, PATIENCE, attempt_within, fleet, options, sandboxed, two_hosts};
+use crate::support::{PATIENCE, attempt_within, fleet, options, sandboxed, two_hosts};
 
 /// How hard the kernel is driven.
 struct Pressure {
@@ -88,7 +88,6 @@ fn fleet_file(scale: u32) -> String {
 }
 
 fn in_nested_machine(test: impl FnOnce()) {
-    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
     decant_nested::test(KERNEL_ARGS, || sandboxed(test));
 }
 

@@ -19,7 +19,7 @@ use decant_lab::workload::Contents;
 use decant_lab::{clock, corpus};
 
 use crate::support::{
-    BUSY, Cores, LAB, PATIENCE, eventually, fleet, lab, options, sandboxed_on, text, two_hosts,
+    BUSY, LAB, PATIENCE, eventually, fleet, lab, options, sandboxed, text, two_hosts,
 };
 
 pub const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
@@ -28,7 +28,7 @@ pub const TWO_HOSTS: &[(&str, &[&str])] = &[("a", &[]), ("b", &[])];
 const SLOW_GBIT: f64 = 0.4;
 
 pub fn in_sandbox(test: impl FnOnce(Options) -> Result<()>) {
-    sandboxed_on(4, || test(options()).unwrap());
+    sandboxed(|| test(options()).unwrap());
 }
 
 fn in_precopy(migration: &Migration) -> bool {
@@ -330,7 +330,6 @@ fn the_reading_guest_checks_pages_that_it_never_writes() {
 
 #[test]
 fn the_benchmark_moves_its_guest_with_decant_and_with_qemu_under_tls() {
-    let _cores = Cores::take(8);
     let rows = ["--only", "reading", "--mover", "decant, TLS", "--mover", "postcopy, TLS"];
     let mut bench = lab(&["bench", "--json", "--repeats", "1", "--memory-mib", "512"]);
     let output = bench.args(rows).output().unwrap();
@@ -349,7 +348,6 @@ fn the_benchmark_moves_its_guest_with_decant_and_with_qemu_under_tls() {
 /// zstd sends less than the guest holds, which random pages would not allow.
 #[test]
 fn the_benchmark_moves_real_memory_with_decant_and_with_zstd() {
-    let _cores = Cores::take(8);
     let cores = ((std::thread::available_parallelism().unwrap().get() - 1) / 2).min(4).to_string();
     let rows = ["--only", "real, 10", "--mover", "decant, TLS", "--mover", "4 channels, TLS"];
     let mut bench = lab(&["bench", "--json", "--repeats", "1", "--memory-mib", "512"]);
@@ -368,7 +366,7 @@ fn the_benchmark_moves_real_memory_with_decant_and_with_zstd() {
 
 #[test]
 fn a_preloaded_kvm_guest_keeps_its_data_and_notices_a_flipped_bit_or_a_stale_page() {
-    sandboxed_on(6, || {
+    sandboxed(|| {
         let rig = Rig::start(TWO_HOSTS, 10.0, options()).unwrap();
         if !has_kvm(&rig) {
             return;

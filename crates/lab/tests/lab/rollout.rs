@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::support::{Cores, lab, text};
+use crate::support::{lab, text};
 
 fn report(arguments: &[&str]) -> Value {
     let output = lab(arguments).arg("--json").output().unwrap();
@@ -12,7 +12,6 @@ fn report(arguments: &[&str]) -> Value {
 
 #[test]
 fn twenty_hosts_are_patched_while_the_leader_etcd_and_agents_are_killed() {
-    let _cores = Cores::take(4);
     let report = report(&["soak", "rollout", "--hosts", "20"]);
     assert_eq!(report["pages_checked"], 20 * 36 * 256, "{report}");
     assert_eq!(report["killed"].as_array().unwrap().len(), 8, "{report}");
@@ -21,7 +20,6 @@ fn twenty_hosts_are_patched_while_the_leader_etcd_and_agents_are_killed() {
 /// The hours are simulated ones, so the machine's speed does not come into it.
 #[test]
 fn the_full_size_night_fits_its_window() {
-    let _cores = Cores::take(1);
     let report = report(&["night", "--hosts", "400"]);
     let figure = |key: &str| report[key].as_f64().unwrap();
     assert!((figure("lower_bound_hours")..=4.5).contains(&figure("hours")), "{report}");

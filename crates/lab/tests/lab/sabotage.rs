@@ -7,7 +7,7 @@ use std::process::Command;
 use decant_lab::verdict::Report;
 use decant_sabotage::{Sabotage, VARIABLE};
 
-use crate::support::{Cores, LAB, text};
+use crate::support::{LAB, text};
 
 /// Where `make sabotage` puts a program.
 pub fn armed(program: &str) -> PathBuf {
@@ -30,7 +30,6 @@ fn run(lab: &Path, sabotage: Sabotage, workload: &str) -> Report {
 /// The ordinary programs are asked for the bug too, and must not have it.
 #[track_caller]
 fn assert_caught(sabotage: Sabotage, workload: &str, promise: u8, detail: &str) {
-    let _cores = Cores::take(4);
     let sound = run(Path::new(LAB), sabotage, workload);
     assert!(sound.ok, "{sound}");
     let broken = run(&armed("decant-lab"), sabotage, workload);
@@ -47,7 +46,6 @@ fn without_the_fence_a_stragglers_copy_wins() {
 /// Whether a later round overtakes a slow stream is a race, so no bug is planted here.
 #[test]
 fn slow_streams_leave_no_page_stale() {
-    let _cores = Cores::take(4);
     let report = run(Path::new(LAB), Sabotage::FenceRemoved, "slow-streams.toml");
     assert!(report.ok, "{report}");
 }
@@ -75,7 +73,6 @@ fn an_unarmed_chunk_that_passes_for_clean_loses_the_holes_that_were_filled() {
 /// The run without the bug also shows that arming a chunk late misses no write on that kernel.
 #[test]
 fn an_unarmed_chunk_that_passes_for_clean_is_caught_on_debians_kernel() {
-    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
     decant_nested::test(
         "",
         an_unarmed_chunk_that_passes_for_clean_loses_the_holes_that_were_filled,
@@ -109,7 +106,6 @@ fn a_guest_without_its_own_userfaultfd_sees_stale_pages_when_its_agent_dies() {
 
 #[test]
 fn the_soak_test_notices_a_stale_page_and_a_second_copy() {
-    let _cores = Cores::take(8);
     for (sabotage, violation) in
         [(Sabotage::LastScanSkipped, "promises 1 or 2"), (Sabotage::SourceResumed, "promise 6")]
     {

@@ -7,7 +7,7 @@ use decant_sabotage::{Sabotage, VARIABLE};
 use serde_json::Value;
 
 use crate::sabotage::armed;
-use crate::support::{Cores, LAB, text};
+use crate::support::{LAB, text};
 
 fn simulate(lab: &Path, sabotage: Sabotage, seed: u64, runs: u64) -> Value {
     // It uses every core, and must not starve the tests that keep time.
@@ -23,7 +23,6 @@ fn simulate(lab: &Path, sabotage: Sabotage, seed: u64, runs: u64) -> Value {
 
 #[test]
 fn every_old_bug_is_found_and_its_seed_replays() {
-    let _cores = Cores::take(8);
     for sabotage in [
         Sabotage::RedialsEndSession,
         Sabotage::FetchesTrusted,

@@ -1,6 +1,6 @@
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -10,47 +10,16 @@ use decant_lab::sandbox::{self, Sandbox};
 use decant_lab::testbed::{Options, Testbed};
 use decant_lab::workload::Fleet;
 use decant_lab::{clock, run};
-use parking_lot::{Condvar, Mutex};
 
 pub const LAB: &str = env!("CARGO_BIN_EXE_decant-lab");
 /// For what takes a moment, however busy the machine is.
 pub const PATIENCE: f64 = 60.0;
 
-/// Some of the machine's cores, so that tests do not starve each other into timeouts.
-pub struct Cores(usize);
-
-static ALL: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().unwrap().get());
-static TAKEN: Mutex<usize> = Mutex::new(0);
-static RETURNED: Condvar = Condvar::new();
-
-impl Cores {
-    /// Waits for that many, or for all that there are.
-    pub fn take(count: usize) -> Self {
-        let (count, mut taken) = (count.min(*ALL), TAKEN.lock());
-        RETURNED.wait_while(&mut taken, |taken| *taken + count > *ALL);
-        *taken += count;
-        Self(count)
-    }
-}
-
-impl Drop for Cores {
-    fn drop(&mut self) {
-        *TAKEN.lock() -= self.0;
-        RETURNED.notify_all();
-    }
-}
-
 /// Runs the calling test again, in a sandbox, and `test` only there.
 pub fn sandboxed(test: impl FnOnce()) {
-    sandboxed_on(1, test);
-}
-
-/// The same, for a test that keeps that many cores busy.
-pub fn sandboxed_on(cores: usize, test: impl FnOnce()) {
     if sandbox::is_inside() {
         return test();
     }
-    let _cores = Cores::take(cores);
     let mut command = Sandbox::command(Path::new(LAB));
     command.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
     command.args(["--nocapture", "--include-ignored"]);

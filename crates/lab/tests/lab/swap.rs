@@ -6,11 +6,10 @@ use decant_api::controller::MigrateVm;
 use decant_lab::testbed::{Testbed, kib};
 use decant_nested::kernel::Cgroup;
 
-use crate::support::{Cores, eventually, fleet, options, sandboxed, two_hosts};
+use crate::support::{eventually, fleet, options, sandboxed, two_hosts};
 
 #[test]
 fn swap_takes_guest_ram_in_mid_move_and_none_of_the_agents_memory() {
-    let _cores = (!decant_nested::is_inside()).then(|| Cores::take(decant_nested::CPUS));
     decant_nested::test("", || sandboxed(swap_in_mid_move));
 }
 

@@ -14,9 +14,7 @@ use decant_lab::{clock, run, verdict};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::qemu::{TWO_HOSTS, has_kvm, in_sandbox};
-use crate::support::{
-    Cores, PATIENCE, boot, eventually, fleet, lab, sandboxed_on, text, two_hosts,
-};
+use crate::support::{PATIENCE, boot, eventually, fleet, lab, sandboxed, text, two_hosts};
 
 /// It dirties pages twice as fast as its link of 1 Gbit/s sends them.
 const OUTRUNNING: &str = "guest = { memory_mib = 128, group = [{ rate = 60000, write = 1 }] }";
@@ -71,7 +69,7 @@ fn assert_full_speed_a_second_after(strike: impl FnOnce(&Testbed, &Migration)) {
 
 #[test]
 fn a_guest_that_outruns_the_link_is_slowed_until_it_moves_with_no_page_missing() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         let testbed = start(OUTRUNNING, never());
         let Migration { phase, stats: figures, failure, .. } = outcome(&testbed);
         assert_eq!(phase, Phase::Completed, "{failure:?}");
@@ -85,7 +83,7 @@ fn a_guest_that_outruns_the_link_is_slowed_until_it_moves_with_no_page_missing()
 
 #[test]
 fn the_operators_limit_holds_though_the_guest_then_stays() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         let small = OUTRUNNING.replace("128", "32");
         let testbed = start(&small, Parameters { max_throttle_percent: 20, ..never() });
         let Migration { stats: figures, failure, .. } = outcome(&testbed);
@@ -97,7 +95,7 @@ fn the_operators_limit_holds_though_the_guest_then_stays() {
 
 #[test]
 fn a_cancel_ends_the_throttle() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         assert_full_speed_a_second_after(|testbed, migration| {
             testbed.insist(async |api| api.cancel(migration.id).await).unwrap();
         });
@@ -106,7 +104,7 @@ fn a_cancel_ends_the_throttle() {
 
 #[test]
 fn the_agents_death_ends_the_throttle() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         assert_full_speed_a_second_after(|testbed, _| {
             drop(testbed.host("a").kill_agent().unwrap())
         });
@@ -115,7 +113,7 @@ fn the_agents_death_ends_the_throttle() {
 
 #[test]
 fn a_frozen_agent_does_not_hold_its_guest() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         assert_full_speed_a_second_after(|testbed, _| {
             let agent = Pid::from_raw(testbed.host("a").agent.pid().unwrap() as i32).unwrap();
             kill_process(agent, Signal::STOP).unwrap();
@@ -125,7 +123,7 @@ fn a_frozen_agent_does_not_hold_its_guest() {
 
 #[test]
 fn the_throttle_is_lifted_while_the_link_is_cut() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         let testbed = start(OUTRUNNING, never());
         await_source(&testbed, "a throttle", |it| it.stats.throttle_percent > 0);
         assert!(is_throttled(&testbed));
@@ -140,7 +138,7 @@ fn the_throttle_is_lifted_while_the_link_is_cut() {
 
 #[test]
 fn the_throttle_is_lifted_while_another_move_has_the_link() {
-    sandboxed_on(4, || {
+    sandboxed(|| {
         let other = "[[vm]] \n name = 'other' \n host = 'a' \n guest = { memory_mib = 128 }";
         let testbed =
             boot(fleet(&two_hosts(0.2, &(OUTRUNNING.replace("128", "32") + "\n" + other))));
@@ -182,7 +180,6 @@ fn a_kvm_guest_that_outruns_the_link_is_slowed_until_it_moves() {
 
 #[test]
 fn chaos_keeps_every_promise_to_throttled_guests() {
-    let _cores = Cores::take(16);
     let arguments = ["chaos", "--throttled", "--seed", "1", "--runs", "12", "--json"];
     let output = lab(&arguments).output().unwrap();
     assert!(output.status.success(), "{}", text(&output));

@@ -1,7 +1,9 @@
 //! Reads from a disk that land in RAM where write tracking does not see them.
 
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, thread};
 
 use decant_memory::{GuestView, PAGE_BYTES, Ram, Tracker};
 use decant_vmm::{RamLayout, Vmm};
@@ -90,4 +92,15 @@ fn writeback_reads_are_waited_for_since_fuse_may_make_them_direct() {
     let _mounted = fuse::mount(guest.storage());
     guest.settings["disks"] = json!([{ "path": guest.disk(), "cache": "writeback" }]);
     assert_reads_escape_only_without_waiting(&guest, 50);
+}
+
+/// A newer QEMU may read into guest RAM in other ways.
+#[test]
+fn the_other_tests_of_tracking_pass_under_the_qemu_of_backports() {
+    let mut tests = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/with-debian"));
+    tests.arg("trixie-backports").arg(env::current_exe().unwrap());
+    tests.args(["tracking::", "--skip", thread::current().name().unwrap()]);
+    let output = tests.stderr(Stdio::inherit()).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && !report.contains("ok. 0 passed"), "{report}");
 }

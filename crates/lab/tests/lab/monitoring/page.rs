@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::browser::Browser;
 use super::{Curl, crawling, operator, start_moving};
-use crate::support::{PATIENCE, boot, fleet, sandboxed_on, two_hosts};
+use crate::support::{PATIENCE, boot, fleet, sandboxed, two_hosts};
 
 const MINUTE_MS: u64 = 60_000;
 const GUEST: &str = "guest = { memory_mib = 128, group = [
@@ -24,7 +24,7 @@ const GUEST: &str = "guest = { memory_mib = 128, group = [
 
 #[test]
 fn the_page_follows_a_move_a_blocked_drain_a_big_night_and_an_outage() {
-    sandboxed_on(3, || {
+    sandboxed(|| {
         let testbed = &*boot(fleet(&two_hosts(0.2, GUEST)));
         let browser = Browser::open(testbed);
         browser.await_text("#legend", "2 in-service");

@@ -1,57 +1,37 @@
-//! Every file in `workloads/` and `workloads/more` gives `ok`.
+//! Every file in `workloads/` and `workloads/more` gives `ok`. Each is a test, named by its size.
 
-use std::io::Write;
-use std::ops::RangeInclusive;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
+use std::process::{Command, ExitCode, Stdio};
 
 use decant_lab::verdict::Report;
 use decant_lab::workload::{Fleet, Outcome};
+use libtest_mimic::{Arguments, Trial};
 
-use crate::support::{Cores, lab, text};
-
-const SMALL_MIB: u64 = 1024;
-const MEDIUM_MIB: u64 = 5 << 10;
-
-#[test]
-fn small_workloads_are_ok() {
-    run_side_by_side(0..=SMALL_MIB, 4);
-}
-
-#[test]
-fn medium_workloads_are_ok() {
-    run_side_by_side(SMALL_MIB + 1..=MEDIUM_MIB, 8);
-}
-
-#[test]
-fn large_workloads_are_ok() {
-    for file in files().filter(|file| memory_mib(file) > MEDIUM_MIB) {
-        let _cores = Cores::take(16);
-        check(&file, &run(&file));
-    }
-}
-
-/// These take too much memory or time to be run here.
-#[test]
-fn the_workloads_that_are_run_by_hand_are_valid() {
-    let fleets: Result<Vec<_>, _> =
-        files_in("large").chain(files_in("real")).map(|file| Fleet::read(&file)).collect();
-    assert!(!fleets.unwrap().is_empty());
-}
-
-fn run_side_by_side(mib: RangeInclusive<u64>, cores_each: usize) {
-    thread::scope(|scope| {
-        for file in files().filter(|file| mib.contains(&memory_mib(file))) {
-            scope.spawn(move || {
-                let _cores = Cores::take(cores_each);
-                check(&file, &run(&file));
-            });
-        }
+fn main() -> ExitCode {
+    let by_hand = Trial::test("the_workloads_that_are_run_by_hand_are_valid", || {
+        let fleets: Result<Vec<_>, _> =
+            files_in("large").chain(files_in("real")).map(|file| Fleet::read(&file)).collect();
+        assert!(!fleets?.is_empty());
+        Ok(())
     });
+    let trials = files_in("").chain(files_in("more")).map(trial).chain([by_hand]).collect();
+    // Only the queue of `scripts/test` knows how many fit side by side.
+    let arguments = Arguments { test_threads: Some(1), ..Arguments::from_args() };
+    libtest_mimic::run(&arguments, trials).exit_code()
 }
 
-fn files() -> impl Iterator<Item = PathBuf> {
-    files_in("").chain(files_in("more"))
+/// `.config/nextest.toml` weighs a test by the size in its name.
+fn trial(file: PathBuf) -> Trial {
+    let size = match memory_mib(&file) {
+        ..=1024 => "small",
+        1025..=5120 => "medium",
+        _ => "large",
+    };
+    Trial::test(format!("{size}::{}", file.file_stem().unwrap().display()), move || {
+        check(&file, &run(&file));
+        Ok(())
+    })
 }
 
 fn files_in(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
@@ -73,9 +53,7 @@ fn shrunk_to_fit(file: &Path) -> tempfile::NamedTempFile {
     let divisor = (memory_mib(file) * 3).div_ceil(available_mib);
     let mut table: toml::Table = fs::read_to_string(file).unwrap().parse().unwrap();
     if divisor > 1 {
-        // Written past the test harness, which would hide it.
-        let note = format!("{}: too little memory, so at 1/{divisor} size\n", file.display());
-        std::io::stderr().write_all(note.as_bytes()).unwrap();
+        println!("NOT TESTED: its full size. This machine has memory for 1/{divisor} of it.");
         for vm in table["vm"].as_array_mut().unwrap() {
             let size = &mut vm["guest"]["memory_mib"];
             *size = (size.as_integer().unwrap() / divisor as i64).into();
@@ -88,8 +66,10 @@ fn shrunk_to_fit(file: &Path) -> tempfile::NamedTempFile {
 
 fn run(file: &Path) -> Report {
     let shrunk = shrunk_to_fit(file);
-    let output = lab(&["run", "--json", "--cold"]).arg(shrunk.path()).output().unwrap();
-    assert!(output.status.success(), "{}: {}", file.display(), text(&output));
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_decant-lab"));
+    lab.args(["run", "--json", "--cold"]).arg(shrunk.path()).stderr(Stdio::inherit());
+    let output = lab.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     let report: Report = serde_json::from_slice(&output.stdout).unwrap();
     for (spec, vm) in Fleet::read(shrunk.path()).unwrap().vms.iter().zip(&report.vms) {
         let pages = if vm.outcome == Outcome::Failed { 0 } else { spec.guest.pages() };
