@@ -108,6 +108,12 @@ enum Command {
 /// The control plane waits far more than it works, and threads are better spent on pages.
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
+    // The tests' build unwinds, where a release aborts. It must not outlive a thread's panic either.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
     match run(Cli::try_parse().unwrap_or_else(|error| with_noun(error).exit())).await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
