@@ -6,6 +6,7 @@ mod disks;
 mod domains;
 mod proxied;
 mod rehearsal;
+mod resolve;
 mod stop;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report, Resolve};
+use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report};
 use decant_api::{Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
 use decant_engine::{Engine, Guest};
 use decant_http::FenceGate;
@@ -21,7 +22,7 @@ use decant_threads::BACKGROUND;
 use decant_vmm::output::Trimmer;
 use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 pub use self::proxied::StartError;
 use crate::config::Config;
@@ -29,7 +30,7 @@ use crate::domains::{Engines, Fallbacks, StartLock};
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
-use crate::inventory::{CopyState, Entry, Inventory, RequestError, Resolution};
+use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::metrics::Totals;
 use crate::moving::{Moving, from_engine, internal};
 use crate::sampler::{self, Sampler};
@@ -38,9 +39,6 @@ use crate::vm_locks::VmLocks;
 
 /// How long a request waits for space on the tmpfs that is being freed.
 const FREEING_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// How long a starting agent waits for the guests that it resumes, before it serves its API anyway.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Agent {
     pub config: Config,
@@ -123,26 +121,6 @@ impl Agent {
                 }
             }
         }
-    }
-
-    /// Resumes the copies that recovery left [`CopyState::Resuming`], each on its own thread,
-    /// since a VMM may not answer.
-    pub async fn resume_resolved(self: &Arc<Self>) {
-        let entries = self.host.lock().inventory.entries.clone();
-        let released = entries.into_iter().filter(|(_, entry)| entry.state == CopyState::Resuming);
-        let resumes = released.map(|(vm, Entry { epoch, .. })| {
-            let (agent, (done, is_done)) = (self.clone(), oneshot::channel());
-            BACKGROUND.run("resume", move || {
-                if let Err(error) =
-                    agent.resolve(&vm, Resolve { epoch, resume: true, is_elsewhere: false })
-                {
-                    tracing::warn!(vm, %error, "cannot resume a released VM");
-                }
-                _ = done.send(());
-            });
-            is_done
-        });
-        _ = tokio::time::timeout(RESUME_TIMEOUT, futures_util::future::join_all(resumes)).await;
     }
 
     /// Frees the VMMs' old output for as long as the agent exists.
@@ -264,39 +242,6 @@ impl Agent {
         let _vm_lock = self.vm_locks.lock(name);
         kill();
         self.host.lock().discard(name);
-        Ok(())
-    }
-
-    pub fn resolve(&self, name: &str, resolve: Resolve) -> Result<(), Problem> {
-        let _vm_lock = self.vm_locks.lock(name);
-        let mut host = self.fresh_host();
-        let action = host.inventory.resolution_of(name, resolve)?;
-        if action == Resolution::DoneAlready {
-            return Ok(());
-        }
-        let (entry, guest) = (host.inventory.entries[name].clone(), host.guest(name));
-        let is_domain = entry.kind == Kind::Libvirt && !entry.has_failed();
-        if action == Resolution::Resume {
-            if guest.is_none() && !is_domain {
-                return Err(RequestError::NotHeld(name.into()).into());
-            }
-            let moves = self.engine.moves();
-            if let Some(held) = moves.iter().find(|it| Some(it.id()) == entry.attempt) {
-                held.release();
-            }
-            host.save(Entry { state: CopyState::Resuming, ..entry.clone() }).map_err(internal)?;
-        }
-        drop(host);
-        match guest {
-            _ if is_domain => self.resolve_domain(&entry, resolve)?,
-            Some(guest) if resolve.resume => guest.vmm.resume().map_err(internal)?,
-            // A held copy is paused, so it does no harm until it is killed in the background.
-            _ => {}
-        }
-        match resolve.resume {
-            true => self.fresh_host().resumed(name),
-            false => self.fresh_host().discard(name),
-        }
         Ok(())
     }
 

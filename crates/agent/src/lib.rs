@@ -183,9 +183,13 @@ pub async fn run(
 
     let agent = Arc::new(Agent::new(config, host, fallbacks, changes));
     tokio::spawn(agent.clone().keep_refreshing());
-    for task in
-        [Agent::keep_sampling, Agent::keep_trimming, Agent::keep_surveying, Agent::keep_looking]
-    {
+    for task in [
+        Agent::keep_sampling,
+        Agent::keep_trimming,
+        Agent::keep_surveying,
+        Agent::keep_looking,
+        Agent::keep_settling,
+    ] {
         let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
         BACKGROUND.run("agent", move || {
             let _in_runtime = runtime.enter();
@@ -193,7 +197,7 @@ pub async fn run(
         });
     }
     let escorts = for_proxy.map(|it| proxy_socket::serve(it, &agent, identity.clone()));
-    agent.resume_resolved().await;
+    agent.settle_resumes().await;
     let mut stops = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
     let stop = async {
         stops.recv().await;

@@ -29,7 +29,7 @@ const RECORD_LOST: &str = "the record of its move was lost";
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reattaches to the VMMs, resumes their migrations and opens the stream port. Copies that are
-/// [`CopyState::Resuming`] are left for the caller to resume.
+/// [`CopyState::Resuming`] are left for the caller to settle.
 pub fn recover(
     config: &Config,
     files: Files,

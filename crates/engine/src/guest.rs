@@ -77,6 +77,12 @@ impl Guest {
         state
     }
 
+    /// Whether the step of the attempt `epoch` proves that no other host has run, or may run, this guest.
+    pub fn is_only_copy(&self, epoch: u64) -> bool {
+        let marker = marker::read(&self.ram).filter(|marker| marker.epoch == epoch);
+        recovery::without_record(marker.map(|marker| marker.step)) == LocalState::Running
+    }
+
     /// The cause to report for an error. If the guest is dead, that is the cause.
     pub(crate) fn cause_of(&self, error: Error) -> Cause {
         if self.vmm.is_alive() { error.into() } else { Cause::GuestExited }

@@ -100,6 +100,12 @@ pub trait Vmm: Send + Sync {
     /// Lets the guest run, after `pause`, `save` or `load`. Does nothing if it runs.
     fn resume(&self) -> Result<(), Error>;
 
+    /// After a `resume` whose answer was lost: whether the guest was resumed. If not, it stays paused
+    /// until the next. A VMM that cannot tell is paused again.
+    fn settle_resume(&self) -> Result<bool, Error> {
+        self.await_turn().and_then(|()| self.pause()).map(|()| false)
+    }
+
     /// How another process can resume the guest, if one can.
     fn whereabouts(&self) -> Option<Whereabouts> {
         None

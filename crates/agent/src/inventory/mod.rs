@@ -44,8 +44,8 @@ pub enum CopyState {
     #[serde(rename = "arriving")]
     Postcopy,
     Held(String),
-    /// A held copy that was told to resume. It may be running already, so it can no longer be
-    /// discarded.
+    /// A held copy that was told to resume. It may have run, so it serves no pages, and is discarded
+    /// only once its VMM is known to be paused.
     Resuming,
     Failed(String),
 }
@@ -55,6 +55,7 @@ pub enum CopyState {
 pub enum Resolution {
     Resume,
     Discard,
+    DiscardIfPaused,
     DoneAlready,
 }
 
@@ -205,6 +206,7 @@ impl Inventory {
             (CopyState::Held(_) | CopyState::Resuming, true) => Ok(Resolution::Resume),
             (CopyState::Running, true) => Ok(Resolution::DoneAlready),
             (CopyState::Held(_) | CopyState::Failed(_), false) => Ok(Resolution::Discard),
+            (CopyState::Resuming, false) => Ok(Resolution::DiscardIfPaused),
             _ => Err(RequestError::NotHeld(name.into())),
         }
     }
@@ -275,7 +277,10 @@ impl Entry {
             CopyState::Incoming => (VmState::Incoming, None),
             CopyState::Postcopy => (VmState::Postcopy, None),
             CopyState::Held(reason) => (VmState::Held, Some(reason.clone())),
-            CopyState::Resuming => (VmState::Held, Some("it was resolved, and is resuming".into())),
+            CopyState::Resuming => (
+                VmState::Held,
+                Some("its resume is not confirmed; if that has failed, resolve it again".into()),
+            ),
             CopyState::Failed(reason) => (VmState::Failed, Some(reason.clone())),
         };
         Vm { spec: self.spec.clone(), host: host.into(), epoch: self.epoch, state, reason }

@@ -152,7 +152,8 @@ fn a_release_touches_only_the_held_copy_that_it_names() {
     assert_eq!(resolution_of(held(), 4, false), None);
     assert_eq!(resolution_of(CopyState::Running, 5, true), Some(Resolution::DoneAlready));
     assert_eq!(resolution_of(CopyState::Leaving, 5, true), None);
-    for state in [CopyState::Running, CopyState::Resuming, CopyState::Leaving] {
+    assert_eq!(resolution_of(CopyState::Resuming, 5, false), Some(Resolution::DiscardIfPaused));
+    for state in [CopyState::Running, CopyState::Leaving] {
         assert_eq!(resolution_of(state, 5, false), None);
     }
 }

@@ -52,26 +52,46 @@ async fn h28_a_move_ends_though_its_destination_comes_back_on_another_port() {
     finish_with(1, "stream_port = 7803").await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "it is still listed as held")]
-async fn known_issue_h29_a_resolved_copy_is_resumed_again_if_its_vmm_did_not_answer() {
-    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+/// A host whose held copy was told to resume, and whose agent died before the VMM had answered.
+async fn interrupt_resume() -> (Host, Resolve, impl Sized) {
+    let ([mut a, b], certs) = hosts(["a", "b"]).await;
     let (attempt, _) = commit(&a, &b).await;
     a.kill_agent();
     drop(b);
     fs::remove_file(a.path(&format!("state/engine/{}.json", attempt.id))).unwrap();
     assert_eq!(states(&a.restart().await), [VmState::Held]);
-    let hold = a.home("vm").join("hold-resume");
-    fs::write(&hold, "").unwrap();
+    let (home, api) = (a.home("vm"), a.api.clone());
+    fs::write(home.join("hold-resume"), "").unwrap();
     let resolve = Resolve { epoch: attempt.epoch, resume: true, is_elsewhere: false };
-    a.api.resolve_vm("vm", &resolve).await.unwrap_err();
-    fs::remove_file(hold).unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    assert_eq!(
-        states(&a.api.report().await.unwrap()),
-        [VmState::Running],
-        "it is still listed as held"
-    );
+    let request = tokio::spawn(async move { api.resolve_vm("vm", &resolve).await });
+    until_called(&a, "resume").await;
+    a.kill_agent();
+    request.await.unwrap().unwrap_err();
+    fs::remove_file(home.join("hold-resume")).unwrap();
+    (a, resolve, certs)
+}
+
+async fn until_called(host: &Host, call: &str) {
+    let path = host.home("vm").join("call");
+    until(async || fs::read_to_string(&path).ok().filter(|it| it == call)).await;
+}
+
+#[tokio::test]
+async fn a_resume_that_was_not_confirmed_waits_for_a_new_order() {
+    let (mut a, resolve, _certs) = interrupt_resume().await;
+    assert_eq!(states(&a.restart().await), [VmState::Held]);
+    until_called(&a, "pause").await;
+    a.api.resolve_vm("vm", &resolve).await.unwrap();
+    until_called(&a, "resume").await;
+    assert_eq!(states(&a.api.report().await.unwrap()), [VmState::Running]);
+}
+
+#[tokio::test]
+async fn a_copy_whose_resume_was_not_confirmed_can_be_discarded() {
+    let (mut a, resolve, _certs) = interrupt_resume().await;
+    a.restart().await;
+    a.api.resolve_vm("vm", &Resolve { resume: false, ..resolve }).await.unwrap();
+    a.until_bare().await;
 }
 
 #[tokio::test]

@@ -325,6 +325,11 @@ impl Vmm for Qemu {
         })
     }
 
+    fn settle_resume(&self) -> Result<bool, Error> {
+        let status = self.talk("answer", |monitor| monitor.call("query-status", json!({})))?;
+        Ok(!matches!(status["status"].as_str(), Some("postmigrate" | "finish-migrate" | "paused")))
+    }
+
     fn whereabouts(&self) -> Option<Whereabouts> {
         Some(Whereabouts::Launched(Kind::Qemu, self.directory.clone()))
     }
