@@ -1,15 +1,10 @@
 #!/bin/bash
-# destination-adds.sh vhost-net|apparmor [fallback|dry-run]
+# destination-adds.sh apparmor [fallback|dry-run]
 # b's libvirt adds something to an arriving domain that the engine does not move. The source cannot know that.
-# The real things need KVM and another kernel: QEMU gets a plain file named /dev/vhost-net, and a relay adds the label.
+# The real thing needs another kernel, so a relay adds the label.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 case $1 in
-vhost-net)
-    unshare -m sh -c "mount -t tmpfs dev /dev && : >/dev/vhost-net && exec setpriv --reuid 64055 --regid 64055 --clear-groups sleep infinity" & holder=$!; disown
-    await 60 grep -qx sleep /proc/$holder/comm || fail "no such file"
-    printf '#!/bin/bash\nexec /usr/bin/qemu-img "$@" 200<%s\n' /proc/$holder/root/dev/vhost-net >"$W/qemu"; chmod 755 "$W/qemu"
-    on b sh -c "mount -n --bind /usr/bin/qemu-system-x86_64 /usr/bin/qemu-img && mount -n --bind $W/qemu /usr/bin/qemu-system-x86_64" || fail mount ;;
 apparmor) label="<seclabel type='dynamic' model='apparmor' relabel='yes'/>"
     # Only for a dry run does the kernel seem to have it, so that the other cases reach the check after Prepare.
     on b mount -nt tmpfs modules /sys/module || fail mount

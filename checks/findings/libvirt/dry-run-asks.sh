@@ -1,11 +1,9 @@
 #!/bin/bash
-# dry-run-asks.sh storage|qemu|vhost-net: b would refuse a domain and c would not. Each dry run must know that, and change nothing.
+# dry-run-asks.sh storage|qemu: b would refuse a domain and c would not. Each dry run must know that, and change nothing.
 #   storage     b has not mounted the shared storage, and has someone else's data where a local disk would be copied
 #   qemu        b's QEMU is untested
-#   vhost-net   b has /dev/vhost-net. Its libvirt gives that only to KVM guests, so a relay makes the domain seem to be one, with a card
 . "$(dirname "$0")/lib/hosts.sh"
-TABLE="socket = \"$W/relay.sock\"" host a; host b; host c
-python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" rewrite "$W/offered.xml" &
+host a; host b; host c
 sed -i 's/^capacity_mib.*/capacity_mib = 16384/' "$W/b/agent.toml" # So that it is the first choice.
 boot a web "$(disk /srv/vms/web.qcow2)"
 case $1 in
@@ -15,12 +13,6 @@ storage) boot a db "$(disk /var/lib/libvirt/images/db.qcow2)"; on b umount -n /s
 qemu) sed 's/QEMU emulator version 10\./QEMU emulator version 19./' "$ROOT/usr/bin/qemu-system-x86_64" >"$W/qemu"; chmod 755 "$W/qemu"
     on b mount -n --bind "$W/qemu" /usr/bin/qemu-system-x86_64 || fail mount
     why='QEMU 19.0 is untested' ;;
-vhost-net) v a dumpxml --migratable web | sed "s/<domain type='qemu'/<domain type='kvm'/
-        s|</devices>|<interface type='ethernet'><model type='virtio'/></interface>&|" >"$W/offered.xml"
-    for h in b c; do
-        mkdir "$W/$h/dev"; cp -a /dev/{null,zero,random,urandom,userfaultfd} "$W/$h/dev"; on $h mount -n --bind "$W/$h/dev" /dev || fail "$h's /dev"
-    done; : >"$W/b/dev/vhost-net"
-    why='vhost-net is untested' ;;
 *) fail "which?" ;;
 esac
 fleet a b c

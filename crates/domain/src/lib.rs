@@ -36,8 +36,8 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use decant_libvirt::vetting::Policy;
-use decant_libvirt::{Connection, Domain};
+use decant_libvirt::vetting::{Policy, Verdict};
+use decant_libvirt::{Connection, Domain, DomainXml};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -64,9 +64,6 @@ const QEMU_DIR: &str = "/var/lib/libvirt/qemu";
 /// Preloaded into an arriving QEMU. It cannot be in `/run`, which Debian mounts `noexec`.
 pub const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
 
-const VHOST_NET: &str = "/dev/vhost-net";
-const VHOST_NET_UNTESTED: &str = "vhost-net is untested with decant's engine";
-
 /// The `[vmm.libvirt]` table of an agent's configuration.
 // The switches that are off by default are explained in `default`, below.
 #[derive(Clone, Debug, Deserialize)]
@@ -87,7 +84,7 @@ pub struct Libvirt {
     pub memory_backing_dir: PathBuf,
     /// The QEMU binaries that an arriving domain may name.
     pub emulators: Vec<PathBuf>,
-    /// The bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
+    /// The networks, bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
     pub interfaces: Vec<String>,
     /// Allows libvirt's own migration for what the engine cannot move: the destination's libvirtd.
     pub fallback_uri: Option<String>,
@@ -258,9 +255,17 @@ impl Libvirt {
         decant_memory::check_injection().map_err(|error| error.to_string())
     }
 
-    fn policy(&self) -> Policy<'_> {
+    /// Whether a domain is safe to start here, and whether the engine can carry it.
+    pub fn vet(&self, xml: &DomainXml<'_>) -> Verdict {
         let Self { directories, emulators, interfaces, .. } = self;
-        Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }
+        Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }.vet(xml)
+    }
+
+    /// Whether this host starts XML that is not known to be safe. `fallback_uri` is the operator's
+    /// consent to that. With `proxy_socket`, every domain that arrives has a grant, which only a
+    /// host with full access to this one's libvirtd can leave.
+    pub fn trusts_sources(&self) -> bool {
+        self.fallback_uri.is_some() || self.proxy_socket.is_some()
     }
 }
 
@@ -348,17 +353,6 @@ fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     match find() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         found => found,
-    }
-}
-
-/// libvirt uses it wherever the host has it, and the XML does not say. In doubt, this refuses.
-fn check_no_vhost_net(qemu: &Process) -> Result<(), String> {
-    let is_vhost_net = |it: io::Result<fs::DirEntry>| {
-        it.and_then(|it| fs::read_link(it.path())).is_ok_and(|to| to == Path::new(VHOST_NET))
-    };
-    match fs::read_dir(format!("/proc/{}/fd", qemu.pid())).map(|mut all| all.any(is_vhost_net)) {
-        Ok(false) => Ok(()),
-        _ => Err(VHOST_NET_UNTESTED.into()),
     }
 }
 

@@ -11,15 +11,14 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use decant_api::MigrationEngine;
 use decant_api::agent::Offer;
 use decant_libvirt::files::{LOG_DIRECTORY, NamedFile};
 use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cookie};
 use parking_lot::Mutex;
 
 use crate::disks::real_paths::Resolved;
-use crate::{
-    ALIGN_LIBRARY, Libvirt, VHOST_NET, VHOST_NET_UNTESTED, check_no_vhost_net, check_qemu_version,
-};
+use crate::{ALIGN_LIBRARY, Libvirt, check_qemu_version};
 use decant_vmm::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
@@ -35,17 +34,33 @@ pub struct Accepted {
 }
 
 impl Accepted {
-    /// Vets an offer, which must be of `domain`, and makes it fit for this host.
-    pub fn new(
+    /// Vets an offer for the engine, which must be of `domain`, and makes it fit for this host.
+    pub fn new(libvirt: &Libvirt, domain: (&Domain, u64), offer: &Offer) -> Result<Self, String> {
+        Self::for_carrier(libvirt, domain, offer, MigrationEngine::Decant)
+    }
+
+    /// The same for either carrier. QEMU's stream takes any XML from a source that is trusted, and
+    /// then no file is looked at, and the cookie stays whole.
+    pub fn for_carrier(
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,
+        carrier: MigrationEngine,
     ) -> Result<Self, String> {
-        libvirt.check_destination()?;
+        let (is_engine, is_trusted) =
+            (carrier == MigrationEngine::Decant, libvirt.trusts_sources());
+        let is_unchecked = is_trusted && !is_engine;
+        if is_engine {
+            libvirt.check_destination()?;
+        }
         let vet = |text: &str| {
             let xml = parse(text)?;
-            libvirt.policy().vet(&xml)?;
+            match carrier {
+                MigrationEngine::Decant => libvirt.vet(&xml).for_engine(is_trusted)?,
+                MigrationEngine::Libvirt => libvirt.vet(&xml).may_start(is_trusted)?,
+            }
             match xml.domain().is_ok_and(|it| it == *domain) {
+                true if is_unchecked => Ok(Vec::new()),
                 true => Ok(xml.files()),
                 false => Err("the XML describes another domain".to_owned()),
             }
@@ -56,8 +71,11 @@ impl Accepted {
         let defined = Resolved::definition(defined, &libvirt.directories)?;
 
         let files = Resolved::live(vet(&offer.xml)?, &libvirt.directories)?;
-        let xml =
-            parse(&files.close_chains(&parse(&offer.xml)?))?.with_shared_memory(ALIGN_LIBRARY);
+        let offered = parse(&offer.xml)?;
+        let mut xml = if is_unchecked { offered.rewritten() } else { files.close_chains(&offered) };
+        if is_engine {
+            xml = parse(&xml)?.with_shared_memory(ALIGN_LIBRARY);
+        }
         vet(&xml)?;
         let parsed = parse(&xml)?;
         if parsed.memory_mib().ok() != Some(memory_mib) {
@@ -73,7 +91,10 @@ impl Accepted {
                 return Err(format!("{taken} belongs to `{}` on this host", other.name));
             }
         }
-        let cookie = rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?;
+        let cookie = match is_unchecked {
+            true => offer.cookie.clone(),
+            false => rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?,
+        };
         Ok(Self { offer: Offer { xml, cookie, definition, ..offer.clone() }, files })
     }
 
@@ -88,8 +109,8 @@ impl Accepted {
         let failed = |reason| Error::failed("be prepared", reason);
         let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
         let version = version_of(qemu).map_err(failed)?;
-        let tested = (libvirt.policy().vet(&parse(&xml).map_err(failed)?))
-            .and_then(|()| check_no_vhost_net(qemu))
+        let tested = (libvirt.vet(&parse(&xml).map_err(failed)?))
+            .for_engine(libvirt.trusts_sources())
             .and_then(|()| check_qemu_version(version));
         self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
     }
@@ -97,15 +118,9 @@ impl Accepted {
     /// What [`Self::check_started`] would find untested, by what libvirt makes of a domain here.
     pub fn foresee(&self) -> Result<Option<String>, String> {
         let xml = parse(&self.offer.xml)?;
-        if xml.would_use_vhost_net() && Path::new(VHOST_NET).exists() {
-            return Ok(Some(VHOST_NET_UNTESTED.into()));
-        }
         // Vetting has found it among `emulators`.
         let emulator = xml.emulator().map_err(|error| error.to_string())?;
-        probe(&emulator, |qemu| {
-            let version = version_of(qemu)?;
-            Ok(check_no_vhost_net(qemu).and_then(|()| check_qemu_version(version)).err())
-        })
+        probe(&emulator, |qemu| Ok(check_qemu_version(version_of(qemu)?).err()))
     }
 
     fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
@@ -230,7 +245,7 @@ mod tests {
         let joins = |libvirt: Libvirt| {
             let xml = "<domain type='qemu'><name>web</name><devices><interface type='bridge'>\
                        <source bridge='management'/><model type='virtio'/></interface></devices></domain>";
-            libvirt.policy().vet(&parse(xml).unwrap())
+            libvirt.vet(&parse(xml).unwrap()).for_engine(false)
         };
         let listed = Libvirt { interfaces: vec!["br0".into()], ..Libvirt::default() };
         assert!(joins(listed).unwrap_err().contains("management"));

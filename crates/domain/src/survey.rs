@@ -18,9 +18,7 @@ use crate::disks::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
 use crate::workarounds::interrupts;
 use crate::workarounds::stuck_prepare;
-use crate::{
-    Libvirt, STATUS_DIR, check_no_vhost_net, check_qemu_version, find_qemu, read_status, veto,
-};
+use crate::{Libvirt, STATUS_DIR, check_qemu_version, find_qemu, read_status, veto};
 use decant_vmm::Process;
 
 /// One QEMU that does not answer must not hide the other domains for long.
@@ -352,13 +350,13 @@ impl Libvirt {
         let live = DomainXml::parse(&live)?;
         let defined = defined.as_deref().map(DomainXml::parse).transpose()?;
         let files = [live.files(), defined.iter().flat_map(DomainXml::files).collect()];
+        let vet = |xml: &DomainXml<'_>| self.vet(xml).for_engine(self.trusts_sources());
         let checked = (self.check_injection())
-            .and_then(|()| self.policy().vet(&live))
+            .and_then(|()| vet(&live))
             .and_then(|()| {
-                let vetted = defined.iter().try_for_each(|xml| self.policy().vet(xml));
+                let vetted = defined.iter().try_for_each(vet);
                 vetted.map_err(|reason| format!("in its definition, {reason}"))
             })
-            .and_then(|()| check_no_vhost_net(qemu))
             .and_then(|()| check_files(&self.directories, domain, files));
         if let Err(refusal) = checked {
             return Ok(Some(refusal));

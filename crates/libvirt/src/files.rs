@@ -37,8 +37,10 @@ pub enum Role {
         /// Whether the XML leaves it to the image's header to say what backs it.
         is_open_ended: bool,
     },
-    /// It is a source of random numbers, or a socket.
+    /// It is a source of random numbers.
     Special,
+    /// It is a socket that libvirt or QEMU makes, in place of whatever is there.
+    Listener,
     /// It is a kernel, firmware or a log.
     Plain,
 }
@@ -53,6 +55,7 @@ impl NamedFile {
     /// `attribute` is `None` for the text of `element`.
     fn new(element: Node<'_, '_>, attribute: Option<&str>, path: PathBuf) -> Self {
         let plain = Self { role: Role::Plain, ..Self::backing(path, false) };
+        let listener = Self { role: Role::Listener, is_written: true, ..plain.clone() };
         let parent = element.parent_element().unwrap_or(element);
         let says_qcow2 = |name| element.attribute(name) == Some("qcow2");
         let is_qcow2 = says_qcow2("format");
@@ -81,7 +84,8 @@ impl NamedFile {
                 let on_every_host = &["/dev/urandom", "/dev/random"];
                 Self { role: Role::Special, on_every_host, ..plain }
             }
-            (_, Some("socket")) => Self { role: Role::Special, is_written: true, ..plain },
+            (_, Some("socket")) => listener,
+            ("source", Some("path")) if parent.attribute("type") == Some("unix") => listener,
             ("kernel" | "initrd" | "rom" | "entry", _) => plain,
             _ => Self { is_written: true, is_qcow2, ..plain },
         }
@@ -105,11 +109,20 @@ impl DomainXml<'_> {
         let sections = self.root().children().filter(|it| !is_named(*it, "metadata"));
         let mut files = Vec::new();
         for element in sections.flat_map(|it| it.descendants()).filter(Node::is_element) {
-            if PATH_ELEMENTS.contains(&element.tag_name().name()) {
+            let parent = element.parent_element().unwrap_or(element);
+            if PATH_ELEMENTS.contains(&element.tag_name().name()) && !is_named(parent, "tpm") {
                 let path = Some(text_of(element)).filter(|it| !it.is_empty());
                 files.extend(path.map(|path| NamedFile::new(element, None, path.into())));
             }
             let paths = element.attributes().filter(|it| PATH_ATTRIBUTES.contains(&it.name()));
+            // libvirt opens a new terminal at each start, whatever the XML says of the last one.
+            let is_terminal = |attribute| match (element.tag_name().name(), attribute) {
+                ("console", "tty") => true,
+                ("source", "path") => parent.attribute("type") == Some("pty"),
+                _ => false,
+            };
+            // An empty drive may have `file=''`.
+            let paths = paths.filter(|it| !it.value().is_empty() && !is_terminal(it.name()));
             files.extend(
                 paths.map(|it| NamedFile::new(element, Some(it.name()), it.value().into())),
             );
@@ -165,9 +178,8 @@ impl DomainXml<'_> {
         for disk in self.all("devices/disk") {
             let chain = std::iter::successors(Some(disk), |it| child(*it, "backingStore"));
             let last = chain.last().unwrap_or(disk);
-            let Some(file) = child(last, "source").and_then(|it| it.attribute("file")) else {
-                continue;
-            };
+            let file = child(last, "source").and_then(|it| it.attribute("file"));
+            let Some(file) = file.filter(|it| !it.is_empty()) else { continue };
             let is_qcow2 = format_of(last) == Some("qcow2");
             let backing = if is_qcow2 { backing_of(Path::new(file)) } else { &[] };
             for image in backing {

@@ -137,21 +137,6 @@ impl<'a> DomainXml<'a> {
         self.text("devices/emulator")
     }
 
-    /// Whether libvirt gives one of its network cards to vhost-net, on a host that has that.
-    pub fn would_use_vhost_net(&self) -> bool {
-        let would = |card| {
-            let value = |name, attribute| child(card, name)?.attribute(attribute);
-            value("model", "type").is_some_and(|it| it.starts_with("virtio"))
-                && value("driver", "name") != Some("qemu")
-        };
-        self.uses_kvm() && self.all("devices/interface").any(would)
-    }
-
-    /// The bridges that its network cards are plugged into.
-    pub fn bridges(&self) -> impl Iterator<Item = &str> {
-        self.all("devices/interface/source").filter_map(|it| it.attribute("bridge"))
-    }
-
     /// The taps that it names. libvirt makes one of its own for any other card.
     pub fn taps(&self) -> impl Iterator<Item = &str> {
         self.all("devices/interface/target").filter_map(|it| it.attribute("dev"))
@@ -161,7 +146,7 @@ impl<'a> DomainXml<'a> {
     pub fn raised_taps(&self) -> impl Iterator<Item = &str> {
         let is_raised = |card: &Node<'_, '_>| {
             let is_set = |name, value| card.children().any(|it| it.attribute(name) == Some(value));
-            matches!(card.attribute("type"), Some("ethernet" | "bridge"))
+            matches!(card.attribute("type"), Some("ethernet" | "bridge" | "network"))
                 && !is_set("state", "down")
                 && !is_set("managed", "no")
         };
@@ -189,7 +174,8 @@ impl<'a> DomainXml<'a> {
     pub fn with_shared_memory(&self, library: &str) -> String {
         const SHARED: &str = "<access mode='shared'/>";
         let mut edits = Edits::default();
-        let replaced = ["memoryBacking/source", "memoryBacking/access", "qemu:commandline"];
+        let replaced =
+            ["memoryBacking/source", "memoryBacking/access", "qemu:commandline/qemu:env"];
         edits.remove(replaced.into_iter().flat_map(|path| self.all(path)));
         self.all("cpu/numa/cell").for_each(|cell| edits.remove_attribute(cell, "memAccess"));
         self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
@@ -197,12 +183,15 @@ impl<'a> DomainXml<'a> {
             Some(backing) => edits.append(backing, SHARED),
             None => edits.append(self.root(), &format!("<memoryBacking>{SHARED}</memoryBacking>")),
         }
-        let preload = format!(
-            "<qemu:commandline xmlns:qemu='{QEMU_NAMESPACE}'>\
-             <qemu:env name='LD_PRELOAD' value='{}'/></qemu:commandline>",
-            escaped(library)
-        );
-        edits.append(self.root(), &preload);
+        let (namespace, library) = (format!("xmlns:qemu='{QEMU_NAMESPACE}'"), escaped(library));
+        let preload = format!("<qemu:env {namespace} name='LD_PRELOAD' value='{library}'/>");
+        match self.all("qemu:commandline").next() {
+            Some(line) => edits.append(line, &preload),
+            None => edits.append(
+                self.root(),
+                &format!("<qemu:commandline {namespace}>{preload}</qemu:commandline>"),
+            ),
+        }
         edits.write(self.root())
     }
 
@@ -210,7 +199,8 @@ impl<'a> DomainXml<'a> {
     pub fn without_preload(&self, library: &str) -> String {
         let is_ours = |it: Node<'_, '_>| it.attribute("value") == Some(library);
         let lines = self.all("qemu:commandline");
-        self.without(lines.filter(|line| line.children().filter(Node::is_element).all(is_ours)))
+        let lines = lines.filter(|line| line.children().filter(Node::is_element).all(is_ours));
+        self.without(lines.chain(self.all("qemu:commandline/qemu:env").filter(|it| is_ours(*it))))
     }
 
     pub(crate) fn root(&self) -> Node<'_, 'a> {
@@ -224,6 +214,10 @@ impl<'a> DomainXml<'a> {
             children.filter(|it| is_named(*it, name)).collect()
         };
         path.split('/').fold(vec![self.root()], below).into_iter()
+    }
+
+    pub(crate) fn has(&self, path: &str) -> bool {
+        self.all(path).next().is_some()
     }
 
     fn text(&self, path: &str) -> Result<String, Error> {

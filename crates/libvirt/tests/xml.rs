@@ -1,18 +1,23 @@
 //! Reading, changing and vetting the XML that libvirt 11.3 gave for a running domain.
 
-use decant_libvirt::vetting::Policy;
+use decant_libvirt::vetting::{Policy, Verdict};
 use decant_libvirt::{DomainXml, rewrite_cookie};
 
 const WEB: &str = include_str!("web.xml");
 const QEMU: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 const LIBRARY: &str = "/lib/align.so";
 
+/// For the engine, from a source that is not trusted.
 fn vet(xml: &str) -> Result<(), String> {
+    verdict(xml)?.for_engine(false)
+}
+
+fn verdict(xml: &str) -> Result<Verdict, String> {
     let (directories, emulators) = (["/srv/vms".into()], ["/usr/bin/qemu-system-x86_64".into()]);
     let interfaces = &["br0".into(), "tap*".into()];
     let policy =
         Policy { directories: &directories, emulators: &emulators, interfaces, library: LIBRARY };
-    policy.vet(&DomainXml::parse(xml).map_err(|error| error.to_string())?)
+    Ok(policy.vet(&DomainXml::parse(xml).map_err(|error| error.to_string())?))
 }
 
 fn edited(old: &str, new: &str) -> String {
@@ -101,9 +106,39 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         (device("<interface type='vhostuser'/>"), "type='vhostuser'"),
         (device("<interface type='bridge'><script path='/srv/vms/x'/></interface>"), "script"),
         (device("<interface xmlns:x='urn:x' x:type='bridge'/>"), "namespace"),
-        (device("<tpm/>"), "devices/tpm"),
-        (setting("<iothreads>1</iothreads>".into()), "iothreads"),
-        (setting("<memoryBacking><locked/></memoryBacking>".into()), "locked"),
+        (device("<serial type='dev'><source path='/srv/vms/x'/></serial>"), "type='dev'"),
+        (
+            device("<serial type='unix'><source mode='connect' path='/srv/vms/x'/></serial>"),
+            "connect",
+        ),
+        (
+            device("<interface type='direct'><source dev='tap0' mode='passthrough'/></interface>"),
+            "passthrough",
+        ),
+        (
+            device("<interface type='network'><source network='management'/></interface>"),
+            "`interfaces`",
+        ),
+        (device("<redirdev bus='usb' type='tcp'/>"), "type='tcp'"),
+        (
+            edited(
+                "web.qcow2'/>",
+                "web.qcow2'><seclabel model='dac'><label>0:0</label></seclabel></source>",
+            ),
+            "label",
+        ),
+        (
+            setting(
+                "<seclabel type='dynamic' model='dac'><baselabel>0:0</baselabel></seclabel>".into(),
+            ),
+            "baselabel",
+        ),
+        (
+            setting(
+                "<sysinfo type='fwcfg'><entry type='pty' file='/etc/shadow'/></sysinfo>".into(),
+            ),
+            "shadow",
+        ),
         (setting("<seclabel type='static' model='dac'/>".into()), "type='static'"),
         (setting("<sysinfo type='fwcfg'><entry file='/etc/shadow'/></sysinfo>".into()), "shadow"),
         (command("<q:arg value='-monitor'/>"), "commandline/arg"),
@@ -117,8 +152,45 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         (edited("x86_64</emulator>", "x86_64<!-- -->.sh</emulator>"), "`emulators`"),
         (format!("<!DOCTYPE d [<!ENTITY e 'x'>]>{WEB}"), "malformed"),
     ] {
-        let reason = vet(&xml).expect_err(named);
+        let reason = verdict(&xml).and_then(|it| it.for_engine(true)).expect_err(named);
         assert!(reason.contains(named), "{reason}");
+        verdict(&xml).and_then(|it| it.may_start(false)).expect_err(named);
+    }
+}
+
+#[test]
+fn safety_and_the_engine_are_separate_questions() {
+    let device = |xml: &str| edited("</devices>", &format!("{xml}</devices>"));
+    let setting = |xml: &str| edited("</domain>", &format!("{xml}</domain>"));
+    let channel = |path| {
+        let source = format!("<source mode='bind' path='{path}'/>");
+        device(&format!("<channel type='unix'>{source}<target type='virtio' name='a'/></channel>"))
+    };
+    let monitor = "<q:arg value='-qmp'/><q:arg value='unix:/run/qmp,server,nowait'/>";
+    let macvtap = |card| format!("<interface type='direct'><source dev='{card}'/></interface>");
+    for (xml, is_safe, is_carried) in [
+        (channel("/var/lib/libvirt/qemu/web.agent"), true, true),
+        (channel("/run/libvirt/qemu/channel/1-web/a"), true, true),
+        (device(&macvtap("br0")), true, true),
+        (setting("<memoryBacking><locked/></memoryBacking>"), true, false),
+        (setting("<numatune><memory mode='restrictive' nodeset='0'/></numatune>"), true, false),
+        (device("<video><model type='vmvga'/></video>"), true, false),
+        (channel("/var/lib/libvirt/qemu/domain-1-db/monitor.sock"), false, true),
+        (channel("/run/libvirt/qemu/channel/../../libvirt-sock"), false, true),
+        (device(&macvtap("eth0")), false, true),
+        (setting("<seclabel type='none'/>"), false, true),
+        (
+            setting(&format!("<q:commandline xmlns:q='{QEMU}'>{monitor}</q:commandline>")),
+            false,
+            true,
+        ),
+        (device("<filesystem/>"), false, false),
+    ] {
+        let verdict = verdict(&xml).unwrap();
+        let answers = (verdict.may_start(false).is_ok(), verdict.for_engine(true).is_ok());
+        assert_eq!(answers, (is_safe, is_carried), "{verdict:?}");
+        assert_eq!(verdict.for_engine(false).is_ok(), is_safe && is_carried);
+        assert_eq!(verdict.may_start(true), Ok(()));
     }
 }
 

@@ -71,8 +71,11 @@ impl Resolved {
         let (real, handle) = follow(storage, &file.path).map_err(unusable)?;
         let below =
             |root: &Path| Some(root.join(real.strip_prefix(follow(storage, root).ok()?.0).ok()?));
+        let is_in = |path: &Path| file.roots(directories).any(|root| path.starts_with(root));
+        // Vetting has judged where such a socket is, and no other host can put a link there.
+        let is_local_socket = file.role == Role::Listener && !is_in(&file.path);
         // As they are written first, so that storage that hangs holds up only its own domains.
-        let inside = match file.roots(directories).any(|root| real.starts_with(root)) {
+        let inside = match is_in(&real) || is_local_socket {
             true => Some(real.clone()),
             false => file.roots(directories).find_map(below),
         };
@@ -95,8 +98,13 @@ impl Resolved {
         let found = storage.cached_stat(handle).map_err(unusable)?;
         // Whoever can write to the storage can make a node there for any of this host's devices.
         let is_hosts_own = file.role == Role::Special && real.starts_with("/dev");
-        let is_socket = file.role == Role::Special && found.kind == FileType::Socket;
-        if found.kind != FileType::RegularFile && !is_hosts_own && !is_socket {
+        if file.role == Role::Listener {
+            return match found.kind {
+                FileType::Socket => Ok(None),
+                _ => Err(format!("{shown} is no socket, and libvirt would replace it with one")),
+            };
+        }
+        if found.kind != FileType::RegularFile && !is_hosts_own {
             return Err(format!("{shown} is not a regular file"));
         }
         self.images.extend(is_image.then_some(found));

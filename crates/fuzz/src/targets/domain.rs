@@ -22,15 +22,16 @@ pub fn feed(input: &[u8]) -> Option<()> {
 
     let (directories, emulators) = (&["/srv/vms".into()], &["/usr/bin/qemu-system-x86_64".into()]);
     let policy = Policy { directories, emulators, interfaces: &["br*".into()], library: LIBRARY };
-    assert_eq!(policy.vet(&offered).is_ok(), policy.vet(&parse(&plain)).is_ok());
-    policy.vet(&offered).ok()?;
+    let verdict = policy.vet(&offered);
+    assert_eq!(verdict, policy.vet(&parse(&plain)));
+    verdict.for_engine(false).ok()?;
 
     // Whatever passes, its edited form passes too, and is the same domain with the same files.
     let closed = offered.with_closed_chains(|_| &[]);
     let given = DomainXml::parse(&closed).ok()?.with_shared_memory(LIBRARY);
     let given = DomainXml::parse(&given).ok()?;
     let paths = |xml: &DomainXml<'_>| Vec::from_iter(xml.files().into_iter().map(|it| it.path));
-    assert_eq!(policy.vet(&given), Ok(()));
+    assert_eq!(policy.vet(&given).for_engine(false), Ok(()));
     assert_eq!((given.domain().ok(), paths(&given)), (offered.domain().ok(), paths(&offered)));
     Some(())
 }

@@ -84,7 +84,7 @@ impl Kind {
     /// Who should move it.
     pub fn engine(self) -> MigrationEngine {
         match self {
-            Self::VhostNet | Self::VhostUser | Self::Unshared => MigrationEngine::Libvirt,
+            Self::VhostUser | Self::Unshared => MigrationEngine::Libvirt,
             _ => MigrationEngine::Decant,
         }
     }

@@ -1,0 +1,283 @@
+//! Two questions about a domain's XML: is it safe to start, and can decant's engine carry it?
+//!
+//! A destination gets the XML from another host, and libvirt would open any file and run any program
+//! that it names, as root. So whatever carries the domain, XML that is not known to be safe is
+//! taken only from a host that is trusted.
+
+mod list;
+
+use std::path::{Component, Path, PathBuf};
+
+use roxmltree::Node;
+
+use crate::DomainXml;
+use crate::files::{NamedFile, PATH_ATTRIBUTES, Role, format_of};
+use crate::xml::{QEMU_NAMESPACE, child, text_of};
+
+/// What a host lets a domain use.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy<'a> {
+    /// Storage that every host sees.
+    pub directories: &'a [PathBuf],
+    /// The QEMU binaries.
+    pub emulators: &'a [PathBuf],
+    /// The networks, bridges and taps. A name that ends in `*` stands for all that begin so.
+    pub interfaces: &'a [String],
+    /// The one library that may be preloaded: see [`DomainXml::with_shared_memory`].
+    pub library: &'a str,
+}
+
+/// What vetting has against a domain. Each list is in the order of the XML, with no repeats.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// Why it is not known to be safe to start.
+    pub risks: Vec<String>,
+    /// Why the engine cannot carry it.
+    pub blockers: Vec<String>,
+}
+
+impl Verdict {
+    /// Whether a destination may give the XML to its libvirt, for either carrier. A source `is_trusted`
+    /// by the proxy's grant or by the operator's consent.
+    pub fn may_start(&self, is_trusted: bool) -> Result<(), String> {
+        self.risks.first().filter(|_| !is_trusted).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether the engine can carry the domain, and it [may start](Self::may_start).
+    pub fn for_engine(&self, is_trusted: bool) -> Result<(), String> {
+        self.blockers.first().cloned().map_or_else(|| self.may_start(is_trusted), Err)
+    }
+
+    fn risk(&mut self, reason: String) {
+        add_once(&mut self.risks, reason);
+    }
+
+    fn block(&mut self, reason: String) {
+        add_once(&mut self.blockers, reason);
+    }
+
+    fn refuse(&mut self, reason: String) {
+        self.risk(reason.clone());
+        self.block(reason);
+    }
+
+    /// Notes what the list's mark for `<what>` says, if the list has it at all.
+    fn judge(&mut self, word: Option<&str>, what: impl Fn() -> String) {
+        if word.is_none_or(|it| it.starts_with('^')) {
+            self.risk(format!("<{}> is not known to be safe to start", what()));
+        }
+        if word.is_none_or(|it| it.starts_with('~')) {
+            self.block(format!("<{}> is untested with decant's engine", what()));
+        }
+    }
+}
+
+/// Hostile XML must not make the lists long, or this slow.
+fn add_once(reasons: &mut Vec<String>, reason: String) {
+    const MAX_REASONS: usize = 32;
+    if reasons.len() < MAX_REASONS && !reasons.contains(&reason) {
+        reasons.push(reason);
+    }
+}
+
+impl Policy<'_> {
+    /// Answers both questions. It goes by the text of each path, and opens no file.
+    pub fn vet(&self, xml: &DomainXml<'_>) -> Verdict {
+        let mut verdict = Verdict::default();
+        if xml.is_pinned_to_libvirt() {
+            verdict.block("its metadata asks for libvirt's own migration".into());
+        }
+        vet_element(xml.root(), "", &mut verdict);
+        let chains = xml.all("devices/disk").filter_map(|it| vet_chain(it).err());
+        chains.for_each(|it| verdict.refuse(it.into()));
+        vet_labels(xml, &mut verdict);
+        self.vet_programs(xml, &mut verdict);
+        self.vet_interfaces(xml, &mut verdict);
+        xml.files().iter().for_each(|file| self.vet_file(file, &mut verdict));
+        // The agent allocates a destination's huge pages, and hugetlbfs keeps no policy for a file.
+        if xml.has("memoryBacking/hugepages") && xml.has("numatune") {
+            verdict.block("decant's engine would not keep huge pages on their NUMA nodes".into());
+        }
+        verdict
+    }
+
+    fn vet_programs(&self, xml: &DomainXml<'_>, verdict: &mut Verdict) {
+        for emulator in xml.all("devices/emulator").map(text_of) {
+            if !self.emulators.iter().any(|it| it.as_os_str() == emulator.as_str()) {
+                verdict.refuse(format!("{emulator} is not among `emulators`"));
+            }
+        }
+        let mut variables = xml.all("qemu:commandline/qemu:env");
+        if variables.any(|it| it.attribute("value") != Some(self.library)) {
+            verdict.judge(None, || "qemu:env".into());
+        }
+        // A second monitor, as ZStack gives its guests, is the one argument that adds no device.
+        let words = xml.all("qemu:commandline/qemu:arg").map(|it| it.attribute("value"));
+        let is_monitor = |pair: &[Option<&str>]| matches!(pair, [Some("-qmp"), Some(to)] if to.starts_with("unix:"));
+        if !Vec::from_iter(words).chunks(2).all(is_monitor) {
+            verdict.judge(None, || "commandline/arg".into());
+        }
+    }
+
+    fn vet_interfaces(&self, xml: &DomainXml<'_>, verdict: &mut Verdict) {
+        let fits = |rule: &String, name: &str| {
+            rule.strip_suffix('*').map_or(rule == name, |start| name.starts_with(start))
+        };
+        let sources = |attribute| {
+            xml.all("devices/interface/source").filter_map(move |it| it.attribute(attribute))
+        };
+        for name in sources("bridge").chain(sources("network")).chain(xml.taps()) {
+            if !self.interfaces.iter().any(|rule| fits(rule, name)) {
+                verdict.refuse(format!("{name} is not among `interfaces`"));
+            }
+        }
+        // A macvtap joins one of the host's own cards, which no default can tell from the guests'.
+        for name in sources("dev") {
+            if !self.interfaces.iter().any(|rule| rule != "*" && fits(rule, name)) {
+                verdict.risk(format!("{name}, its macvtap's card, is not named in `interfaces`"));
+            }
+        }
+    }
+
+    fn vet_file(&self, file: &NamedFile, verdict: &mut Verdict) {
+        let (path, shown) = (&file.path, file.path.display());
+        let climbs = path.components().any(|it| it == Component::ParentDir);
+        if !climbs && file.roots(self.directories).any(|root| path.starts_with(root)) {
+            return;
+        }
+        match file.role {
+            Role::Listener if !climbs && is_among_libvirts_sockets(path) => {}
+            // libvirt replaces whatever is there.
+            Role::Listener => verdict.risk(format!(
+                "its socket {shown} is neither among libvirt's channels nor in `directories`"
+            )),
+            _ => verdict
+                .refuse(format!("{shown} is not in the shared storage that `directories` lists")),
+        }
+    }
+}
+
+/// Where libvirt and the clouds put channels. The other directories there hold monitors and flash.
+fn is_among_libvirts_sockets(path: &Path) -> bool {
+    const CHANNELS: [&str; 3] = [
+        "/run/libvirt/qemu/channel",
+        "/var/lib/libvirt/qemu/channel",
+        "/var/lib/libvirt/qemu/channels",
+    ];
+    path.parent() == Some(Path::new("/var/lib/libvirt/qemu"))
+        || CHANNELS.iter().any(|it| path.starts_with(it))
+}
+
+/// The word of the list that stands for `name`, with its marks.
+fn find<'a>(words: &'a str, name: &str) -> Option<&'a str> {
+    words.split(' ').find(|it| it.trim_start_matches(['~', '^']).trim_end_matches('+') == name)
+}
+
+fn vet_element(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
+    let name = element.tag_name().name();
+    let is_its_row = |at: &str| at == path || at.strip_prefix("*/") == Some(name);
+    let row = list::ELEMENTS.iter().find(|(at, ..)| is_its_row(at));
+    let (_, attributes, children) = row.unwrap_or(&("", "", ""));
+    if *children == "*" {
+        for setting in element.descendants().filter(Node::is_element) {
+            vet_values(setting, path, verdict);
+            vet_attributes(setting, attributes, verdict);
+        }
+        return;
+    }
+    // What is in a device of an unknown kind would only repeat that.
+    let is_known = vet_values(element, path, verdict);
+    vet_attributes(element, attributes, verdict);
+    // libvirt makes paths of some names, such as a channel's, and replaces what it finds there.
+    let may_have_slash =
+        |name| PATH_ATTRIBUTES.contains(&name) || ["passwd", "value"].contains(&name);
+    for odd in
+        element.attributes().filter(|it| it.value().contains('/') && !may_have_slash(it.name()))
+    {
+        verdict.refuse(format!("<{name}> has a `/` in its `{}`", odd.name()));
+    }
+    if path == "metadata" || !is_known {
+        return;
+    }
+    let mut seen = Vec::new();
+    for child in element.children().filter(Node::is_element) {
+        let name = child.tag_name().name();
+        let path = match (path, name) {
+            ("", _) => name.into(),
+            ("devices/disk/backingStore", "backingStore") => path.into(),
+            _ => format!("{path}/{name}"),
+        };
+        let word = find(children, name);
+        verdict.judge(word, || path.clone());
+        let Some(word) = word else { continue };
+        vet_element(child, &path, verdict);
+        // decant and libvirt might each read another.
+        if seen.contains(&name) {
+            verdict.refuse(format!("it has a second <{path}>"));
+        } else if !word.ends_with('+') {
+            seen.push(name);
+        }
+    }
+}
+
+/// Vets an element's namespace and the attributes that choose its kind. Says whether that kind is known.
+fn vet_values(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) -> bool {
+    let name = element.tag_name().name();
+    let is_qemus = path.starts_with("commandline") || path.starts_with("capabilities");
+    // libvirt heeds a namespace in some places, and takes `x:type` for `type` in others.
+    if element.tag_name().namespace() != is_qemus.then_some(QEMU_NAMESPACE) {
+        verdict.refuse(format!("<{name}> is in a foreign namespace"));
+    }
+    if element.attributes().any(|it| it.namespace().is_some()) {
+        verdict.refuse(format!("<{name}> has an attribute with a namespace"));
+    }
+    let mut is_known = true;
+    for (_, rule, values) in list::VALUES.iter().filter(|(at, ..)| *at == path) {
+        let attribute = rule.trim_end_matches('!');
+        match element.attribute(attribute) {
+            None if rule.ends_with('!') => verdict.refuse(format!("<{name}> has no `{attribute}`")),
+            None => {}
+            Some(value) => {
+                let word = find(values, value).or(find(values, "*"));
+                verdict.judge(word, || format!("{name} {attribute}='{value}'"));
+                is_known &= word.is_some();
+            }
+        }
+    }
+    is_known
+}
+
+fn vet_attributes(element: Node<'_, '_>, attributes: &str, verdict: &mut Verdict) {
+    let name = element.tag_name().name();
+    for it in element.attributes() {
+        let what = || format!("{name} {}='{}'", it.name(), it.value());
+        verdict.judge(find(attributes, it.name()), what);
+    }
+}
+
+/// A domain may not ask to run unconfined. libvirt writes `none` twice on a host that confines nothing.
+fn vet_labels(xml: &DomainXml<'_>, verdict: &mut Verdict) {
+    for label in xml.all("seclabel").filter(|it| it.attribute("type") == Some("none")) {
+        if label.attribute("model") != Some("none") {
+            verdict.risk("<seclabel type='none'> asks for no confinement".into());
+        }
+    }
+}
+
+/// libvirt would guess a format that is not named, and takes a `<backingStore>` with no type for
+/// the end of the chain, whatever is in it.
+fn vet_chain(disk: Node<'_, '_>) -> Result<(), &'static str> {
+    for image in std::iter::successors(Some(disk), |it| child(*it, "backingStore")) {
+        let file = child(image, "source").and_then(|it| it.attribute("file"));
+        let has_file = file.is_some_and(|it| !it.is_empty());
+        if has_file && format_of(image).is_none() {
+            return Err("a disk does not name its format");
+        }
+        let is_typed = image.has_attribute("type");
+        let is_whole = if is_typed { has_file } else { image.first_element_child().is_none() };
+        if image != disk && !is_whole {
+            return Err("a <backingStore> lacks its type or its file");
+        }
+    }
+    Ok(())
+}
