@@ -263,9 +263,14 @@ pub struct Offer {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub checkpoints: Vec<String>,
     /// QEMU's names for the blocks of guest RAM, sorted.
+    // Left out for a stream, so that an agent which knows no `stream` cannot read the offer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<String>,
     /// The bytes in each of its other blocks, by name: ROMs, flash, video memory and ACPI tables.
     pub small_blocks: BTreeMap<String, u64>,
+    /// Set if QEMU's own stream is to carry the domain, which then needs no regions and no blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<crate::stream::Stream>,
 }
 
 /// Asks a destination to prove that it has a VM's [disks](crate::disks).

@@ -13,6 +13,7 @@ pub mod proxy;
 mod revocation;
 pub mod rollout;
 pub mod stored;
+pub mod stream;
 pub mod v1;
 mod vm;
 

@@ -40,6 +40,9 @@ impl DomainCopy {
     pub fn create(libvirt: &Libvirt, file: &Path, record: Record) -> Result<Self, Error> {
         record.save(file).map_err(|error| Error::failed("be recorded", error))?;
         let this = Self::open(libvirt, file, record)?;
+        if this.is_streamed() {
+            return Ok(Self { was_interrupted: false.into(), ..this });
+        }
         let userfaultfd = decant_memory::inject_userfaultfd(this.process()?.as_fd())
             .map_err(|error| this.blame("be given a userfaultfd", error))?;
         Ok(Self { userfaultfd, was_interrupted: false.into(), ..this })
@@ -50,7 +53,8 @@ impl DomainCopy {
         let failed = |error: &dyn ToString| Error::failed("be found", error.to_string());
         let uuid = record.uuid.parse().map_err(|error| failed(&error))?;
         let process = Process::with_identity(&record.process).map_err(|error| failed(&error))?;
-        let found = process.as_ref().map(|it| (it, decant_memory::find_userfaultfd(it.as_fd())));
+        let tracked = process.as_ref().filter(|_| !record.regions.is_empty());
+        let found = tracked.map(|it| (it, decant_memory::find_userfaultfd(it.as_fd())));
         let userfaultfd = match found {
             Some((_, Ok(Some(userfaultfd)))) => userfaultfd,
             Some((process, Err(error))) if process.is_alive() => return Err(failed(&error)),
@@ -67,6 +71,11 @@ impl DomainCopy {
             record: record.into(),
             was_interrupted: true.into(),
         })
+    }
+
+    /// Whether QEMU's own stream carries the RAM. The record then lists no region.
+    pub fn is_streamed(&self) -> bool {
+        self.regions.is_empty()
     }
 
     pub fn side(&self) -> Side {
@@ -102,7 +111,12 @@ impl DomainCopy {
         let userfaultfd = self.userfaultfd.as_fd();
         let (pid, process) =
             self.process.as_ref().map_or((0, userfaultfd), |it| (it.pid(), it.as_fd()));
-        Attachment { pid, process, userfaultfd, ram: RamLayout::Regions(&self.regions) }
+        let ram = if self.is_streamed() {
+            RamLayout::Streamed
+        } else {
+            RamLayout::Regions(&self.regions)
+        };
+        Attachment { pid, process, userfaultfd, ram }
     }
 
     /// Ask before each call that changes the domain: its handle may mean a later QEMU by now.

@@ -64,6 +64,7 @@ impl Departure {
                 checkpoints: connection.checkpoints(domain)?,
                 regions: regions.into_iter().map(|region| region.name).collect(),
                 small_blocks: sizes,
+                stream: None,
             })
         };
         ask().map_err(|error| Error::failed("begin its migration", error))

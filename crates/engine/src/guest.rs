@@ -43,6 +43,7 @@ impl Guest {
             RamLayout::Regions(regions) => {
                 GuestView::of_regions(vmm.process, vmm.userfaultfd, regions, &ram)?
             }
+            RamLayout::Streamed => return Err(Error::NoPages),
         };
         Ok((ram, view))
     }
@@ -52,6 +53,7 @@ impl Guest {
         Ok(match vmm.ram {
             RamLayout::File { .. } => Ram::open(&self.ram)?,
             RamLayout::Regions(regions) => Ram::of_process(vmm.process, regions)?,
+            RamLayout::Streamed => return Err(Error::NoPages),
         })
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::connection::DEFAULT_TIMEOUT;
 use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder, Malformed};
 use crate::{Connection, Domain, Error, JobStats, Parameter, State};
@@ -26,10 +25,10 @@ const GET_STATE: Procedure = Procedure::remote(212);
 const UNDEFINE_FLAGS: Procedure = Procedure::remote(231);
 const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
 const GET_JOB_STATS: Procedure = Procedure::remote(298);
-const BEGIN3: Procedure = Procedure::remote(302);
-const PREPARE3: Procedure = Procedure::remote(303);
-const PERFORM3: Procedure = Procedure::remote(305);
-const FINISH3: Procedure = Procedure::remote(306);
+pub(crate) const BEGIN3: Procedure = Procedure::remote(302);
+pub(crate) const PREPARE3: Procedure = Procedure::remote(303);
+pub(crate) const PERFORM3: Procedure = Procedure::remote(305);
+pub(crate) const FINISH3: Procedure = Procedure::remote(306);
 const CONFIRM3: Procedure = Procedure::remote(307);
 const REGISTER_EVENT: Procedure = Procedure::remote(316);
 const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
@@ -278,9 +277,7 @@ impl Connection {
     /// On the source: checks that the domain can migrate. With `CHANGE_PROTECTION` it opens a job,
     /// which keeps others from changing or resuming the domain until Confirm or this connection's end.
     pub fn begin(&mut self, domain: &Domain, flags: u32) -> Result<Begun, Error> {
-        let reply = self.call(BEGIN3, domain.encode().u32(0).u32(flags))?;
-        let mut reply = Decoder::new(&reply);
-        Ok(Begun { cookie: reply.string()?, xml: reply.string()? })
+        self.begin_with(domain, &[], flags)
     }
 
     /// On the destination: starts a QEMU that waits for a migration stream at `uri`.
@@ -293,10 +290,7 @@ impl Connection {
     ) -> Result<(), Error> {
         let parameters =
             [("destination_xml", begun.xml.as_str().into()), ("migrate_uri", uri.into())];
-        let arguments = Parameter::encode_all(Encoder::default(), &parameters);
-        self.set_timeout(Some(timeout))?;
-        self.call(PREPARE3, arguments.bytes(&begun.cookie).u32(flags))?;
-        self.set_timeout(Some(DEFAULT_TIMEOUT))
+        self.prepare_with(&parameters, &begun.cookie, flags, timeout).map(drop)
     }
 
     /// On the source, with `PEER2PEER`: has libvirt migrate the domain to the libvirtd at `uri`.

@@ -13,6 +13,7 @@ mod cookie;
 pub mod disks;
 pub mod files;
 pub mod message;
+mod stream;
 mod types;
 pub mod vetting;
 mod writer;
@@ -25,6 +26,7 @@ use std::path::PathBuf;
 pub use crate::calls::{Begun, XmlView};
 pub use crate::connection::Connection;
 pub use crate::cookie::{perform_cookie, rewrite_cookie};
+pub use crate::stream::Prepared;
 pub use crate::types::{Domain, JobStats, Lifecycle, Parameter, PauseReason, State, Uuid, flags};
 pub use crate::xml::DomainXml;
 

@@ -159,6 +159,8 @@ impl State {
 pub enum Parameter {
     /// Any of the integers, or a boolean. It is encoded as an `unsigned long long`.
     Number(u64),
+    /// An `int`, for the parameters that libvirt takes as no other type. It is decoded as a `Number`.
+    Int(i32),
     /// A `double`.
     Real(f64),
     /// A string.
@@ -185,6 +187,7 @@ impl Parameter {
     pub fn encode_all(to: Encoder, parameters: &[(&str, Self)]) -> Encoder {
         parameters.iter().fold(to.u32(parameters.len() as u32), |to, (name, value)| match value {
             Self::Number(number) => to.bytes(name).u32(4).u64(*number),
+            Self::Int(int) => to.bytes(name).u32(1).u32(int.cast_unsigned()),
             Self::Real(real) => to.bytes(name).u32(5).u64(real.to_bits()),
             Self::Text(text) => to.bytes(name).u32(7).bytes(text),
         })

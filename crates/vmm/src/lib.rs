@@ -14,6 +14,7 @@ pub mod qemu;
 mod sandbox;
 pub mod socket;
 pub mod storage;
+mod stream;
 mod threads;
 mod throttle;
 mod whereabouts;
@@ -26,6 +27,7 @@ pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu, with_backing};
+pub use stream::{Invitation, Sent, StreamFigures, StreamSender};
 pub use throttle::Throttle;
 pub use whereabouts::{FindDomain, Whereabouts, job_label};
 
@@ -78,6 +80,8 @@ pub enum RamLayout<'a> {
     },
     /// The VMM allocated it. Both ends of a move must list the same names and sizes, in one order.
     Regions(&'a [Region]),
+    /// The VMM sends or receives it by a [stream](StreamSender) of its own, and the engine keeps out.
+    Streamed,
 }
 
 /// A launched VMM. It outlives the agent, and a later agent can attach to it again.
@@ -104,6 +108,16 @@ pub trait Vmm: Send + Sync {
     /// until the next. A VMM that cannot tell is paused again.
     fn settle_resume(&self) -> Result<bool, Error> {
         self.await_turn().and_then(|()| self.pause()).map(|()| false)
+    }
+
+    /// On a source whose RAM is [streamed](RamLayout::Streamed): what sends it.
+    fn stream_sender(&self) -> Option<&dyn StreamSender> {
+        None
+    }
+
+    /// On such a destination: how its source can reach it. A later agent has none.
+    fn invitation(&self) -> Option<Invitation> {
+        None
     }
 
     /// How another process can resume the guest, if one can.

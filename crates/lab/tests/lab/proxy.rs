@@ -355,7 +355,16 @@ fn refuses_a_peer_with_only_a_certificate(rig: &Rig) -> Result<()> {
     };
     let xml = rig.virsh("a", &format!("dumpxml --migratable {NAME}"))?;
     let (cookie, definition, autostart, checkpoints, regions, small_blocks) = Default::default();
-    let offer = Offer { xml, cookie, definition, autostart, checkpoints, regions, small_blocks };
+    let offer = Offer {
+        xml,
+        cookie,
+        definition,
+        autostart,
+        checkpoints,
+        regions,
+        small_blocks,
+        stream: None,
+    };
     let identity = testbed.trust.identity(&Principal::Host("a".into()))?;
     let peer = AgentClient::new("b", testbed.host("b").address, identity.as_ref());
     match testbed.runtime.block_on(peer.incoming_granted(&IncomingDomain {

@@ -426,6 +426,7 @@ fn poison(guest: &Puppet, page: Page) {
     let ram = match guest.attachment().ram {
         RamLayout::File { address } => address,
         RamLayout::Regions(regions) => regions[0].address,
+        RamLayout::Streamed => unreachable!("the engine carries its pages"),
     };
     let page = ram as usize + Span::page(page).bytes().start;
     // SAFETY: nothing in this process touches that page again.
