@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md).
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
+- [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 

@@ -22,12 +22,12 @@ FAIL_ON_B="xen-save-devices-state: kill -9 \$(cat $W/b/run/libvirt/qemu/web.pid)
 RECORDS='import os, pathlib, sys; print([os.getxattr(it, name) for it in pathlib.Path(sys.argv[1]).rglob("*") for name in os.listxattr(it) if name.endswith("domain")])'
 await 60 at_rest || fail "web is not listed"
 # 34 is Suspend, 307 Confirm, and 29 sets autostart.
-for call in "blockdev-add decant-bar-1" "blockdev-add decant-bar-3" 34 xen-save-devices-state "blockdev-del decant-bar-2" 307 29; do
+for call in "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 xen-save-devices-state "blockdev-del decant-bar-2" 307 29; do
     { [[ $call != @(blockdev-del*|307|29) ]] || echo "$FAIL_ON_B"; echo "$call: kill -$1 ${AGENT[a]}"; } >"$W/next"; mv "$W/next" "$W/steps"
     await 90 tries || fail "no call of $call"
     check "with the agent down since $call"
-    # The thawed agent still reads that its devices were saved. Its record is looked at as it asks for the job again (302).
-    [ "$1 $call" != "STOP xen-save-devices-state" ] || { echo "302: python3 -c '$RECORDS' /proc/${INIT[a]}/root$W/a/memory >$W/record" >"$W/next"; mv "$W/next" "$W/steps"; }
+    # The thawed agent still reads that its devices were saved. Its record is looked at as it connects again.
+    [ "$1 $call" != "STOP xen-save-devices-state" ] || { echo "query-status: python3 -c '$RECORDS' /proc/${INIT[a]}/root$W/a/memory >$W/record" >"$W/next"; mv "$W/next" "$W/steps"; }
     if [ "$1" = STOP ]; then kill -CONT "${AGENT[a]}"; else start_agent a; fi
     await 90 at_rest && await 10 has_no_guard || bug "after $call the move does not end: $(decant vm list), on b: $(v b list --all --name)"
     check "with the agent back after $call"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's agent dies after the commit, and root tries `virsh resume`
+# The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's daemons die after the commit, and root tries `virsh resume`
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and must not store it as it ends.
 # With `destroy`, root ends that copy with `virsh destroy` before the agent is back.
 . "$(dirname "$0")/lib/hosts.sh"
@@ -17,9 +17,12 @@ guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/vi
 boot a web "<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 guest a 'write 8M 64k'
 fleet a b; await 60 listed web || fail "web is not listed"
-echo "306: kill -9 ${AGENT[a]}; nsenter -t ${INIT[a]} -m -n -u virsh resume web 2>$W/refused" >"$W/steps"
+# The job, which keeps the resume from QEMU, is lost only with libvirtd.
+echo "306: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}; touch $W/killed; until [ -e $W/tried ]; do sleep 0.05; done" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never || fail "the order"
-await 120 runs b web && grep decant-bar "$W/refused" || fail "the bar has refused nothing"
+await 120 test -e "$W/killed" || fail "no commit"
+end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused"; touch "$W/tried"
+await 120 runs b web && grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
 guest b 'write -P 85 0 4M'; guest b flush
 before=$(cksum <"$image")
 if [ "$1" = destroy ]; then

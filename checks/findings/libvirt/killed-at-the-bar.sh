@@ -15,8 +15,8 @@ ticks_pass() { [ "$(ticks a web)" -gt "$1" ]; }
 FAIL_ON_B="xen-save-devices-state: kill -9 \$(cat $W/b/run/libvirt/qemu/web.pid)"
 await 60 at_rest || fail "web is not listed"
 # 34 is Suspend, 307 Confirm, and 29 sets autostart.
-for call in "blockdev-add decant-bar-1" "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 \
-    "blockdev-del decant-bar-3" "blockdev-del decant-bar-2" "blockdev-del decant-bar-1" 307 29; do
+for call in "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 \
+    "blockdev-del decant-bar-3" "blockdev-del decant-bar-2" 307 29; do
     [ "$1" = agent ] && victim=${AGENT[a]} || victim=${LIBVIRTD[a]}
     { [[ $call = blockdev-add* || $call = 34 ]] || echo "$FAIL_ON_B"; echo "$call: kill -9 $victim"; } >"$W/next"; mv "$W/next" "$W/steps"
     await 90 tries || { runs b web && bug "the move went by without a bar"; fail "no call of $call"; }

@@ -48,7 +48,7 @@ pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
 pub use crate::disks::owners::DiskOwner;
 pub use crate::disks::plan::{DiskPlan, Purpose, check_for_bitmaps};
 pub use crate::disks::uncopied::Definition;
-pub use crate::job::JOB_AGAIN;
+pub use crate::job::{end_old_copy, resume_old_copy};
 pub use crate::metadata::BELONGINGS_EXTENSION;
 use crate::record::{Record, Side};
 pub use crate::source::Departure;
@@ -298,10 +298,11 @@ impl DomainQemu {
             inactive.map(drop).map_err(io::Error::other)
         };
         let nodes = match libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true })) {
-            // It reads each disk, and fails with any. A QEMU that cannot take the bar cannot deactivate.
+            // It reads each disk, and fails with any. A QEMU before 10.0 cannot deactivate.
             Err(decant_libvirt::Error::Monitor(_)) => {
+                let version = libvirt.qmp(domain, "query-version", json!({}));
                 let is_old =
-                    resume_blocker::why_not(libvirt, domain).map_err(io::Error::other)?.is_some();
+                    version.map_err(io::Error::other)?["qemu"]["major"].as_u64() < Some(10);
                 return if is_old { Ok(()) } else { deactivate(libvirt) };
             }
             nodes => nodes.map_err(io::Error::other)?,

@@ -1,87 +1,108 @@
-//! A bar inside QEMU: while it is up, the guest runs on, but nothing can resume it once it is paused.
+//! Keeps a QEMU that has given up its guest from ever running it again.
 //!
-//! `cont` must activate every block node. The bar is two nodes that belong to no device, of which one
-//! is inactive, and which each need sole use of one child. They have no file and take no lock, so
-//! they need nothing of AppArmor or SELinux. They outlive libvirtd and the agent, and do not migrate.
+//! QEMU makes every block node inactive as it hands its disks over, at the end of its own migration
+//! or as it saves the devices. `cont` must activate them all again. The blocker is a node that belongs
+//! to no device, and that cannot be activated: it is told to check that its file has left the page
+//! cache, and that file is QEMU's own running program. So `cont` fails with "page cache still in use!".
+//!
+//! Until that handover the node is active, and hinders nothing. That matters, since newer libvirts
+//! activate every node in Begin. It takes no lock, needs only the `file` driver, outlives libvirtd
+//! and the agent, and does not migrate. See `journal/resume-blocker.md`.
 //!
 //! A refused `cont` has activated the guest's own disks first, and so has taken their locks if they
 //! were free.
 //!
-//! A copy that is saved, as at a host's shutdown, or migrated would run again without the bar. So the
-//! engine adds a third node, of a format with which QEMU refuses to migrate. libvirt's own migration
-//! needs none: QEMU does not migrate a guest that it has sent already.
+//! A copy that is saved, as at a host's shutdown, or migrated would run again without the blocker. So
+//! the engine adds an *anchor*: a node of a format with which QEMU refuses to migrate. QEMU's stream
+//! needs none, since QEMU does not migrate a guest that it has sent already.
 
-use std::io;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
-/// QEMU names both nodes when it refuses to resume the guest.
-const ACTIVE: &str = "decant-bar-1";
-const INACTIVE: &str = "decant-bar-2";
-const CHILD: &str = "decant-guest-may-run-elsewhere";
+use crate::carrier::saver::private_directory;
+use crate::find_qemu;
+
+/// The names are those of release 0.1, so that either release lowers what the other has raised.
+const BLOCKER: &str = "decant-bar-2";
 const ANCHOR: &str = "decant-bar-3";
-const ANCHOR_IMAGE: &str = "/var/lib/libvirt/decant/anchor.qcow";
+/// Release 0.1's blocker had this second node.
+const FORMER_PARTNER: &str = "decant-bar-1";
 
-/// The first QEMU that can add a node without activating it.
-const FIRST_MAJOR: u64 = 10;
-
-/// Why the domain's QEMU cannot take the bar, if it cannot. It changes nothing.
+/// Why a move that libvirt drives is made without the blocker, if it is. It changes nothing.
 pub fn why_not(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
     let version = connection.qmp(domain, "query-version", json!({}))?;
     let major = version["qemu"]["major"].as_u64().unwrap_or(0);
-    Ok((major < FIRST_MAJOR).then(|| {
-        format!(
-            "QEMU {major} cannot be kept from resuming a guest that has left; {FIRST_MAJOR}.0 can"
-        )
-    }))
+    Ok((major < 10).then(|| format!("QEMU {major} is older than 10.0")))
 }
 
-/// Raises the bar, or what is missing of it. After an error, [`lower`] it.
+/// Raises the blocker, unless it is up. That must come before QEMU hands its disks over.
 ///
-/// [`Error::Monitor`] means that this QEMU cannot take it: see [`why_not`]. Like any change to its
-/// block graph, it waits for the guest's disk requests.
+/// Like any change to QEMU's block graph, it waits for the guest's disk requests.
 pub fn raise(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    let (empty, driver) = (json!({ "driver": "null-co" }), "blklogwrites");
-    let child = json!({ "driver": "null-co", "node-name": CHILD });
-    let nodes = [
-        json!({ "driver": driver, "node-name": ACTIVE, "file": empty, "log": child }),
-        json!({ "driver": driver, "node-name": INACTIVE, "file": empty, "log": CHILD, "active": false }),
-    ];
-    let present = node_names(connection, domain)?;
-    for node in nodes.into_iter().filter(|node| !present.contains(&node["node-name"])) {
-        connection.qmp(domain, "blockdev-add", node)?;
+    if node_names(connection, domain)?.contains(&json!(BLOCKER)) {
+        return Ok(());
     }
-    Ok(())
-}
-
-/// Writes the image that [`anchor`] needs: an empty disk in the first qcow format.
-pub(crate) fn install_anchor() -> io::Result<()> {
-    const SECTOR: u64 = 512;
-    let mut image = [0; 2 * SECTOR as usize];
-    image[..8].copy_from_slice(b"QFI\xfb\0\0\0\x01");
-    // Its size; the bits of a cluster and of a table; and where its one, empty, table is.
-    image[24..32].copy_from_slice(&SECTOR.to_be_bytes());
-    image[32..34].copy_from_slice(&[12, 9]);
-    image[40..48].copy_from_slice(&SECTOR.to_be_bytes());
-    crate::install(ANCHOR_IMAGE, &image)
+    if connection.qmp(domain, "query-status", json!({}))?["status"] == "postmigrate" {
+        return Err(Error::Monitor("it has sent or saved its guest already".into()));
+    }
+    let node = json!({
+        "driver": "file",
+        "node-name": BLOCKER,
+        "filename": "/proc/self/exe",
+        "read-only": true,
+        "locking": "off",
+        "x-check-cache-dropped": true,
+    });
+    connection.qmp(domain, "blockdev-add", node).map(drop)
 }
 
 /// Keeps QEMU from saving or migrating the guest, until [`lower`]. Its devices can still be saved.
 pub(crate) fn anchor(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    let file = json!({ "driver": "file", "filename": ANCHOR_IMAGE, "locking": "off" });
-    let node = json!({ "driver": "qcow", "node-name": ANCHOR, "read-only": true, "file": file });
+    let image = write_anchor_image(domain)
+        .map_err(|error| Error::Monitor(format!("cannot write an empty image for it: {error}")))?;
+    let file = json!({ "driver": "file", "filename": image, "locking": "off" });
+    let node = json!({ "driver": "vdi", "node-name": ANCHOR, "read-only": true, "file": file });
     connection.qmp(domain, "blockdev-add", node).map(drop)
 }
 
-/// Removes whatever is there of the bar, on any QEMU. It does not resume the guest.
+/// Removes whatever is there of the blocker and the anchor. It does not resume the guest.
 pub fn lower(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let present = node_names(connection, domain)?;
-    for name in [ANCHOR, INACTIVE, ACTIVE].into_iter().filter(|name| present.contains(&json!(name)))
-    {
-        connection.qmp(domain, "blockdev-del", json!({ "node-name": name }))?;
+    for name in [ANCHOR, BLOCKER, FORMER_PARTNER] {
+        if present.contains(&json!(name)) {
+            connection.qmp(domain, "blockdev-del", json!({ "node-name": name }))?;
+        }
     }
     Ok(())
+}
+
+/// Writes a VDI image of no size into QEMU's own directory. AppArmor and SELinux let QEMU read it
+/// there, and libvirt removes it with the domain.
+fn write_anchor_image(domain: &Domain) -> io::Result<PathBuf> {
+    const SECTOR_BYTES: u32 = 512;
+    let fields = [
+        (0x40, 0xbeda_107f),   // signature
+        (0x44, 0x0001_0001),   // version
+        (0x154, SECTOR_BYTES), // offset of the block map
+        (0x168, SECTOR_BYTES), // sector size
+        (0x178, 1 << 20),      // block size
+    ];
+    let mut header = [0; SECTOR_BYTES as usize];
+    for (offset, value) in fields {
+        header[offset..offset + 4].copy_from_slice(&value.to_le_bytes());
+    }
+    let qemu = find_qemu(domain)?.ok_or(io::ErrorKind::NotFound)?;
+    let path = private_directory(&qemu)?.join("decant-anchor.vdi");
+    // QEMU may write in that directory, so only a new file is sure to be no link.
+    _ = fs::remove_file(&path);
+    let mut file = File::create_new(&path)?;
+    file.set_permissions(Permissions::from_mode(0o644))?;
+    file.write_all(&header).map(|()| path)
 }
 
 /// `query-named-block-nodes` would read the guest's disks, and fail or hang with them.

@@ -1,8 +1,8 @@
 //! The source's end of a domain's move.
 //!
 //! Begin opens a job in libvirt, which keeps others from changing, resuming or migrating the domain.
-//! The job ends with its connection, so it is opened again whenever libvirtd or the agent has been
-//! away during the pause. Meanwhile [the bar](crate::resume_blocker) keeps the guest from being resumed.
+//! [The job](crate::job) is lost if libvirtd restarts. [The bar](crate::resume_blocker) then keeps the
+//! guest from being resumed.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -94,7 +94,6 @@ impl Departure {
         if let Some(reason) = refusal {
             return Err(failed(&reason));
         }
-        resume_blocker::install_anchor().map_err(|error| failed(&error))?;
         let record = Record {
             name: domain.name,
             uuid: domain.uuid.to_string(),
@@ -170,7 +169,7 @@ impl Departure {
             // Whoever has the lock either has the job, or is ending it.
             if let Some(mut job) = this.job.try_lock()
                 && this.may_run_elsewhere()
-                && job.as_ref().is_none_or(|job| job.is_closed())
+                && !job.as_ref().is_some_and(Job::is_open)
                 && (this.stop_again(&mut job).is_err() || !this.may_run_elsewhere())
             {
                 *job = None;
@@ -180,7 +179,7 @@ impl Departure {
         }
     }
 
-    /// Takes the job back, and pauses a guest that someone has resumed meanwhile, having removed the
+    /// With no job of its own, pauses a guest that someone has resumed, having removed the
     /// bar. `ApiError` is what libvirt says once the bar has refused its own attempt.
     fn stop_again(&self, job: &mut Option<Job>) -> Result<(), Error> {
         let failed = |error| Error::failed("stay paused", error);
@@ -188,7 +187,12 @@ impl Departure {
         let state = job.state(&self.copy.domain).map_err(failed)?;
         // The move's guard resumes the guest if this agent stands still, and records that first.
         self.copy.reload()?;
-        if self.may_run_elsewhere() && !matches!(state, State::Paused(Migration | ApiError)) {
+        let is_as_left = match state {
+            State::Paused(Migration | ApiError) => true,
+            State::Paused(_) => self.pause_reached() == Pause::Broken,
+            _ => false,
+        };
+        if self.may_run_elsewhere() && !is_as_left {
             tracing::error!(
                 vm = self.copy.domain.name,
                 "someone resumed a guest that was handed over"
@@ -199,7 +203,6 @@ impl Departure {
         Ok(())
     }
 
-    /// Begin waits for any earlier call on the domain, so one that timed out cannot take effect later.
     fn ensure_job<'a>(&self, job: &'a mut Option<Job>) -> Result<&'a mut Job, Error> {
         self.copy.process()?;
         if job.as_ref().is_none_or(|job| job.is_closed()) {

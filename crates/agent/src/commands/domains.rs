@@ -10,11 +10,10 @@ use decant_api::agent::{
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::definition::Stamp;
 use decant_domain::{
-    Arrival, Departure, End, JOB_AGAIN, Libvirt, Mover, Survey, definition, resume_blocker,
+    Arrival, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy, resume_old_copy,
     workarounds::interrupts,
 };
 use decant_engine::{Guest, Move};
-use decant_libvirt::flags;
 use decant_vmm::Kind;
 
 use super::Agent;
@@ -327,17 +326,12 @@ impl Agent {
             return outcome;
         }
         // The record of the move that left it paused is lost.
-        let (domain, job) = (handle_of(&entry.spec)?, flags::CHANGE_PROTECTION | flags::UNSAFE);
-        let mut connection = self.libvirt()?.connect().map_err(internal)?;
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
+        let mut connection = libvirt.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
-            (decant_libvirt::State::Paused(_), true) => {
-                resume_blocker::lower(&mut connection, &domain)
-                    .and_then(|()| connection.resume(&domain))
-                    .and_then(|()| interrupts::repeat(&mut connection, &domain))
-            }
-            (decant_libvirt::State::Paused(_), false) => connection
-                .begin(&domain, JOB_AGAIN)
-                .and_then(|_| connection.confirm(&domain, job, false)),
+            (decant_libvirt::State::Paused(_), true) => resume_old_copy(libvirt, &domain)
+                .and_then(|()| interrupts::repeat(&mut connection, &domain)),
+            (decant_libvirt::State::Paused(_), false) => end_old_copy(libvirt, &domain),
             (_, true) => Ok(()),
             (_, false) => return Err(RequestError::NotHeld(domain.name).into()),
         };

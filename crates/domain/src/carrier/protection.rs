@@ -109,7 +109,7 @@ impl Protection {
             let has_job = is_inherited && it.job(&copy.domain, false)?.is_some();
             Ok(!has_job && it.state(&copy.domain)? == State::Running)
         });
-        let begin = || Job::begin_again(&copy.libvirt, &copy.domain).ok();
+        let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
         let Some(job) = &this.job else { return Some(RETRY_INTERVAL) };
         let keeper = Keeper::of(&copy, &[job]).inspect_err(|error| {

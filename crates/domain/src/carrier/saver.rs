@@ -92,7 +92,7 @@ impl Saver {
 }
 
 /// The directory that libvirt made for this QEMU alone, and gave it as its home.
-fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
+pub fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
     let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
     let environment = String::from_utf8_lossy(&environment);
     let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
