@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
+- [Silence closes no connection](silence-closes-no-connection.md): a batch of zero pages proves nothing, so only a full session closes one.
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
@@ -124,7 +125,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
 - [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
-- [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM. *Open.*
+- [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh. *Open.*
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
 - [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal. *Open.*
@@ -227,7 +228,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [N9](bug-n9-small-ones-in-enroll.md). Three small ones in `enroll`.
 - [N10](bug-n10-which-migration.md). A command could mean the wrong migration, or the wrong host.
 - [N11](bug-n11-doctor-passes-a-refused-certificate.md). The doctor passed a host whose certificate had expired.
-- [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked. *Open.*
+- [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked.
 - [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.

@@ -288,11 +288,7 @@ impl Agent {
         let guest = host.guest(name).ok_or_else(|| RequestError::NotRunning(name.clone()))?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         drop(host);
-        let moving = match self.has_unproven_disks(attempt) {
-            true => self.engine.send_unproven(outgoing.clone(), guest),
-            false => self.engine.send(outgoing.clone(), guest),
-        };
-        let moving = moving.map_err(|error| {
+        let moving = self.engine.send(outgoing.clone(), guest).map_err(|error| {
             self.host.lock().observe(name, CopyState::Running);
             from_engine(error)
         })?;

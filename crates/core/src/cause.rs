@@ -91,8 +91,6 @@ impl Cause {
             | Self::Silent(..)
             | Self::Stalled(_)
             | Self::NotCommitted(_) => FailureKind::PeerLost,
-            // An earlier release's controller would hold `Incompatible` against every VM on this way.
-            Self::Refused(Refusal::UnprovenDisks) => FailureKind::Host,
             Self::Refused(_) => FailureKind::Incompatible,
             Self::NotConverging(_) => FailureKind::NotConverging,
             Self::GuestExited => FailureKind::GuestExited,

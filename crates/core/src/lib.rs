@@ -27,5 +27,9 @@ pub use cause::Cause;
 pub use status::{LocalState, Stall, Status, TooLate};
 
 /// The most connections that either side keeps in a session: the control and urgent ones, and twice the
-/// most streams, since a replacement comes before the connection that it replaces has gone.
+/// most streams, since a stalled connection stays open beside its replacement.
 pub const MAX_CONNECTIONS: usize = 2 + 2 * decant_api::Parameters::MAX_STREAMS as usize;
+
+/// A frame of this size fills more than one packet at any usual MTU, and so proves that its connection
+/// carries pages. A batch of zero pages is 52 bytes, and passes a path that drops every large packet.
+pub const LARGE_FRAME_BYTES: usize = 16 << 10;

@@ -18,6 +18,9 @@ use crate::{PAGE_BYTES, StreamId, delta, frame, message};
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
 
+/// The features that every session uses. They are listed as offers, as 39a7c91 lists them.
+const ALWAYS_USED: [&str; 3] = [message::JOINT_ANSWERS, message::FAILOVER, message::SHARING];
+
 /// How a host sends pages that hold only zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,7 +58,8 @@ pub struct Format {
     /// Whether the host's kernel caps TCP's backoff. It is no feature, since hosts need not agree on it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub caps_rto: bool,
-    /// Whether the host, as a destination, takes no VM without some proof of its disks.
+    /// Whether the host, as a destination, takes no VM without some proof of its disks. Every supported
+    /// release says so, and a host that does not is refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_disks: bool,
 }
@@ -67,19 +71,13 @@ impl Format {
             versions: VERSIONS.into(),
             page_bytes: narrow(PAGE_BYTES),
             requires: ["crc32c", zero_pages.feature()].map(String::from).into(),
-            offers: [
-                message::JOINT_ANSWERS,
-                message::FAILOVER,
-                message::SHARING,
-                delta::FEATURE,
-                frame::TLS_INTEGRITY,
-            ]
-            .into_iter()
-            .chain(Codec::ALL.map(Codec::feature))
-            .map(String::from)
-            .collect(),
+            offers: (ALWAYS_USED.into_iter())
+                .chain([delta::FEATURE, frame::TLS_INTEGRITY])
+                .chain(Codec::ALL.map(Codec::feature))
+                .map(String::from)
+                .collect(),
             caps_rto: false,
-            checks_disks: false,
+            checks_disks: true,
         }
     }
 
@@ -107,7 +105,9 @@ impl Format {
     /// out, so neither relies on the other to notice a difference.
     pub fn agree(&self, destination: &Format) -> Result<BTreeSet<String>, Refusal> {
         let common = &self.features() & &destination.features();
-        let compatible = !self.versions.is_disjoint(&destination.versions)
+        let compatible = self.is_supported()
+            && destination.is_supported()
+            && !self.versions.is_disjoint(&destination.versions)
             && self.page_bytes == destination.page_bytes
             && self.requires.is_subset(&common)
             && destination.requires.is_subset(&common);
@@ -117,10 +117,19 @@ impl Format {
         let [ours, theirs] = [destination, self].map(|it| crate::text::printable(&it.to_string()));
         Err(Refusal::Format { ours, theirs })
     }
+
+    /// Whether it has what 39a7c91, the oldest supported release, always offers.
+    fn is_supported(&self) -> bool {
+        let features = self.features();
+        self.checks_disks && ALWAYS_USED.iter().all(|&it| features.contains(it))
+    }
 }
 
 impl fmt::Display for Format {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.is_supported() {
+            return write!(f, "a release before 39a7c91, so upgrade decant there");
+        }
         let Self { versions, page_bytes, requires, offers, .. } = self;
         write!(f, "versions {versions:?} with {page_bytes}-byte pages, ")?;
         write!(f, "requiring {requires:?} and offering {offers:?}")
@@ -223,16 +232,9 @@ pub enum Refusal {
         #[serde(deserialize_with = "crate::text::deserialize")]
         theirs: String,
     },
-    /// The connection's session has ended. Earlier releases also say this at their limit of connections.
+    /// The connection's session has ended.
     #[error("the destination has no place for this connection in its session")]
     Session,
-    /// The source's own, and never sent: the destination would take this VM on any files of its paths.
-    #[serde(skip)]
-    #[error(
-        "nothing has proven that its disks are shared, and the destination is of an earlier release, \
-         which looks at no disk; upgrade decant there, or on the controllers"
-    )]
-    UnprovenDisks,
 }
 
 impl Hello {
@@ -294,6 +296,19 @@ mod tests {
 
         later.requires.insert("telepathy".into());
         assert!(ours().agree(&later).is_err() && later.agree(&ours()).is_err());
+    }
+
+    #[test]
+    fn a_release_before_39a7c91_is_refused_on_either_side_and_named() {
+        let mut without_failover = ours();
+        without_failover.offers.remove(message::FAILOVER);
+        for old in [without_failover, Format { checks_disks: false, ..ours() }] {
+            let advice = "has a release before 39a7c91, so upgrade decant there";
+            let as_source = old.agree(&ours()).unwrap_err().to_string();
+            assert!(as_source.contains(&format!("the source {advice}")), "{as_source}");
+            let as_destination = ours().agree(&old).unwrap_err().to_string();
+            assert!(as_destination.contains(&format!("the destination {advice}")));
+        }
     }
 
     #[test]

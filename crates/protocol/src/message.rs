@@ -13,7 +13,7 @@ use crate::{BatchId, Page, PageSet, Span, StreamId};
 /// The longest device state that fits in a message.
 pub const MAX_STATE_BYTES: usize = Kind::Message.max_bytes() - 16;
 
-/// The feature that lets one frame answer several [`Fetch`]es.
+/// The feature that lets one frame answer several [`ToSource::Fetch`]es.
 pub const JOINT_ANSWERS: &str = "joint-answers";
 
 /// The feature that lets any connection of a session do the work of any other.
@@ -37,9 +37,9 @@ pub enum ToDestination {
     Retire(StreamId),
     /// The guest is paused, and this is its device state.
     State(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// With [`FAILOVER`]: the connection that carries this is now the control connection.
+    /// The connection that carries this is now the control connection.
     MoveControl,
-    /// With [`SHARING`]: the source's demand from now on. Each later `Ping` renews it, and gets a
+    /// The source's demand from now on. Each later `Ping` renews it, and gets a
     /// `PongWith`.
     Demand(Demand),
 }
@@ -70,13 +70,13 @@ pub enum ToSource {
     /// The bitmap of final pages. It follows the first `Step` of each control connection if that
     /// is `Loaded` or `Running`.
     Finals(Vec<u64>),
-    /// With [`FAILOVER`]: a [`Fetch`], which is answered on the connection that carries it.
+    /// The guest has faulted on this page. A frame of final pages answers it, on the same connection.
     Fetch(Page),
-    /// With [`FAILOVER`]: the urgent connection has stopped answering, and should be replaced.
+    /// The urgent connection has stopped answering, and should be replaced.
     UrgentStalled,
     /// With [deltas](crate::delta): as `Ack`, but the deltas for these pages were refused.
     PartialAck(BatchId, Vec<Page>),
-    /// With [`SHARING`]: answers a `Ping` that follows a `Demand`.
+    /// Answers a `Ping` that follows a `Demand`.
     PongWith(Advice),
 }
 
@@ -121,11 +121,6 @@ impl Advice {
         Self { needs_short_queues: has_arrivals, ..Self::default() }
     }
 }
-
-/// A request for a page that the guest has faulted on. The answer is a frame of final pages.
-/// Without [`FAILOVER`] it is the only message that the destination sends on the urgent connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetch(pub Page);
 
 /// Why a host gave up.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

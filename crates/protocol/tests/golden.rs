@@ -9,9 +9,7 @@ use decant_protocol::delta::{BLOCK_BYTES, Hasher};
 use decant_protocol::frame::{Header, Kind, Label};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
-use decant_protocol::message::{
-    self, Advice, Demand, FairShare, Fetch, Reason, ToDestination, ToSource,
-};
+use decant_protocol::message::{self, Advice, Demand, FairShare, Reason, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Pages, Run};
 use decant_protocol::{BatchId, PAGE_BYTES, PageSet, Round, Span, StreamId};
 use serde::Serialize;
@@ -77,10 +75,10 @@ fn a_frame() {
 
 #[test]
 fn the_handshake() {
-    let offers = ["joint-answers", "lz4"].map(String::from).into();
+    let offers = ["failover", "joint-answers", "lz4", "sharing"].map(String::from).into();
     let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
     let is_still_offered = format.offers.is_subset(&Format::ours(ZeroPages::Markers).offers);
-    assert!(is_still_offered, "the first release knows its features by these names");
+    assert!(is_still_offered, "39a7c91 knows its features by these names");
     let ticket = "000102030405060708090a0b0c0d0e0f".into();
     let hello = Hello {
         format: format.clone(),
@@ -140,7 +138,6 @@ fn messages() {
         }),
     ];
     assert_messages("to-source", &to_source);
-    assert_messages("fetch", &[Fetch(1000)]);
 }
 
 #[test]

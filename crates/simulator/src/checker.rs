@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use decant_api::{FailureKind, Phase, Postcopy, VmOutcome};
-use decant_core::{Cause, Status};
+use decant_core::{Cause, MAX_CONNECTIONS, Status};
 use decant_protocol::handover::source::Step;
 use serde::Serialize;
 
@@ -61,7 +61,6 @@ pub struct Checker {
     /// The longest since a page last became final.
     longest_silence: Duration,
     pub destination_died_at: Time,
-    can_fail_over: bool,
     /// Whether a side has lost its guest or its records to a fault.
     pub has_lost_data: [bool; 2],
     /// Whether a fault has killed its guest.
@@ -73,11 +72,10 @@ pub struct Checker {
     /// Whether either agent has ever been restarted, or an operator has asked to cancel.
     pub may_stay: bool,
     /// The connections that the source has had, and that no fault has broken. Closing one is no excuse,
-    /// unless a replacement was opened for it.
+    /// unless that made room in a full session.
     pub usable: BTreeSet<Socket>,
-    replacements: u32,
-    /// The replacements on which no page has arrived. A full session may close one for a newer one.
-    pub unproven: BTreeSet<Socket>,
+    /// For each side: a session's first connections, and those on which it has seen a large frame arrive.
+    proven: [BTreeSet<Socket>; 2],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,10 +89,9 @@ struct End {
 impl Checker {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            truth: vec![1; scenario.pages as usize],
+            truth: scenario.first_ram(),
             allows_postcopy: scenario.parameters.postcopy != Postcopy::Never,
             postcopy_timeout: scenario.parameters.postcopy_timeout_ms.map(ms),
-            can_fail_over: scenario.can_fail_over,
             may_stay: !scenario.formats_match,
             ..Self::default()
         }
@@ -106,15 +103,26 @@ impl Checker {
 
     pub fn on_joined(&mut self, socket: Socket, is_open: bool, is_replacement: bool) {
         self.usable.extend(is_open.then_some(socket));
-        self.unproven.extend(is_replacement.then_some(socket));
-        self.replacements += u32::from(is_replacement);
+        for proven in &mut self.proven {
+            proven.extend((!is_replacement).then_some(socket));
+        }
     }
 
-    pub fn on_closed_by_source(&mut self, socket: Socket, was_open: bool) {
-        if was_open && self.replacements > 0 {
-            self.replacements -= 1;
-            self.usable.remove(&socket);
+    pub fn on_proven(&mut self, side: Side, socket: Socket) {
+        self.proven[side as usize].insert(socket);
+    }
+
+    /// A side closes a connection that nothing has broken, out of the `session` that has just got one more.
+    pub fn on_closed(&mut self, side: Side, socket: Socket, session: &[Socket]) {
+        let is_proven = |socket| self.proven[side as usize].contains(socket);
+        // The newest has yet to be tried, and the control connection is never closed.
+        let unproven = session.iter().filter(|it| !is_proven(it)).count().saturating_sub(2);
+        if session.len() <= MAX_CONNECTIONS {
+            self.violate(8, format!("{side:?} closed a connection, though its session had room"));
+        } else if is_proven(&socket) && unproven > 0 {
+            self.violate(8, format!("{side:?} closed a connection that has carried pages"));
         }
+        self.usable.remove(&socket);
     }
 
     pub fn on_silence(&mut self, now: Time) {
@@ -190,10 +198,7 @@ impl Checker {
                 let was_silent = |timeout| !silence.is_zero() && silence + ms(200) >= timeout;
                 may_be_timeout
                     && self.postcopy_timeout.is_some_and(has_waited)
-                    && match self.can_fail_over {
-                        true => self.postcopy_timeout.is_some_and(was_silent),
-                        false => was_disturbed,
-                    }
+                    && self.postcopy_timeout.is_some_and(was_silent)
             }
         }
     }

@@ -38,13 +38,20 @@ pub struct Agent {
     /// `None` if it takes no pages.
     versions: Option<PageVersions>,
     sockets: BTreeMap<Socket, ConnectionId>,
+    /// The latest connection joined a session, and did not begin one.
+    has_joined: bool,
 }
 
 impl DestinationHost {
     pub fn new(env: &mut Environment) -> Self {
         let (pages, step) = (env.scenario.pages, Step::Destination(DestinationStep::Receiving));
         let mut this = Self {
-            host: Host::new(Side::Destination, step, Process::Paused, vec![0; pages as usize]),
+            host: Host::new(
+                Side::Destination,
+                step,
+                Process::Paused,
+                vec![u32::MAX; pages as usize],
+            ),
             finals: PageSet::empty(pages),
             waiting: None,
             is_loading: false,
@@ -82,7 +89,7 @@ impl DestinationHost {
         machine: Destination,
         versions: Option<PageVersions>,
     ) {
-        self.agent = Some(Agent { machine, versions, sockets: BTreeMap::new() });
+        self.agent = Some(Agent { machine, versions, sockets: BTreeMap::new(), has_joined: false });
         self.host.wake(env, Duration::ZERO, Wakeup::Timer);
     }
 
@@ -139,14 +146,14 @@ impl DestinationHost {
         if agent.machine.silence().is_zero() {
             self.silence = None;
         }
-        let is_full = agent.sockets.len() > MAX_CONNECTIONS;
         for id in agent.machine.take_closed() {
             if let Some(socket) = agent.socket(id) {
                 // A destination that has told its outcome need not keep connections for ever.
-                if self.host.status.as_ref().is_some_and(|status| status.phase.is_over())
-                    || (is_full && env.checker.unproven.contains(&socket))
-                {
+                if self.host.status.as_ref().is_some_and(|status| status.phase.is_over()) {
                     env.checker.usable.remove(&socket);
+                } else if agent.sockets.len() > MAX_CONNECTIONS && agent.has_joined {
+                    let session = Vec::from_iter(agent.sockets.keys().copied());
+                    env.checker.on_closed(Side::Destination, socket, &session);
                 }
                 agent.close(env, socket);
             }
@@ -190,7 +197,9 @@ impl DestinationHost {
                 }
             }
             (Packet::Pages(frame), Some(id)) => {
-                env.checker.unproven.remove(&socket);
+                if frame.is_large() {
+                    env.checker.on_proven(Side::Destination, socket);
+                }
                 self.place(env, id, &frame)
             }
             // A connection that only asked for the outcome ends with its first message.
@@ -204,7 +213,7 @@ impl DestinationHost {
             return refuse(env, socket, Refusal::Format { ours: "".into(), theirs: "".into() });
         }
         let has_ended = self.host.status.as_ref().is_some_and(|status| status.phase.is_over());
-        let joined = match agent.machine.on_hello(session, lane, env.scenario.can_fail_over) {
+        let joined = match agent.machine.on_hello(session, lane) {
             Ok(id) => Some(id),
             Err(_) if has_ended && lane == Lane::Control => None,
             Err(refusal) => return refuse(env, socket, refusal),
@@ -223,6 +232,7 @@ impl DestinationHost {
                 agent.machine.on_uncapped_rto();
             }
             agent.sockets.insert(socket, id);
+            agent.has_joined = lane != Lane::Control;
             agent.machine.on_greeted(id, greeting.as_ref());
         }
     }
@@ -230,13 +240,14 @@ impl DestinationHost {
     fn place(&mut self, env: &mut Environment, id: ConnectionId, frame: &Frame) {
         let agent = self.agent.as_mut().expect("it is awake");
         let Some(versions) = &mut agent.versions else { return };
-        agent.machine.on_delivered(id);
+        agent.machine.on_delivered(id, frame.bytes());
         let missing_before = self.finals.bounds().len() - self.finals.len();
         for (run, contents) in &frame.runs {
             let claims = versions.claim(*run, frame.round).expect("the source is honest");
             for span in claims.into_iter().map(|claim| claim.span) {
-                for page in span.pages().filter(|_| run.fill == Fill::Data) {
-                    self.host.ram[page as usize] = contents[(page - run.span.start) as usize];
+                for page in span.pages().filter(|_| matches!(run.fill, Fill::Data | Fill::Zero)) {
+                    let offset = (page - run.span.start) as usize;
+                    self.host.ram[page as usize] = contents.get(offset).copied().unwrap_or(0);
                 }
                 if frame.round == Round::FINAL {
                     self.finals.insert(span);
@@ -264,8 +275,8 @@ impl DestinationHost {
     fn fetch(&mut self, env: &mut Environment, page: Option<Page>) {
         let agent = self.agent.as_mut().filter(|agent| agent.versions.is_some());
         if let Some((page, agent)) = page.zip(agent)
-            && let Some(route) = agent.machine.route_fetch(env.instant())
-            && let Some(socket) = agent.socket(route.connection)
+            && let Some(id) = agent.machine.route_fetch(env.instant())
+            && let Some(socket) = agent.socket(id)
         {
             reply(env, socket, ToSource::Fetch(page));
         }
@@ -311,9 +322,6 @@ impl DestinationHost {
                 }
             }
             Action::RepeatFaults => self.fetch(env, self.waiting),
-            Action::FetchAny => {
-                self.fetch(env, (0..env.scenario.pages).find(|&it| !self.is_final(it)))
-            }
             Action::ClosePages => agent.versions = None,
             Action::Send(id, message) => {
                 if let Some(socket) = agent.socket(id) {

@@ -80,7 +80,7 @@ impl Environment {
     pub fn send(&mut self, socket: Socket, from: Side, packet: Packet) {
         use decant_protocol::message::{ToDestination, ToSource};
         let is_large = match &packet {
-            Packet::Pages(frame) => frame.runs.iter().any(|(_, contents)| !contents.is_empty()),
+            Packet::Pages(frame) => frame.is_large(),
             Packet::ToDestination(ToDestination::State(_)) => self.scenario.is_state_large,
             Packet::ToDestination(ToDestination::Allocate(_)) => true,
             Packet::ToSource(ToSource::Finals(_)) => self.scenario.is_bitmap_large,

@@ -44,13 +44,25 @@ pub enum Packet {
     Closed,
 }
 
-/// A page's contents are one number, which each write raises.
+/// A page's contents are one number, which each write raises. A zero page's is 0.
 #[derive(Clone, Debug)]
 pub struct Frame {
     pub round: Round,
     /// The default for the answer to a fetch.
     pub batch: BatchId,
     pub runs: Vec<(Run, Vec<u32>)>,
+}
+
+impl Frame {
+    /// Whether it has any page's contents. A frame of zero pages, or a clean list, fits in one packet.
+    pub fn is_large(&self) -> bool {
+        self.runs.iter().any(|(_, contents)| !contents.is_empty())
+    }
+
+    /// Its size on the wire.
+    pub fn bytes(&self) -> usize {
+        if self.is_large() { decant_core::LARGE_FRAME_BYTES } else { 52 }
+    }
 }
 
 /// A call to a VMM. It takes effect even if the agent that made it has died.

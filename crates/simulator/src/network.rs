@@ -252,10 +252,6 @@ impl Network {
         !self.is_rto_capped && open.flat_map(|it| &it.pipes).any(|pipe| pipe.rto > MAX_RTO)
     }
 
-    pub fn is_flawless(&self, now: Time) -> bool {
-        now >= self.no_connect_until && self.losses.iter().all(|loss| now >= loss.until)
-    }
-
     /// Whether the source's socket would take another frame.
     pub fn has_room(&self, socket: Socket) -> bool {
         let queue = &self.connections[socket.0].pipes[Side::Destination as usize].queue;

@@ -137,11 +137,24 @@ impl Outbox {
     }
 }
 
+/// As a worker does, it sends a marker in place of each zero page.
 pub fn read(batch: &Batch, id: BatchId, ram: &[u32]) -> Frame {
-    let contents = |run: &Run| match run.fill {
-        Fill::Data => ram[run.span.start as usize..run.span.end as usize].to_vec(),
-        _ => Vec::new(),
-    };
-    let runs = batch.runs.iter().map(|run| (*run, contents(run))).collect();
+    let mut runs = Vec::new();
+    for &run in &batch.runs {
+        if run.fill != Fill::Data {
+            runs.push((run, Vec::new()));
+            continue;
+        }
+        let mut start = run.span.start;
+        let pages = &ram[start as usize..run.span.end as usize];
+        for alike in pages.chunk_by(|a, b| (*a == 0) == (*b == 0)) {
+            let span = Span { start, end: start + alike.len() as Page };
+            start = span.end;
+            runs.push(match alike[0] {
+                0 => (Run { span, fill: Fill::Zero }, Vec::new()),
+                _ => (Run { span, fill: Fill::Data }, alike.to_vec()),
+            });
+        }
+    }
     Frame { round: batch.round, batch: id, runs }
 }

@@ -12,6 +12,8 @@ use crate::faults::{self, Fault, pick};
 pub struct Scenario {
     pub parameters: Parameters,
     pub pages: u32,
+    /// The guest's last so many pages are zero, until it writes them.
+    pub zero_pages: u32,
     pub batch_pages: u32,
     pub rounds: u8,
     /// The longest time between two accesses by the guest. It is idle once it has moved if not `is_busy`.
@@ -27,8 +29,6 @@ pub struct Scenario {
     /// Whether these need more than one small packet.
     pub is_state_large: bool,
     pub is_bitmap_large: bool,
-    /// Whether both hosts have the `failover` feature, which the first release lacks.
-    pub can_fail_over: bool,
     pub formats_match: bool,
     /// As under libvirt: a VMM that has yet to run its guest dies with the agent, and can prove that it
     /// never ran. And the source's RAM dies with its VMM.
@@ -51,6 +51,7 @@ impl Scenario {
                 ..Parameters::default()
             },
             pages: rng.random_range(4..=48),
+            zero_pages: 0,
             batch_pages: rng.random_range(2..=6),
             rounds: rng.random_range(1..=3),
             access_gap: ms(pick(rng, &[4, 20, 100])),
@@ -62,13 +63,18 @@ impl Scenario {
             vmm_time: ms(pick(rng, &[1, 10, 150])),
             is_state_large: rng.random(),
             is_bitmap_large: rng.random(),
-            can_fail_over: rng.random_bool(0.93),
             formats_match: rng.random_bool(0.99),
             is_domain: rng.random_bool(0.3),
             is_rto_capped: rng.random_bool(0.8),
             faults: Vec::new(),
         };
         this.faults = faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms));
+        this.zero_pages = this.pages * pick(rng, &[0, 1, 2, 3]) / 4;
         this
+    }
+
+    /// The guest's RAM when the move begins.
+    pub fn first_ram(&self) -> Vec<u32> {
+        (0..self.pages).map(|page| u32::from(page < self.pages - self.zero_pages)).collect()
     }
 }

@@ -10,7 +10,7 @@ use decant_core::{Cause, LocalState};
 use decant_protocol::handover::source::Step as SourceStep;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{ToDestination, ToSource};
-use decant_protocol::{PageSet, StreamId};
+use decant_protocol::{BatchId, PageSet, StreamId};
 
 use crate::environment::Environment;
 use crate::event::{Call, Packet, Side, Socket, Time, Wakeup, ms};
@@ -34,6 +34,8 @@ pub struct Agent {
     next_session: u64,
     sockets: BTreeMap<StreamId, Socket>,
     dials: BTreeMap<Socket, Dial>,
+    /// Where each large batch went, until it is acknowledged.
+    large_batches: BTreeMap<BatchId, Socket>,
     has_workers: bool,
     has_converged: bool,
     is_postcopy_forced: bool,
@@ -56,7 +58,7 @@ impl SourceHost {
     pub fn new(env: &mut Environment) -> Self {
         let (pages, step) = (env.scenario.pages, Step::Source(SourceStep::Precopy));
         let mut this = Self {
-            host: Host::new(Side::Source, step, Process::Running, vec![1; pages as usize]),
+            host: Host::new(Side::Source, step, Process::Running, env.scenario.first_ram()),
             dirty: Some(PageSet::empty(pages)),
             disks_hung: Default::default(),
             preempted_until: Time::ZERO,
@@ -96,6 +98,7 @@ impl SourceHost {
             next_session: env.now.as_micros() as u64,
             sockets: BTreeMap::new(),
             dials: BTreeMap::new(),
+            large_batches: BTreeMap::new(),
             has_workers: false,
             has_converged: !has_throttle,
             is_postcopy_forced: false,
@@ -274,8 +277,11 @@ impl SourceHost {
                 outbox.iter_mut().for_each(|it| it.backlog.retransmit(|stream| stream == id))
             }
             (Action::Close(id), _) => {
+                let session = Vec::from_iter(agent.sockets.values().copied());
                 if let Some(socket) = agent.sockets.remove(&id) {
-                    env.checker.on_closed_by_source(socket, env.network.is_open(socket));
+                    if env.network.is_open(socket) {
+                        env.checker.on_closed(Side::Source, socket, &session);
+                    }
                     env.close(socket, Side::Source);
                 }
             }
@@ -333,9 +339,8 @@ impl Agent {
             }
             (Packet::ToSource(ToSource::Step(peer, reason)), &Dial::Session(session, began)) => {
                 self.dials.remove(&socket);
-                let can_fail_over = env.scenario.can_fail_over;
                 let (is_rto_capped, setup) = (env.scenario.is_rto_capped, env.now - began);
-                let opened = Opened { peer, reason, can_fail_over, is_rto_capped, setup };
+                let opened = Opened { peer, reason, is_rto_capped, setup };
                 let Some(id) = self.machine.on_session(Ok(opened), env.instant()) else {
                     return env.close(socket, Side::Source);
                 };
@@ -350,6 +355,7 @@ impl Agent {
 
     fn close_session(&mut self, env: &mut Environment) {
         self.has_workers = false;
+        self.large_batches.clear();
         std::mem::take(&mut self.sockets).into_values().for_each(|it| env.close(it, Side::Source));
     }
 
@@ -366,6 +372,9 @@ impl Agent {
         let outbox = self.outbox.as_mut().expect("no session opens without an outbox");
         match event.expect("the destination is honest") {
             Some(PageEvent::Ack { batch, .. }) => {
+                if let Some(socket) = self.large_batches.remove(&batch) {
+                    env.checker.on_proven(Side::Source, socket);
+                }
                 if outbox.backlog.on_ack(batch).is_some() && outbox.backlog.is_settled() {
                     self.machine.handle(Input::Settled, env.instant());
                 }
@@ -403,12 +412,12 @@ impl Agent {
             let Some(stream) = free.min_by_key(|&id| pool.batches_in_flight(id)) else { break };
             let batch = outbox.backlog.take().expect("one is ready");
             let id = outbox.backlog.on_sent(stream, batch.clone());
-            self.machine.on_sent(stream, id, 1, now);
-            env.send(
-                self.sockets[&stream],
-                Side::Source,
-                Packet::Pages(outbox::read(&batch, id, ram)),
-            );
+            let frame = outbox::read(&batch, id, ram);
+            self.machine.on_sent(stream, id, frame.bytes(), now);
+            if frame.is_large() {
+                self.large_batches.insert(id, self.sockets[&stream]);
+            }
+            env.send(self.sockets[&stream], Side::Source, Packet::Pages(frame));
         }
         if outbox.is_converged() && !std::mem::replace(&mut self.has_converged, true) {
             self.machine.on_converged(now);

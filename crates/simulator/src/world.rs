@@ -359,19 +359,14 @@ impl World {
 
     /// Whether an agent is away, or no connection could carry pages.
     fn is_silent(&self) -> bool {
-        let Environment { network, checker, scenario, now, .. } = &self.env;
+        let Environment { network, checker, now, .. } = &self.env;
         // A real path cannot tell lanes apart, so one that lets only some be dialled is no way.
         let can_start_afresh = [Lane::Control, Lane::Bulk(StreamId(0))]
             .into_iter()
             .all(|lane| network.can_connect(lane, true, *now));
         self.away_until.iter().any(|until| now < until)
-            || !match scenario.can_fail_over {
-                true => {
-                    can_start_afresh
-                        || checker.usable.iter().any(|&it| network.could_carry_pages(it, *now))
-                }
-                false => network.is_flawless(*now),
-            }
+            || !(can_start_afresh
+                || checker.usable.iter().any(|&it| network.could_carry_pages(it, *now)))
     }
 
     /// Checks that the move makes progress, plays the controller, and ends the run.

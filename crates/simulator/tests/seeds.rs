@@ -40,19 +40,3 @@ fn c21_silences_do_not_add_up_across_a_long_absence_of_the_destinations_agent() 
         assert!(summary.ok, "{summary}");
     }
 }
-
-/// Without failover a session ends 3 s after its urgent connection has stalled. On a slow link that is too
-/// soon for sixteen streams to time out in turn, and for a replacement to be given longer.
-#[test]
-fn k23_a_slow_frame_reaches_an_old_peer_though_each_session_is_short() {
-    let summary = simulate(1_300_343_203..1_300_343_204, 1, 1);
-    assert!(summary.ok, "{summary}");
-}
-
-/// Without a cap on TCP's backoff, a cut's silence lasts until the next outage begins.
-#[test]
-#[should_panic(expected = "Lost with no excuse: no page reached the destination for 80s")]
-fn known_issue_c20_two_outages_that_backoff_joins_are_survived() {
-    let summary = simulate(944_056_238_723..944_056_238_724, 1, 1);
-    assert!(summary.ok, "{summary}");
-}

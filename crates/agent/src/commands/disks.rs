@@ -125,12 +125,6 @@ impl Agent {
         marked.values_mut().filter(|it| it.attempt == id).for_each(|it| it.marks = None);
     }
 
-    /// A controller that has had the disks marked orders the move only once they are proven.
-    pub(super) fn has_unproven_disks(&self, Attempt { id, vm, .. }: &Attempt) -> bool {
-        vm.may_have_disks()
-            && self.disks.marked.lock().get(&vm.name).is_none_or(|it| it.attempt != *id)
-    }
-
     pub fn verify_disks(&self, incoming: &IncomingDisks) -> Result<(), Problem> {
         let IncomingDisks { attempt, images } = incoming;
         self.check_incoming(attempt)?;

@@ -39,8 +39,6 @@ pub enum Action {
     RevealPages,
     /// Wake every thread that waits for a page, so that it faults and its page is fetched again.
     RepeatFaults,
-    /// Fetch any page that is missing.
-    FetchAny,
     /// Place no more pages, answer no more faults, and take no more connections.
     ClosePages,
 

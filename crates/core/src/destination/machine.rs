@@ -30,18 +30,6 @@ const SAME_AGENT: u64 = 1000;
 /// been running could not be sure to hear a source that came back for no longer.
 const QUICK_RESTART: Duration = Duration::from_secs(2);
 
-/// How often a source of the first release is asked for a page, while none comes.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Where and how to ask for a page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FetchRoute {
-    /// The connection to ask on.
-    pub connection: ConnectionId,
-    /// Whether to send a bare `Fetch`, as a source without `failover` expects.
-    pub is_bare: bool,
-}
-
 /// See the [module](super).
 pub struct Destination {
     parameters: Parameters,
@@ -59,7 +47,6 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
-    probed_at: Instant,
     /// The part of the idle time in which frames were on their way in.
     trickled: Duration,
     /// The silence that a restarted agent goes on with, until it hears the source.
@@ -94,7 +81,6 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
-            probed_at: now,
             trickled: Duration::ZERO,
             unheard: None,
             last_silence: None,
@@ -164,12 +150,7 @@ impl Destination {
 
     /// The source has opened a connection. A control connection starts a new session, which ends the one
     /// before. Any other joins the current one.
-    pub fn on_hello(
-        &mut self,
-        session: u64,
-        lane: Lane,
-        can_fail_over: bool,
-    ) -> Result<ConnectionId, Refusal> {
+    pub fn on_hello(&mut self, session: u64, lane: Lane) -> Result<ConnectionId, Refusal> {
         if !self.takes_pages || self.handover.is_concluded() {
             return Err(Refusal::Session);
         }
@@ -183,7 +164,7 @@ impl Destination {
                 self.repeated.clear();
             }
             self.close_session();
-            self.session = Some(Session::new(session, self.parameters.streams, can_fail_over));
+            self.session = Some(Session::new(session, self.parameters.streams));
         }
         let id = self.next_id;
         self.next_id.0 += 1;
@@ -261,21 +242,15 @@ impl Destination {
         }
         // Fetches that went on this connection will never be answered.
         self.must_repeat_faults = true;
-        match (lane, session.control()) {
-            (Lane::Bulk(stream), Some(control)) => {
-                self.actions.push_back(Action::Send(control, ToSource::StreamLost(stream)));
-            }
-            // Only a new session makes such a source resend the answers that were lost.
-            (Lane::Control | Lane::Urgent, _) if !session.can_fail_over => self.close_session(),
-            _ => {}
+        if let (Lane::Bulk(stream), Some(control)) = (lane, session.control()) {
+            self.actions.push_back(Action::Send(control, ToSource::StreamLost(stream)));
         }
         true
     }
 
     /// The guest waits for a page. Says where to ask, if there is a connection to ask on.
-    pub fn route_fetch(&mut self, now: Instant) -> Option<FetchRoute> {
-        let session = self.session.as_mut()?;
-        Some(FetchRoute { connection: session.route_fetch(now)?, is_bare: !session.can_fail_over })
+    pub fn route_fetch(&mut self, now: Instant) -> Option<ConnectionId> {
+        self.session.as_mut()?.route_fetch(now)
     }
 
     /// The kernel has had so many bytes on a connection. Say so before each tick while
@@ -284,10 +259,11 @@ impl Destination {
         self.was_heard |= self.session.as_mut().is_some_and(|it| it.on_bytes(id, total, now));
     }
 
-    /// A frame of pages has come on a connection.
-    pub fn on_delivered(&mut self, id: ConnectionId) {
+    /// A frame of pages, of so many `bytes` on the wire, has come on a connection.
+    pub fn on_delivered(&mut self, id: ConnectionId, bytes: usize) {
         self.was_heard = true;
-        self.session.iter_mut().for_each(|session| session.on_frame(id, true));
+        let is_large = bytes >= crate::LARGE_FRAME_BYTES;
+        self.session.iter_mut().for_each(|session| session.on_frame(id, is_large));
     }
 
     /// A frame that begins with page `first` has been placed, and so many pages are still `missing`.
@@ -338,13 +314,6 @@ impl Destination {
         }
         let gap = self.idle.on_tick(now);
         let (step, idle) = (self.handover.step(), self.idle.idle());
-        // A source of the first release may leave one postcopy waiting until another has ended. It answers
-        // fetches meanwhile, which tells that from a path that passes only its pings.
-        let is_old = self.session.as_ref().is_some_and(|session| !session.can_fail_over);
-        if is_old && step == Step::Running && idle.min(now - self.probed_at) >= PROBE_INTERVAL {
-            self.probed_at = now;
-            self.actions.push_back(Action::FetchAny);
-        }
         let is_trickling = self.session.as_ref().is_some_and(|it| it.is_trickling(now));
         self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
         let is_overdue = match step {
@@ -383,11 +352,8 @@ impl Destination {
     }
 
     fn check_urgent(&mut self, now: Instant) {
-        let Some(session) = &mut self.session else { return };
-        match (session.check_urgent(now), session.can_fail_over) {
-            (false, _) => {}
-            (true, true) => (self.must_repeat_faults, self.must_tell_urgent_stalled) = (true, true),
-            (true, false) => self.close_session(),
+        if self.session.as_mut().is_some_and(|session| session.check_urgent(now)) {
+            (self.must_repeat_faults, self.must_tell_urgent_stalled) = (true, true);
         }
     }
 

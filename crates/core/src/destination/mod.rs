@@ -11,4 +11,4 @@ mod session;
 
 pub use action::{Action, ConnectionId};
 pub use handover::{Handover, Input, Output};
-pub use machine::{Destination, FetchRoute};
+pub use machine::Destination;

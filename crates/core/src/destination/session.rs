@@ -1,9 +1,8 @@
 //! The destination's end of one session: which connection carries what.
 //!
-//! Any connection may carry any frame, and losing one ends no other, unless the source lacks the
-//! `failover` feature. Acknowledgements and steps go on the connection that the source names as the
-//! control connection. Fetches go on the urgent connection (QEMU's postcopy preempt channel), or on the
-//! control connection while no urgent one answers.
+//! Any connection may carry any frame, and losing one ends no other. Acknowledgements and steps go on
+//! the connection that the source names as the control connection. Fetches go on the urgent connection
+//! (QEMU's postcopy preempt channel), or on the control connection while no urgent one answers.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -15,7 +14,7 @@ use decant_sabotage::Sabotage;
 
 use super::action::ConnectionId;
 use super::fetch_timer::FetchTimer;
-use crate::{MAX_CONNECTIONS, timeout};
+use crate::MAX_CONNECTIONS;
 
 /// Above TCP's minimum RTO, so that one lost packet replaces nothing.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -25,7 +24,6 @@ const TRICKLE_GAP: Duration = Duration::from_secs(1);
 
 pub struct Session {
     pub id: u64,
-    pub can_fail_over: bool,
     /// What the source wants of the link, if it has said.
     pub demand: Option<Demand>,
     /// A new urgent connection closes no older one, which may be the only one that carries pages.
@@ -40,7 +38,7 @@ pub struct Session {
 
 struct Member {
     lane: Lane,
-    /// It is a replacement, and no page has come on it.
+    /// It is a replacement, and no large frame of pages has come on it.
     is_unproven: bool,
     /// The session's `events` when it joined, or when a frame last came on it.
     heard: u64,
@@ -58,10 +56,9 @@ enum Urgent {
 }
 
 impl Session {
-    pub fn new(id: u64, streams: u8, can_fail_over: bool) -> Self {
+    pub fn new(id: u64, streams: u8) -> Self {
         Self {
             id,
-            can_fail_over,
             demand: None,
             open: BTreeMap::new(),
             first_to_come: 2 + usize::from(streams),
@@ -92,11 +89,11 @@ impl Session {
     }
 
     /// A whole frame has come on a connection.
-    pub fn on_frame(&mut self, id: ConnectionId, has_pages: bool) {
+    pub fn on_frame(&mut self, id: ConnectionId, is_large: bool) {
         if let Some(member) = self.open.get_mut(&id) {
             self.events += 1;
             (member.heard, member.bytes, member.trickled_at) = (self.events, None, None);
-            member.is_unproven &= !has_pages;
+            member.is_unproven &= !is_large;
         }
     }
 
@@ -151,7 +148,7 @@ impl Session {
                 timer.on_fetch(now);
                 Some(*id)
             }
-            _ => self.control.filter(|_| self.can_fail_over),
+            _ => self.control,
         }
     }
 
@@ -165,11 +162,9 @@ impl Session {
 
     /// Stops using an urgent connection that does not answer, and says whether it did.
     pub fn check_urgent(&mut self, now: Instant) -> bool {
-        // Without failover the whole session goes with the connection, which is worth a longer wait.
-        let timeout = if self.can_fail_over { URGENT_TIMEOUT } else { timeout::CONNECTION };
         match &self.urgent {
             Urgent::Open(id, timer)
-                if timer.waited(now) > timeout && !Sabotage::FetchesTrusted.is_on() =>
+                if timer.waited(now) > URGENT_TIMEOUT && !Sabotage::FetchesTrusted.is_on() =>
             {
                 self.urgent = Urgent::Stalled(*id);
                 true

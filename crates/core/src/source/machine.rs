@@ -70,8 +70,6 @@ pub struct Opened {
     pub peer: Peer,
     /// Why the destination gave up, if it has.
     pub reason: Option<Reason>,
-    /// Whether both hosts have the `failover` feature.
-    pub can_fail_over: bool,
     /// Whether both kernels cap TCP's backoff.
     pub is_rto_capped: bool,
     /// How long the handshake took.
@@ -274,7 +272,7 @@ impl Source {
         if !self.sessions.on_open_ended(now) {
             return None;
         }
-        let Opened { peer, reason, can_fail_over, is_rto_capped, setup } = match result {
+        let Opened { peer, reason, is_rto_capped, setup } = match result {
             Ok(opened) => opened,
             Err(cause) => {
                 if self.sessions.pool().is_none_or(|pool| !pool.is_control_up()) {
@@ -299,7 +297,7 @@ impl Source {
             self.precopy = Precopy::Queued;
             self.actions.push_back(Action::StartPrecopy);
         }
-        Some(self.sessions.open(can_fail_over, setup, restart, now))
+        Some(self.sessions.open(setup, restart, now))
     }
 
     /// Takes the result of [`Action::Dial`]. Says whether the connection is wanted.

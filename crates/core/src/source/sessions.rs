@@ -112,7 +112,7 @@ impl Sessions {
             session.pool.on_tick(ping_interval, now);
             session.start_if_ready(self.pages, &mut self.outputs, now);
         }
-        let is_needed = is_wanted && self.pool().is_none_or(|pool| pool.needs_new_session(now));
+        let is_needed = is_wanted && self.pool().is_none_or(Pool::needs_new_session);
         if is_needed && matches!(self.opening, Opening::Allowed(from) if now >= from) {
             self.opening = Opening::Dialing;
             self.outputs.push_back(Output::Act(Action::OpenSession));
@@ -129,16 +129,9 @@ impl Sessions {
     }
 
     /// Replaces the session with one whose handshake took `setup`. Gives its control connection's id.
-    pub fn open(
-        &mut self,
-        can_fail_over: bool,
-        setup: Duration,
-        restart: Restart,
-        now: Instant,
-    ) -> StreamId {
+    pub fn open(&mut self, setup: Duration, restart: Restart, now: Instant) -> StreamId {
         self.next_id = self.pool().map_or(self.next_id, Pool::next_id);
-        let mut pool = Pool::new(self.next_id, self.streams, can_fail_over, setup, now);
-        self.pool().inspect(|last| pool.take_over_from(last));
+        let pool = Pool::new(self.next_id, self.streams, setup, now);
         // They concern the old session.
         self.outputs.clear();
         self.current = Some(Session {

@@ -207,16 +207,6 @@ impl Arrival {
         }
     }
 
-    /// Asks for the first page that is not final.
-    pub fn fetch_any(&self) {
-        let all = self.stage.all();
-        let finals = self.stage.memory().finals.runs(all);
-        let page = finals.first().filter(|run| run.start == 0).map_or(0, |run| run.end);
-        if page < all.end {
-            self.machine.fetch(page);
-        }
-    }
-
     /// Starts to preallocate `ranges`, which the source says are not holes.
     pub fn allocate_ahead(&self, ranges: &[Span]) {
         *self.prealloc.lock() = Prealloc::new(ranges, self.stage.all());

@@ -97,10 +97,13 @@ impl Incoming {
             }
             let (header, body) = receiver.frame(Kind::IN_SESSION)?;
             self.link.on_received(body.len());
+            if header.kind == Kind::Pages || Codec::of(header.kind).is_some() {
+                self.machine.with(|destination| destination.on_delivered(self.id, body.len()));
+            }
             match Codec::of(header.kind) {
                 Some(codec) => self.decompress_and_place(header, codec, body)?,
                 None if header.kind == Kind::Pages => self.place(header, body)?,
-                // An older source lists every extent. That is only a hint, and would grow fourfold.
+                // Only a hostile source sends a large `Allocate`, which would grow fourfold when decoded.
                 None if is_large && !message::is_state(body) => {}
                 None => {
                     let message = message::decode(body)?;
@@ -156,7 +159,6 @@ impl Incoming {
     /// one that has to tell the source why.
     fn place(&self, header: Header, body: &[u8]) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
-        self.machine.with(|destination| destination.on_delivered(self.id));
         self.machine.record_end_of_silence(&self.this);
         match self.place_in(&arrival, header, body) {
             Ok(()) => {}

@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded};
 use decant_core::TooLate;
-use decant_core::destination::{ConnectionId, Destination, FetchRoute, Input};
+use decant_core::destination::{ConnectionId, Destination, Input};
 use decant_protocol::Page;
 use decant_protocol::handshake::{Hello, Refusal};
-use decant_protocol::message::{FAILOVER, Fetch, ToSource};
+use decant_protocol::message::ToSource;
 use parking_lot::Mutex;
 
 use crate::moves::{Cancel, Move};
@@ -71,9 +71,8 @@ impl Machine {
     }
 
     pub fn join(&self, hello: &Hello, sender: &Sender) -> Result<ConnectionId, Refusal> {
-        let can_fail_over = hello.format.features().contains(FAILOVER);
         self.update(|state| {
-            let id = state.destination.on_hello(hello.session, hello.lane, can_fail_over)?;
+            let id = state.destination.on_hello(hello.session, hello.lane)?;
             state.senders.insert(id, sender.clone());
             if !(hello.format.caps_rto && *CAN_CAP_RTO) {
                 state.destination.on_uncapped_rto();
@@ -138,14 +137,10 @@ impl Machine {
     /// Asks for a page, and says whether there was a connection to ask on.
     pub fn fetch(&self, page: Page) -> bool {
         let mut state = self.state.lock();
-        let route = state.destination.route_fetch(Instant::now());
-        let Some(FetchRoute { connection, is_bare }) = route else { return false };
-        let Some(sender) = state.senders.get(&connection).cloned() else { return false };
+        let Some(id) = state.destination.route_fetch(Instant::now()) else { return false };
+        let Some(sender) = state.senders.get(&id).cloned() else { return false };
         drop(state);
-        match is_bare {
-            true => sender.tell(&Fetch(page)),
-            false => sender.tell(&ToSource::Fetch(page)),
-        }
+        sender.tell(&ToSource::Fetch(page));
         true
     }
 

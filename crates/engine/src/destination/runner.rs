@@ -168,7 +168,6 @@ impl Runner {
 
             Action::RevealPages => self.arrival().reveal_all(),
             Action::RepeatFaults => self.arrival.iter().for_each(|it| it.repeat_faults()),
-            Action::FetchAny => self.arrival.iter().for_each(|it| it.fetch_any()),
             Action::ClosePages => {
                 self.update_stats();
                 if let Some(arrival) = self.arrival.take() {

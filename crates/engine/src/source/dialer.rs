@@ -11,7 +11,7 @@ use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
-use decant_protocol::handshake::{Hello, Lane, Refusal};
+use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{self, Reason, ToDestination, ToSource};
 
 use super::deltas::Encoder;
@@ -28,8 +28,6 @@ pub struct Dialer {
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
     next_session: AtomicU64,
-    /// See [`Engine::send_unproven`](crate::Engine::send_unproven).
-    pub has_unproven_disks: bool,
 }
 
 /// The control connection of a new session, and what the destination first said on it.
@@ -58,7 +56,6 @@ impl Dialer {
             acknowledged_bytes: 0.into(),
             address,
             next_session: first.into(),
-            has_unproven_disks: false,
         }
     }
 
@@ -139,9 +136,6 @@ impl Dialer {
         self.host.close_if_revoked(&connection, &self.this);
         let theirs = reply?;
         let features = format.agree(&theirs)?;
-        if self.has_unproven_disks && !theirs.checks_disks && !self.this.has_begun_handover() {
-            return Err(Refusal::UnprovenDisks.into());
-        }
         if features.contains(TLS_INTEGRITY) {
             connection.rely_on_tls();
         }

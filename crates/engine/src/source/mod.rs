@@ -61,7 +61,6 @@ use crate::{Error, Guest, Move, marker};
 pub enum Manner {
     Plain,
     Supervised,
-    Unproven,
 }
 
 pub fn start(
@@ -90,8 +89,7 @@ pub fn start(
     let this = this.inspect_err(|_| guest.restore())?;
     this.set_supervised(manner == Manner::Supervised);
     this.mark(Milestone::Started);
-    let mut dialer = Dialer::new(host.clone(), this.clone());
-    dialer.has_unproven_disks = manner == Manner::Unproven;
+    let dialer = Dialer::new(host.clone(), this.clone());
     Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox), guard);
     Ok(this)
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use decant_core::source::{Input, PageEvent};
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{FAILOVER, Fetch, JOINT_ANSWERS, ToSource};
+use decant_protocol::message::ToSource;
 use decant_protocol::pages::Builder;
 use decant_protocol::{Page, Round, StreamId};
 
@@ -26,11 +26,8 @@ pub struct Replies {
     workers: Arc<Workers>,
     id: StreamId,
     connection: Connection,
-    /// Without failover, the urgent connection carries bare fetches and nothing else.
-    has_only_fetches: bool,
     /// Fetches come on it only once the urgent connection has failed, and it may fare no better.
     is_stand_in: bool,
-    fetches_per_answer: usize,
     fetches: Vec<Page>,
     answer: Builder,
     /// A message has left the runner something to do.
@@ -39,13 +36,10 @@ pub struct Replies {
 
 impl Replies {
     pub fn new(workers: Arc<Workers>, id: StreamId, lane: Lane, connection: Connection) -> Self {
-        let has = |feature| workers.features.contains(feature);
         Self {
             id,
             connection,
-            has_only_fetches: lane == Lane::Urgent && !has(FAILOVER),
             is_stand_in: lane != Lane::Urgent,
-            fetches_per_answer: if has(JOINT_ANSWERS) { FETCHES_PER_ANSWER } else { 1 },
             fetches: Vec::new(),
             answer: Builder::default(),
             has_action: false,
@@ -66,15 +60,12 @@ impl Replies {
     /// Reads one message, and acts on it.
     pub fn receive(&mut self) -> Result<(), Error> {
         let receiver = &mut self.connection.receiver;
-        let message = match self.has_only_fetches {
-            true => receiver.message().map(|Fetch(page)| ToSource::Fetch(page)),
-            false => receiver.message(),
-        };
+        let message = receiver.message();
         let has_more = message.is_ok() && receiver.has_more();
         let outcome = message.and_then(|message| self.handle(message));
         // Batch the waiting page requests: one frame for all costs little more than a frame for
         // one.
-        if self.fetches.len() == self.fetches_per_answer || !(self.fetches.is_empty() || has_more) {
+        if self.fetches.len() == FETCHES_PER_ANSWER || !(self.fetches.is_empty() || has_more) {
             self.answer_fetches();
         }
         outcome

@@ -13,7 +13,6 @@ use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
 use decant_protocol::handover::source::Step as Source;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::FAILOVER;
 use decant_protocol::{StreamId, delta};
 use decant_threads::{NoThread, Queue, Reserved};
 
@@ -327,7 +326,6 @@ impl Runner {
         let opened = Opened {
             peer: opening.peer,
             reason: opening.reason.clone(),
-            can_fail_over: opening.features.contains(FAILOVER),
             is_rto_capped: opening.is_rto_capped,
             setup: opening.setup,
         };

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, TryRecvError};
 use decant_core::Cause;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{SHARING, ToDestination};
+use decant_protocol::message::ToDestination;
 use decant_protocol::{PageSet, StreamId};
 use decant_threads::{Queue, Reserved, spawn_scoped};
 
@@ -159,7 +159,7 @@ impl Session {
         let Workers { machine, dialer, .. } = &*self.workers;
         let Some(sender) = ({ machine.lock().sender(id) }) else { return };
         match message {
-            ToDestination::Ping if self.has_feature(SHARING) => {
+            ToDestination::Ping => {
                 if let Some(demand) = dialer.flow.poll_demand() {
                     sender.tell(&ToDestination::Demand(demand));
                 }

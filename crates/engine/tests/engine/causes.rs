@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
 use decant_engine::LocalState;
-use decant_protocol::message::{self, Fetch, ToDestination};
+use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Page, Round, Span};
 
-use crate::old_peers::hand_over;
 use crate::pair::{Flag, Pair, SHORT_POSTCOPY_TIMEOUT_MS, until};
-use crate::peer::{POISON, Peer, poison};
+use crate::peer::{POISON, Peer, hand_over, poison};
 use crate::progress::{LAST, start_in_postcopy, with_every_page_missing};
 use crate::wiretap::Fate;
 
@@ -25,7 +24,7 @@ fn a_wait_ends_with(push: impl FnOnce(&mut Peer)) {
     let (into, mut control, mut urgent) = hand_over(&pair);
     let (guest, began) = (pair.new.clone(), Instant::now());
     let read = thread::spawn(move || guest.read(PAGE));
-    assert_eq!(urgent.listen().unwrap().1, message::encode(&Fetch(PAGE)));
+    assert_eq!(urgent.listen().unwrap().1, message::encode(&ToSource::Fetch(PAGE)));
     push(&mut control);
     assert_eq!(read.join().unwrap(), POISON);
     let latency = || into.migration().stats.fault_latency;

@@ -9,7 +9,7 @@ use decant_engine::LocalState;
 use decant_protocol::frame::{Kind, Label};
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{Lane, Refusal, Reply};
-use decant_protocol::message::{Fetch, ToDestination};
+use decant_protocol::message::{ToDestination, ToSource};
 use decant_protocol::{Page, Round};
 use decant_trust::{Authority, Identity, Principal};
 use rustls::crypto::aws_lc_rs;
@@ -119,7 +119,7 @@ impl Caller {
             Lane::Control => peer.tell(&ToDestination::Step(Step::Stayed, None)),
             _ => peer.send(Kind::Pages, Round::FINAL, &poison(PAGE)),
         }
-        peer.tell(&Fetch(PAGE));
+        peer.tell(&ToSource::Fetch(PAGE));
         let reply = peer.reply();
         assert!(!peer.hear_out().contains(&Kind::Pages));
         reply

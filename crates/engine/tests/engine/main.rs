@@ -23,7 +23,6 @@ mod holes;
 mod hostile;
 mod impostors;
 mod nonsense;
-mod old_peers;
 mod ordering;
 mod pair;
 mod peer;

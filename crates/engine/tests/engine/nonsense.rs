@@ -9,12 +9,11 @@ use decant_protocol::delta::{Hasher, Signature};
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
-use decant_protocol::message::{self, Fetch, ToDestination, ToSource};
+use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Run};
 use decant_protocol::{BatchId, Round, Span, StreamId};
 
 use crate::guest::PAGES;
-use crate::old_peers::first_release;
 use crate::pair::{FILLED, INITIAL, Moves, Pair, loopback, until};
 use crate::peer::{BULK, Peer, hello, label, poison};
 
@@ -178,18 +177,13 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
         ToSource::Finals(vec![u64::MAX; 3]),
     ];
     let steps = Step::ALL.map(|step| ToSource::Step(step, None));
-    let (new, old) = (Format::ours(ZeroPages::Markers), first_release());
-    let control = control.iter().chain(&steps).map(|it| (&new, Lane::Control, message::encode(it)));
+    let control = control.iter().chain(&steps).map(|it| (Lane::Control, message::encode(it)));
     let fetches = [1, PAGES, u32::MAX].into_iter().flat_map(|page| {
-        [
-            (&new, Lane::Control, message::encode(&ToSource::Fetch(page))),
-            (&new, Lane::Urgent, message::encode(&ToSource::Fetch(page))),
-            (&old, Lane::Urgent, message::encode(&Fetch(page))),
-        ]
+        [Lane::Control, Lane::Urgent].map(|lane| (lane, message::encode(&ToSource::Fetch(page))))
     });
-    for (format, lane, body) in control.chain(fetches) {
+    for (lane, body) in control.chain(fetches) {
         let pair = Pair::new(Postcopy::Auto);
-        let (out, connections) = false_destination(&pair, Ok(format.clone()));
+        let (out, connections) = false_destination(&pair, Ok(Format::ours(ZeroPages::Markers)));
         let session = 2 + usize::from(pair.attempt.parameters.streams);
         let mut peers: Vec<_> = connections.iter().take(session).collect();
         let (_, mut peer) = peers.remove(peers.iter().position(|it| it.0 == lane).unwrap());
@@ -200,6 +194,14 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
         _ = out.cancel();
         assert_runs_on(&pair, &out);
     }
+}
+
+#[test]
+fn a_destination_of_a_release_before_39a7c91_is_refused_and_the_guest_runs_on() {
+    let pair = Pair::new(Postcopy::Auto);
+    let old = Format { offers: Default::default(), ..Format::ours(ZeroPages::Markers) };
+    let message = assert_runs_on(&pair, &false_destination(&pair, Ok(old)).0);
+    assert!(message.contains("the destination has a release before 39a7c91"), "{message}");
 }
 
 #[test]

@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::Attempt;
+use decant_engine::Move;
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind, Label};
+use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::{self, Format, Hello, Lane, Reply, ZeroPages};
+use decant_protocol::message::{ToDestination, ToSource};
 use decant_protocol::pages::Builder;
 use decant_protocol::{BatchId, Page, Round, Span, StreamId, message};
 use decant_trust::Principal;
@@ -15,7 +18,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
 
 use crate::guest::PAGES;
-use crate::pair::loopback;
+use crate::pair::{Pair, loopback, until};
 
 pub const BULK: Lane = Lane::Bulk(StreamId(99));
 
@@ -59,6 +62,23 @@ pub fn poison(page: Page) -> Vec<u8> {
     let mut body = Builder::default();
     body.page(Span::page(page), true, |contents| contents.fill(POISON));
     body.finish().to_vec()
+}
+
+/// Plays the source as far as postcopy. Gives its control and urgent connections.
+pub fn hand_over(pair: &Pair) -> (Move, Peer, Peer) {
+    let into = pair.receive();
+    let [mut control, urgent] = [Lane::Control, Lane::Urgent].map(|lane| {
+        let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+        peer.greet(&hello(&pair.attempt, lane));
+        peer.reply().unwrap().unwrap();
+        peer
+    });
+    control.tell(&ToDestination::State(b"registers".to_vec()));
+    let loaded = message::encode(&ToSource::Step(destination::Step::Loaded, None));
+    while control.listen().unwrap().1 != loaded {}
+    control.tell(&ToDestination::Step(source::Step::Committed, None));
+    until("the guest runs", || pair.new.is_running());
+    (into, control, urgent)
 }
 
 impl Peer {

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use decant_protocol::handover::{destination, source};
-use decant_protocol::message::{Fetch, Reason, ToDestination, ToSource, decode, encode};
+use decant_protocol::message::{Reason, ToDestination, ToSource, decode, encode};
 use decant_protocol::{BatchId, CHUNK_PAGES, PageSet, Span};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         encode(&ToSource::Step(destination::Step::Renounced, reason)),
         encode(&ToSource::Finals(vec![u64::MAX, 5, 1])),
         encode(&ToSource::PartialAck(BatchId(9), vec![3, 70_000])),
-        encode(&Fetch(70_000)),
+        encode(&ToSource::Fetch(70_000)),
     ]
 }
 
@@ -44,7 +44,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
         }
         _ => {}
     });
-    to_destination.or(to_source).or(read::<Fetch>(input).map(drop))
+    to_destination.or(to_source)
 }
 
 fn read<T: DeserializeOwned + Serialize + PartialEq + Debug>(body: &[u8]) -> Option<T> {

@@ -29,7 +29,7 @@ pub enum Codec {
     WordLz,
     /// The same, and then Zstandard's Huffman coder.
     WordLzZstd,
-    /// One LZ4 block. It is all that earlier releases have.
+    /// One LZ4 block.
     Lz4,
     /// One Zstandard frame.
     Zstd,

@@ -20,7 +20,7 @@ impl Rig {
         };
         let now = Instant::now();
         let mut destination = Destination::new(parameters, now);
-        let control = destination.on_hello(1, Lane::Control, true).unwrap();
+        let control = destination.on_hello(1, Lane::Control).unwrap();
         destination.on_greeted(control, None);
         let commit = Input::Heard(Peer::Committed, None);
         for input in [Input::State(Vec::new()), Input::Loaded, commit, Input::Resumed] {
@@ -50,7 +50,7 @@ impl Rig {
     }
 
     fn dial(&mut self, stream: usize) -> ConnectionId {
-        self.destination.on_hello(1, Lane::Bulk(StreamId(stream as u32)), true).unwrap()
+        self.destination.on_hello(1, Lane::Bulk(StreamId(stream as u32))).unwrap()
     }
 
     fn ping(&mut self) {
@@ -137,9 +137,13 @@ fn a_frame_that_trickles_in_is_waited_for_but_not_for_ever() {
 fn a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have_delivered() {
     let mut rig = Rig::new(30);
     let mut kept = Vec::from_iter((0..=65).map(|stream| rig.dial(stream)));
-    rig.destination.on_delivered(kept[65]);
+    rig.destination.on_delivered(kept[65], crate::LARGE_FRAME_BYTES);
     kept.push(rig.control);
-    (66..1000).for_each(|stream| _ = rig.dial(stream));
+    for stream in 66..1000 {
+        // A batch of zero pages passes a path that drops pages.
+        let replacement = rig.dial(stream);
+        rig.destination.on_delivered(replacement, 52);
+    }
     let closed = rig.destination.take_closed();
     assert_eq!([1001 - closed.len(), MAX_CONNECTIONS], [130; 2]);
     assert!(!closed.iter().any(|id| kept.contains(id)), "{closed:?}");
@@ -150,7 +154,7 @@ fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellati
     let now = Instant::now();
     let mut destination = Destination::new(Parameters::default(), now);
     let [first, second] =
-        [Lane::Control, Lane::Urgent].map(|lane| destination.on_hello(1, lane, true).unwrap());
+        [Lane::Control, Lane::Urgent].map(|lane| destination.on_hello(1, lane).unwrap());
     destination.cancel().unwrap();
     let actions = [first, second].map(|id| {
         destination.on_message(id, ToDestination::MoveControl, now);
@@ -170,7 +174,7 @@ fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
             if age.as_millis().is_multiple_of(5000) {
                 rig.restart(0);
                 if age.as_secs() == heard_s {
-                    rig.destination.on_hello(2, Lane::Control, true).unwrap();
+                    rig.destination.on_hello(2, Lane::Control).unwrap();
                 }
             }
         })
@@ -179,47 +183,12 @@ fn an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears() {
 }
 
 #[test]
-fn a_source_of_the_first_release_that_only_pings_does_not_keep_its_guest_waiting() {
-    let mut rig = Rig::new(30);
-    rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
-    assert_eq!(rig.lifetime(Rig::ping).round(), 50.0);
-}
-
-#[test]
-fn a_source_of_the_first_release_may_wait_for_its_turn_for_as_long_as_it_answers_fetches() {
-    let mut rig = Rig::new(2);
-    rig.control = rig.destination.on_hello(2, Lane::Control, false).unwrap();
-    let mut pages = 0..600;
-    let lifetime = rig.lifetime(|rig| {
-        rig.ping();
-        rig.destination.on_tick(rig.now);
-        if rig.destination.actions.contains(&Action::FetchAny)
-            && let Some(page) = pages.next()
-        {
-            rig.destination.on_pages(page, 1000 - page, rig.now);
-        }
-    });
-    assert!(lifetime > 600.0, "{lifetime}");
-}
-
-/// Only a new session makes such a source resend the answers that were lost.
-#[test]
-#[should_panic(expected = "the stream was closed")]
-fn known_issue_k23_a_source_of_the_first_release_loses_its_streams_with_its_urgent_connection() {
-    let mut rig = Rig::new(30);
-    let [_, urgent, stream] = [Lane::Control, Lane::Urgent, Lane::Bulk(StreamId(0))]
-        .map(|lane| rig.destination.on_hello(2, lane, false).unwrap());
-    rig.destination.on_broken(urgent);
-    assert!(!rig.destination.take_closed().contains(&stream), "the stream was closed");
-}
-
-#[test]
 fn even_a_timeout_of_zero_outlasts_a_handshake_that_is_stuck_since_the_source_knocks() {
     let rig = Rig::new(0);
     let knocks_at = rig.now + Duration::from_secs(1);
     let lifetime = rig.lifetime(|rig| {
         if rig.now == knocks_at {
-            let knock = rig.destination.on_hello(u64::MAX, Lane::Bulk(StreamId(0)), true);
+            let knock = rig.destination.on_hello(u64::MAX, Lane::Bulk(StreamId(0)));
             assert_eq!(knock, Err(Refusal::Session));
         }
     });
@@ -298,7 +267,7 @@ fn a_loaded_guest_does_not_wait_for_a_source_that_sends_the_same_frame_in_each_n
     }
     let lifetime = rig.lifetime(|rig| {
         session += 1;
-        rig.destination.on_hello(session, Lane::Control, false).unwrap();
+        rig.destination.on_hello(session, Lane::Control).unwrap();
         rig.destination.on_pages(0, 1, rig.now);
     });
     assert_eq!(lifetime.round(), 10.0);

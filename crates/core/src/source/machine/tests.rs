@@ -26,7 +26,7 @@ impl Rig {
         let mut rig = Self { source, now, readings, dead, narrow, drops_large: false, states };
         rig.run(20);
         let (peer, setup) = (Peer::Receiving, Duration::ZERO);
-        let opened = Opened { peer, reason: None, can_fail_over: true, is_rto_capped, setup };
+        let opened = Opened { peer, reason: None, is_rto_capped, setup };
         assert_eq!(rig.source.on_session(Ok(opened), rig.now), Some(CONTROL));
         rig.run(100);
         rig

@@ -5,7 +5,7 @@
 //!   retransmitted elsewhere, and it gets no more until it answers a ping. That ping queues behind
 //!   the stuck frames, so the pong shows that they got through.
 //! - A replacement is dialled meanwhile. It is *on probation*, with one batch at a time, until a
-//!   batch of its own is acknowledged. Only then is a stalled connection closed.
+//!   batch of its own is acknowledged. Probation only steers batches.
 //! - If nothing at all was acknowledged meanwhile, the batch is *hedged*: it goes on each idle connection
 //!   in turn, up to 20 ms apart, so that their timeouts run side by side.
 //! - If every stream crawls while a guest waits, the control connection takes batches too, for as long as
@@ -13,7 +13,8 @@
 //! - When the control connection fails, every other is pinged, and one that answers takes its place.
 //!   While the destination loads the guest those pings are padded, so only one that passes large packets can.
 //!
-//! So a timeout never costs a connection, which matters when no new one can be made.
+//! Silence closes no connection, since a silent one may be the last that can carry pages. Only a full
+//! session closes one, to make room for a replacement that has opened.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -22,8 +23,8 @@ use decant_protocol::handshake::Lane;
 use decant_protocol::{BatchId, StreamId};
 use decant_sabotage::Sabotage;
 
-use crate::MAX_CONNECTIONS;
 use crate::timeout::MAX_TICK_GAP;
+use crate::{LARGE_FRAME_BYTES, MAX_CONNECTIONS};
 
 /// The least is above TCP's minimum RTO, so that one lost packet stalls nothing.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
@@ -81,7 +82,6 @@ pub(super) enum Guest {
 pub struct Pool {
     /// How many bulk streams the move should have.
     streams: usize,
-    can_fail_over: bool,
     guest: Guest,
     /// The guest is paused until the destination has its device state, and the pages that loading it needs.
     /// That leaves no time to try them on one connection after another.
@@ -114,10 +114,6 @@ pub struct Pool {
     acked_at: Instant,
     /// A batch has timed out with nothing acknowledged meanwhile, and nothing has been since.
     is_searching: bool,
-    /// Without failover: a timeout has closed a stream, and nothing has been acknowledged since.
-    may_be_slow: bool,
-    /// That was so when the last session ended, so the first batch has the longest timeout.
-    is_patient: bool,
     ticked_at: Instant,
     /// No timeout counts time from before this host's last freeze.
     thawed_at: Instant,
@@ -133,6 +129,8 @@ struct InFlight {
 struct Member {
     lane: Lane,
     is_on_probation: bool,
+    /// It is one of the session's first, or a large batch of its own has been acknowledged.
+    is_proven: bool,
     is_stalled: bool,
     /// Its batches that have been neither acknowledged nor retransmitted, oldest first.
     batches: VecDeque<BatchId>,
@@ -185,6 +183,7 @@ impl Member {
         Self {
             lane,
             is_on_probation,
+            is_proven: !is_on_probation,
             is_stalled: false,
             batches: VecDeque::new(),
             waiting_since: now,
@@ -216,16 +215,9 @@ impl Member {
 impl Pool {
     /// A session whose `control` connection has just opened, after a handshake that took `setup`.
     /// The other connections are numbered on from it.
-    pub(super) fn new(
-        control: StreamId,
-        streams: u8,
-        can_fail_over: bool,
-        setup: Duration,
-        now: Instant,
-    ) -> Self {
+    pub(super) fn new(control: StreamId, streams: u8, setup: Duration, now: Instant) -> Self {
         Self {
             streams: streams.into(),
-            can_fail_over,
             guest: Guest::Running,
             is_loading: false,
             is_overdue: false,
@@ -248,17 +240,10 @@ impl Pool {
             median_latency: MIN_STRAGGLER / 4,
             acked_at: now,
             is_searching: false,
-            may_be_slow: false,
-            is_patient: false,
             ticked_at: now,
             thawed_at: now,
             actions: VecDeque::new(),
         }
-    }
-
-    /// Without failover, each session may end before any of its replacements has been tried.
-    pub(super) fn take_over_from(&mut self, last: &Self) {
-        self.is_patient = last.may_be_slow;
     }
 
     pub(super) fn poll_action(&mut self) -> Option<Action> {
@@ -270,11 +255,11 @@ impl Pool {
     }
 
     pub(super) fn set_loading(&mut self, is_loading: bool) {
-        self.is_loading = is_loading && self.can_fail_over;
+        self.is_loading = is_loading;
     }
 
     pub(super) fn set_overdue(&mut self, is_overdue: bool) {
-        self.is_overdue = is_overdue && self.can_fail_over;
+        self.is_overdue = is_overdue;
     }
 
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
@@ -285,8 +270,7 @@ impl Pool {
         if let Some(id) = self.stalled_urgent.take().filter(|id| self.open.contains_key(id)) {
             self.stall(id, now);
         }
-        let least = if self.is_patient { MAX_BATCH_TIMEOUT } else { MIN_BATCH_TIMEOUT };
-        let batch_timeout = (4 * self.latest_latency).clamp(least, MAX_BATCH_TIMEOUT);
+        let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
         if self.guest == Guest::Running {
             self.precopy_timeout = batch_timeout;
         } else if self.is_overdue || self.guest == Guest::Waiting && self.may_have_quicker_way() {
@@ -306,7 +290,6 @@ impl Pool {
             let hurried_timeout = batch_timeout.min(PING_TIMEOUT / 2);
             let is_hurried = self.guest == Guest::JustPaused
                 && id == self.control
-                && self.can_fail_over
                 && member.drained_at.is_none_or(|at| waited(at) > hurried_timeout);
             let ping_timeout = if is_hurried { hurried_timeout } else { PING_TIMEOUT };
             let is_pong_late =
@@ -316,14 +299,6 @@ impl Pool {
             let is_unwatched =
                 Some(id) != self.urgent || (is_urgent_a_carrier && member.batches.is_empty());
             let needs_ping = member.may_hold_answers && is_unwatched;
-            // Without failover a timeout closes the stream, so no late acknowledgement would lengthen it.
-            // If a replacement times out too, the link may only be slow.
-            if is_batch_late && !self.can_fail_over {
-                (self.may_be_slow, self.is_patient) = (true, false);
-                if member.is_on_probation {
-                    self.latest_latency = MAX_BATCH_TIMEOUT;
-                }
-            }
             if is_pong_late && id == self.control {
                 self.lose_control(now);
             }
@@ -332,9 +307,9 @@ impl Pool {
             }
             if id == self.control {
                 self.ping(id, ping_interval, now);
-            } else if self.control_down_since.is_some() && self.can_fail_over {
+            } else if self.control_down_since.is_some() {
                 self.ping(id, FAILOVER_PING_INTERVAL, now);
-            } else if needs_ping && self.can_fail_over {
+            } else if needs_ping {
                 self.ping(id, PING_TIMEOUT, now);
             }
         }
@@ -382,14 +357,7 @@ impl Pool {
     pub(super) fn on_dialed(&mut self, id: StreamId, now: Instant) {
         let lane = self.dialing.remove(&id).expect("the pool asked for this dial");
         self.is_refused = false;
-        // A stalled connection that never delivered is worth no more than this new one, unless it is
-        // only slow: the new one would be no quicker, and be closed in its turn.
-        let failed = self.open.iter().find(|&(&other, it)| {
-            let is_same_kind = (it.lane == Lane::Urgent) == (lane == Lane::Urgent);
-            let has_failed = it.is_on_probation && it.is_stalled && !it.is_draining(now);
-            is_same_kind && has_failed && other != self.control
-        });
-        if let Some(id) = failed.map(|(&id, _)| id).or_else(|| self.least_useful_if_full(now)) {
+        if let Some(id) = self.least_useful_if_full(now) {
             self.close(id, now);
         }
         if lane == Lane::Urgent {
@@ -403,7 +371,7 @@ impl Pool {
         let others = self.open.iter().filter(|&(&id, _)| id != self.control);
         let worth = |it: &Member| {
             let is_at_work = it.is_trusted() && it.lane != Lane::Urgent;
-            (is_at_work, !it.is_on_probation, it.is_draining(now), it.delivered_at)
+            (it.is_proven, is_at_work, it.is_draining(now), it.delivered_at)
         };
         let least = others.min_by_key(|(_, it)| worth(it)).map(|(&id, _)| id);
         least.filter(|_| self.open.len() >= MAX_CONNECTIONS)
@@ -470,7 +438,6 @@ impl Pool {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
         (self.acked_at, self.is_searching) = (now, false);
-        (self.may_be_slow, self.is_patient) = (false, false);
         let is_no_help = stream == self.control && self.crawl().is_some_and(|it| 4 * latency > it);
         let is_straggler = latency > self.straggler_latency() || is_no_help;
         // Steps of one size up and down find the median, whatever the stragglers take.
@@ -484,12 +451,14 @@ impl Pool {
         }
         member.batches.retain(|&batch| batch != id);
         (member.latency, member.delivered_at) = (latency, now);
+        member.is_proven |= bytes >= LARGE_FRAME_BYTES;
         if is_straggler {
             // A slow stream that kept getting work would hold up the end of every round.
             member.resting_until = member.resting_until.max(now + 20 * latency);
         }
         if !member.is_stalled && std::mem::take(&mut member.is_on_probation) {
-            self.end_probation(stream, now);
+            let lane = member.lane;
+            *self.redial(lane) = Backoff::new(now);
         }
         // An urgent connection replaces no stream, so a late batch proves it too. On probation it would
         // yield to any control connection, even to one that fails after another.
@@ -511,8 +480,8 @@ impl Pool {
             return (id == self.control).then_some(rtt);
         }
         // A new connection may pass small packets only, so one that has carried pages is preferred.
-        let is_proven = is_trusted || self.is_loading;
-        if id != self.control && (is_proven || !self.open.values().any(Member::is_trusted)) {
+        let is_preferred = is_trusted || self.is_loading;
+        if id != self.control && (is_preferred || !self.open.values().any(Member::is_trusted)) {
             (self.control, self.has_control_moved) = (id, true);
             self.open.entry(id).and_modify(|member| member.may_hold_answers = true);
             self.actions.push_back(Action::MoveControl(id));
@@ -532,8 +501,7 @@ impl Pool {
     }
 
     fn stall(&mut self, id: StreamId, now: Instant) {
-        // A destination without failover answers no ping on a stream, so none could recover.
-        if (!self.can_fail_over || Sabotage::TimeoutCloses.is_on()) && id != self.control {
+        if Sabotage::TimeoutCloses.is_on() && id != self.control {
             return self.close(id, now);
         }
         let member = self.open.get_mut(&id).expect("it is open");
@@ -555,18 +523,6 @@ impl Pool {
             (true, _) => self.bulk_redial.on_failure(MAX_REDIAL, now),
         }
         self.ping(id, Duration::ZERO, now);
-    }
-
-    /// A replacement works, so the connection that it replaces can go. If that one has recovered
-    /// meanwhile, the replacement goes instead.
-    fn end_probation(&mut self, id: StreamId, now: Instant) {
-        let lane = self.open[&id].lane;
-        *self.redial(lane) = Backoff::new(now);
-        let proven = self.bulk_streams().filter(|(_, it)| !it.is_on_probation).count();
-        if lane != Lane::Urgent && id != self.control && proven > self.streams {
-            let stalled = self.bulk_streams().find(|(_, it)| it.is_stalled && !it.is_on_probation);
-            self.close(stalled.map_or(id, |(stalled, _)| stalled), now);
-        }
     }
 
     fn ping(&mut self, id: StreamId, interval: Duration, now: Instant) {
@@ -597,8 +553,8 @@ impl Pool {
             let dialing = self.dialing.values().filter(|&&lane| lane != Lane::Urgent).count();
             let live = self.bulk_streams().filter(|(_, it)| !it.is_stalled).count();
             // If no other connection answers either, a new one is the quickest way to be heard.
-            let is_unheard = self.can_fail_over
-                && self.control_down_since.is_some_and(|since| now - since > MIN_BATCH_TIMEOUT);
+            let is_unheard =
+                self.control_down_since.is_some_and(|since| now - since > MIN_BATCH_TIMEOUT);
             (live + dialing..self.streams + usize::from(is_unheard))
                 .for_each(|_| self.dial(Lane::Bulk));
         }
@@ -674,7 +630,7 @@ impl Pool {
 
     /// Whether another connection could take the control connection's place.
     pub(super) fn may_fail_over(&self) -> bool {
-        self.can_fail_over && !self.open.is_empty()
+        !self.open.is_empty()
     }
 
     /// Whether no connection is open, and none is being dialled.
@@ -684,30 +640,26 @@ impl Pool {
 
     /// Whether this session cannot recover. As long as it can, replacements join it, since a new
     /// session would close connections that may yet come back.
-    pub(super) fn needs_new_session(&self, now: Instant) -> bool {
-        let Some(down_since) = self.control_down_since else { return false };
-        match self.can_fail_over {
-            true => self.is_refused || self.is_empty(),
-            false => !self.open.contains_key(&self.control) || now - down_since > 2 * PING_TIMEOUT,
-        }
+    pub(super) fn needs_new_session(&self) -> bool {
+        !self.is_control_up() && (self.is_refused || self.is_empty())
     }
 
     /// The connections that may take a batch now.
     pub fn carriers(&self, is_retransmission: bool, now: Instant) -> Vec<StreamId> {
-        if is_retransmission && Sabotage::RetransmitsOnUrgent.is_on() && self.can_fail_over {
+        if is_retransmission && Sabotage::RetransmitsOnUrgent.is_on() {
             return Vec::from_iter(self.urgent);
         }
         // Bulk streams, or failing those the urgent connection, or failing that the control one.
         let rank = |id: StreamId, member: &Member| match member.lane {
-            _ if id == self.control => self.can_fail_over.then_some(2),
-            Lane::Urgent => self.can_fail_over.then_some(1),
-            Lane::Bulk(_) | Lane::Control => Some(0),
+            _ if id == self.control => 2,
+            Lane::Urgent => 1,
+            Lane::Bulk(_) | Lane::Control => 0,
         };
         // The control connection has nothing after it to fall back on, so it skips its probation.
         let is_usable = |id, it: &Member| it.is_trusted() || id == self.control && !it.is_stalled;
         let usable = || self.open.iter().filter(|&(&id, member)| is_usable(id, member));
-        let best = usable().filter_map(|(&id, member)| rank(id, member)).min();
-        let best = || usable().filter(|&(&id, member)| best.is_some() && rank(id, member) == best);
+        let best = usable().map(|(&id, member)| rank(id, member)).min();
+        let best = || usable().filter(|&(&id, member)| Some(rank(id, member)) == best);
 
         let is_slow = |member: &Member| {
             let is_stuck =
@@ -740,7 +692,7 @@ impl Pool {
         let is_needed = !is_retransmission || carriers.is_empty() || !has_proven;
         if is_needed && self.is_control_up() && !is_rationed {
             let untried = self.open.iter().filter(|&(&id, it)| {
-                let is_wanted = rank(id, it) == Some(0) || rank(id, it) == Some(1) && !has_proven;
+                let is_wanted = rank(id, it) == 0 || rank(id, it) == 1 && !has_proven;
                 is_wanted && it.is_on_probation && !it.is_stalled && it.batches.is_empty()
             });
             carriers.splice(..0, untried.map(|(&id, _)| id));
@@ -751,7 +703,7 @@ impl Pool {
     /// The latency of the quickest bulk stream, if even that one crawls while a guest waits. Precopy can
     /// bear it, and must: frames on the control connection are not held to the bandwidth limit.
     fn crawl(&self) -> Option<Duration> {
-        if self.guest == Guest::Running || !self.can_fail_over {
+        if self.guest == Guest::Running {
             return None;
         }
         let trusted = self.bulk_streams().filter(|(_, it)| it.is_trusted());
@@ -761,7 +713,7 @@ impl Pool {
     /// False if the control connection was slow for a batch too, since then the whole path or a host is.
     fn may_have_quicker_way(&self) -> bool {
         let control = self.open.get(&self.control);
-        self.can_fail_over && control.is_some_and(|it| it.latency < MIN_BATCH_TIMEOUT)
+        control.is_some_and(|it| it.latency < MIN_BATCH_TIMEOUT)
     }
 
     fn straggler_latency(&self) -> Duration {

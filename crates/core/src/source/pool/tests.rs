@@ -20,7 +20,7 @@ impl Rig {
 
     fn with_streams(streams: u8) -> Self {
         let now = Instant::now();
-        let pool = Pool::new(CONTROL, streams, true, Duration::ZERO, now);
+        let pool = Pool::new(CONTROL, streams, Duration::ZERO, now);
         let answering = vec![CONTROL, URGENT];
         let mut rig = Self { pool, now, answering, actions: Vec::new(), last_batch: BatchId(0) };
         rig.run(10);
@@ -197,7 +197,7 @@ fn known_issue_c19_the_control_connection_is_slow_too_but_the_urgent_one_is_quic
 }
 
 #[test]
-fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
+fn a_stalled_stream_stays_open_beside_its_replacements() {
     let (mut rig, [useless, good]) = (Rig::new(), [StreamId(3), StreamId(4)]);
     rig.send(STREAM);
     rig.run(400);
@@ -206,11 +206,28 @@ fn a_stalled_stream_is_closed_only_once_a_replacement_has_delivered() {
     rig.send(useless);
     assert_eq!(rig.carriers(false), [URGENT]);
     rig.run(600);
-    assert_eq!(rig.closed(), [useless]);
     let batch = rig.send(good);
     rig.pool.on_ack(batch, rig.now);
     rig.run(10);
-    assert_eq!((rig.closed(), rig.carriers(true)), (vec![useless, STREAM], vec![good]));
+    assert_eq!((rig.closed(), rig.carriers(true)), (vec![], vec![good]));
+}
+
+/// The path drops large packets on new connections. A batch of zero pages is small, and passes.
+#[test]
+fn replacements_that_deliver_only_small_batches_never_cost_a_connection_that_has_carried_pages() {
+    let (mut rig, proven) = (Rig::new(), StreamId(3));
+    rig.send(STREAM);
+    rig.run(400);
+    rig.pool.on_sent(proven, BatchId(u32::MAX), LARGE_FRAME_BYTES, rig.now);
+    rig.pool.on_ack(BatchId(u32::MAX), rig.now);
+    for replacement in (proven.0..).take(3 * MAX_CONNECTIONS).map(StreamId) {
+        rig.deliver(replacement, 10);
+        rig.send(replacement);
+        rig.run(400);
+        assert!(rig.closed().is_empty() || rig.pool.open.len() == MAX_CONNECTIONS);
+    }
+    assert!(rig.closed().len() > MAX_CONNECTIONS);
+    assert!(rig.closed().iter().all(|&id| id > proven), "{:?}", rig.closed());
 }
 
 #[test]
@@ -407,30 +424,4 @@ fn an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retra
     rig.send(STREAM);
     rig.run(1500);
     assert_eq!(rig.carriers(true), [CONTROL]);
-}
-
-#[test]
-fn without_failover_a_slow_link_does_not_lose_one_replacement_after_another() {
-    let mut rig = Rig::new();
-    rig.pool.can_fail_over = false;
-    let is_delivered = |_| {
-        let batch = rig.send(rig.carriers(true)[0]);
-        rig.run(1500);
-        rig.pool.on_ack(batch, rig.now).is_some()
-    };
-    assert_eq!((0..10).position(is_delivered), Some(2));
-}
-
-#[test]
-fn without_failover_a_session_that_follows_one_of_timeouts_waits_longer_but_only_once() {
-    let [mut last, mut rig] = [16; 2].map(Rig::with_streams);
-    (last.pool.can_fail_over, rig.pool.can_fail_over) = (false, false);
-    last.deliver(STREAM, 1500);
-    rig.pool.take_over_from(&last.pool);
-    rig.send(STREAM);
-    rig.run(2900);
-    assert_eq!(rig.closed(), []);
-    rig.run(200);
-    rig.deliver(StreamId(3), 400);
-    assert_eq!(rig.closed(), [STREAM, StreamId(3)]);
 }
