@@ -254,7 +254,7 @@ impl Agent {
         if attempt.vm.vmm == LIBVIRT {
             return self.incoming_fallback(attempt, None);
         }
-        let (ref attempt, proven) = self.with_verified_disks(attempt)?;
+        let proven = self.take_proven(attempt)?;
         let launcher = self.launcher(&attempt.vm)?;
         let (mut host, entry) = self.admit(|inventory, space_mib| {
             inventory.admit_incoming(attempt, launcher.kind(), space_mib)

@@ -18,8 +18,6 @@ pub struct Image {
     pub path: PathBuf,
     /// Set if that path comes from one of libvirt's storage pools.
     pub volume: Option<Volume>,
-    /// Set for a backing file that the VM's settings do not list.
-    pub unlisted: Option<Unlisted>,
     /// Whether only a domain's definition names it, so that no QEMU has it open.
     #[serde(default)]
     pub only_defined: bool,
@@ -38,15 +36,6 @@ impl Image {
 /// The path of a marker beside an image.
 pub fn marker_path(image: &Path, marker: u32) -> PathBuf {
     image.with_file_name(format!(".decant-{marker:08x}"))
-}
-
-/// A backing file's place in the settings of a VM that the first release launched.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Unlisted {
-    /// The index of its disk.
-    pub disk: usize,
-    /// Its format.
-    pub format: String,
 }
 
 /// A volume in one of libvirt's storage pools.
@@ -104,6 +93,12 @@ pub enum Expected {
         format: String,
         /// The disk's size as the guest sees it.
         bytes: u64,
+        /// The space that a thin copy will take. Without it, the copy takes all of `bytes`.
+        #[serde(default)]
+        thin_bytes: Option<u64>,
+        /// Whether its image is encrypted, so that only someone with the key can make the place.
+        #[serde(default)]
+        is_encrypted: bool,
     },
 }
 

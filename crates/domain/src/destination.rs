@@ -15,7 +15,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Offer;
-use decant_api::disks::REFUSAL;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
 use parking_lot::Mutex;
 
@@ -24,7 +23,7 @@ use crate::carrier::layout;
 use crate::carrier::protection::Protection;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
-use crate::disks::file_conflicts::Reservation;
+use crate::disks::arriving::ArrivingDisks;
 use crate::disks::owners::DiskOwner;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
@@ -32,7 +31,6 @@ use crate::record::{Record, Side};
 use crate::workarounds::taps;
 use crate::{ALIGN_LIBRARY, End, Libvirt, Mover, QEMU_DIR, find_qemu};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
-use decant_vmm::disks::{Proven, changed};
 use decant_vmm::socket::Socket;
 use decant_vmm::{Attachment, Error, Process, Throttle, Vmm};
 
@@ -48,10 +46,8 @@ pub struct Arrival {
     belongings: Belongings,
     /// A later agent loads nothing, and so needs none.
     taps: OnceLock<Vec<String>>,
-    /// Until the move is concluded. A later agent has none.
-    proven: Mutex<Option<Proven>>,
-    /// Likewise.
-    reservation: Mutex<Option<Reservation>>,
+    /// Held until the move is concluded, and lost if the agent restarts.
+    disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
     /// The connection that made the Prepare call, until Finish.
     job: Mutex<Option<Connection>>,
@@ -84,7 +80,7 @@ impl Arrival {
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,
-        proven: Option<Proven>,
+        mut disks: ArrivingDisks,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let failed = |error: &dyn ToString| Error::failed("be prepared", error.to_string());
@@ -92,12 +88,7 @@ impl Arrival {
             Accepted::new(libvirt, (domain, memory_mib), offer).map_err(|it| failed(&it))?;
         let offer = &accepted.offer;
         let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
-        let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
-        let defined = defined.map_err(|error| failed(&error))?;
-        let files =
-            Vec::from_iter(defined.iter().chain([&xml]).flat_map(|it| it.overwritten_files()));
-        let reservation = libvirt.reserve_files(domain, &files, |it| it.name != domain.name);
-        let reservation = reservation.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
+        disks.before_prepare(&xml, offer.definition.as_deref()).map_err(|it| failed(&it))?;
         let head =
             device_stream::head(xml.machine().map_err(|it| failed(&it))?, &offer.small_blocks);
         let head = head.ok_or_else(|| failed(&"its ROMs are too big"))?;
@@ -114,7 +105,7 @@ impl Arrival {
         let job = prepared.job.insert(start().map_err(|error| failed(&error))?);
         let process = find_qemu(domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         accepted.check_started(libvirt, job, (domain, &process))?;
-        check_disks(job, (domain, process.pid()), proven.as_ref()).map_err(|it| failed(&it))?;
+        let proven = disks.after_prepare(job, process.pid()).map_err(|it| failed(&it))?;
         let live = job.xml(domain, XmlView::Live).map_err(|it| failed(&it))?;
         let live = DomainXml::parse(&live).map_err(|it| failed(&it))?;
         let taps = live.raised_taps().map(String::from).collect();
@@ -134,6 +125,7 @@ impl Arrival {
             keeps_definition: false,
             stamp: None,
             replaced_definition: None,
+            proven: Some(proven),
             side: Side::Destination { adds_definition: false, may_have_run: false },
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
@@ -143,8 +135,7 @@ impl Arrival {
         let stream = open_stream(domain, &process, &head).map_err(|error| failed(&error))?;
         let this = Self::start(copy, belongings, Some(stream))?;
         this.taps.get_or_init(|| taps);
-        *this.proven.lock() = proven;
-        *this.reservation.lock() = Some(reservation);
+        *this.disks.lock() = Some(disks);
         *this.job.lock() = prepared.job.take();
         Ok(this)
     }
@@ -183,8 +174,7 @@ impl Arrival {
             copy,
             belongings,
             taps: OnceLock::new(),
-            proven: None.into(),
-            reservation: None.into(),
+            disks: None.into(),
             job: None.into(),
             stream: stream.into(),
             refused_since: OnceLock::new(),
@@ -236,10 +226,9 @@ impl Arrival {
     }
 
     /// Fails if QEMU has, or would take over, another file than one that was proven.
-    fn check_disks(&self, libvirt: &mut Connection) -> Result<(), Error> {
-        let qemu = (&self.copy.domain, self.copy.process()?.pid());
-        check_disks(libvirt, qemu, self.proven.lock().as_ref())
-            .map_err(|why| Error::failed("resume", why))
+    fn check_disks(&self) -> Result<(), Error> {
+        let Some(proven) = self.copy.record().proven else { return Ok(()) };
+        proven.before_resume(self.copy.process()?.pid()).map_err(|it| Error::failed("resume", it))
     }
 
     /// The source removes its definition once it has heard that the guest runs, and has every page.
@@ -276,19 +265,6 @@ impl Arrival {
 
     fn set_may_have_run(&self, may_have_run: bool) -> Result<(), Error> {
         self.copy.set_side(Side::Destination { adds_definition: self.progress().0, may_have_run })
-    }
-}
-
-/// The source still has the guest, so a check that cannot be made refuses too.
-fn check_disks(
-    libvirt: &mut Connection,
-    qemu: (&Domain, i32),
-    proven: Option<&Proven>,
-) -> Result<(), String> {
-    match proven.map_or(Ok(None), |it| crate::disks::plan::find_changed(libvirt, qemu, it)) {
-        Ok(None) => Ok(()),
-        Ok(Some(path)) => Err(format!("{REFUSAL}: {}", changed(path))),
-        Err(error) => Err(format!("{REFUSAL}: they cannot be checked again: {error}")),
     }
 }
 
@@ -351,8 +327,7 @@ impl Vmm for Arrival {
             false => self.finish(job.take())?,
         };
         if !was_asked
-            && let Err(error) =
-                self.define(&mut connection).and_then(|()| self.check_disks(&mut connection))
+            && let Err(error) = self.define(&mut connection).and_then(|()| self.check_disks())
         {
             tracing::warn!(vm = domain.name, %error, "giving the VM back to its source");
             self.copy.kill();
@@ -405,8 +380,7 @@ impl Vmm for Arrival {
 impl Mover for Arrival {
     fn conclude(&self, end: End) -> Result<(), Error> {
         _ = fs::remove_file(socket_path(&self.copy.domain));
-        self.proven.lock().take();
-        self.reservation.lock().take();
+        self.disks.lock().take();
         if end == End::Runs {
             Protection::end(&self.protection, &self.copy)?;
             let mut connection = self.copy.connect("be handed back")?;

@@ -42,18 +42,21 @@ use serde::Deserialize;
 use serde_json::json;
 
 pub use crate::destination::Arrival;
-pub use crate::disks::copy_targets::watch_for_end;
+pub use crate::disks::arriving::{ArrivingDisks, Chooser, check_for_bitmaps};
+pub use crate::disks::caller::Definition;
+pub use crate::disks::error::DiskError;
 pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
+pub use crate::disks::marking::Purpose;
 pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
+pub use crate::disks::own_files::{SetAside, set_aside_files};
 pub use crate::disks::owners::DiskOwner;
-pub use crate::disks::plan::{DiskPlan, Purpose, check_for_bitmaps};
-pub use crate::disks::uncopied::Definition;
+pub use crate::disks::plan::DiskPlan;
+pub use crate::disks::proven_files::ProvenFiles;
 pub use crate::job::{end_old_copy, resume_old_copy};
 pub use crate::metadata::BELONGINGS_EXTENSION;
 use crate::record::{Record, Side};
 pub use crate::source::Departure;
 pub use crate::survey::{Activity, Found, Survey};
-use decant_vmm::disks::Proven;
 use decant_vmm::storage::Storage;
 use decant_vmm::{Error, Process, Vmm, is_tested_qemu};
 
@@ -321,14 +324,14 @@ impl DomainQemu {
         Ok(())
     }
 
-    /// A proven path by which the guest would run on another file. Call it just before it first runs.
-    pub fn find_changed_disk<'a>(
+    /// Fails if the guest would run on a file that was not proven. Call it just before it first runs.
+    pub fn check_disks(
         &self,
         libvirt: &mut Connection,
-        domain: &Domain,
-        proven: &'a Proven,
-    ) -> io::Result<Option<&'a Path>> {
-        disks::plan::find_changed(libvirt, (domain, self.process.pid()), proven)
+        disks: &mut ArrivingDisks,
+    ) -> Result<(), DiskError> {
+        let pid = self.process.pid();
+        disks.account_for_open_files(&Storage::spawn()?, libvirt, pid)?.before_resume(pid)
     }
 
     /// Ends it before it can write anything more.

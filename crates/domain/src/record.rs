@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::Stamp;
 use crate::disks::owners::DiskOwner;
+use crate::disks::proven_files::ProvenFiles;
 use decant_vmm::Region;
 
 const ATTRIBUTE: &str = "trusted.decant.domain";
@@ -40,6 +41,9 @@ pub struct Record {
     /// The definition that a destination had of its own, to be put back if the guest never runs.
     #[serde(default)]
     pub replaced_definition: Option<String>,
+    /// What a destination's QEMU may have open. decant 0.1 recorded none.
+    #[serde(default)]
+    pub proven: Option<ProvenFiles>,
     pub side: Side,
 }
 

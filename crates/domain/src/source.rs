@@ -104,6 +104,7 @@ impl Departure {
             keeps_definition: false,
             stamp: None,
             replaced_definition: None,
+            proven: None,
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;

@@ -7,12 +7,15 @@ use roxmltree::{Document, Node};
 
 use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder};
-use crate::{Connection, Domain, Error};
+use crate::{Connection, Domain, DomainXml, Error};
 
 const GET_XML_DESC: Procedure = Procedure::remote(14);
+const POOL_REFRESH: Procedure = Procedure::remote(83);
 const POOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(84);
+const POOL_GET_XML_DESC: Procedure = Procedure::remote(88);
 const VOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(95);
 const VOL_GET_PATH: Procedure = Procedure::remote(100);
+const GET_LIB_VERSION: Procedure = Procedure::remote(157);
 const GET_BLOCK_INFO: Procedure = Procedure::remote(194);
 const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
 
@@ -29,6 +32,10 @@ pub struct Disk {
     pub is_shareable: bool,
     /// Whether QEMU ignores every flush (`cache='unsafe'`).
     pub ignores_flushes: bool,
+    /// Whether QEMU may punch holes in its image (`discard='unmap'`).
+    pub discards: bool,
+    /// Whether its own image has `<encryption>`.
+    pub is_encrypted: bool,
     /// Its own image, unless that is on the network or the drive is empty.
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
@@ -78,6 +85,9 @@ impl Disk {
             is_writable: children(disk, "readonly").next().is_none(),
             is_shareable: children(disk, "shareable").next().is_some(),
             ignores_flushes: attribute("driver", "cache") == Some("unsafe"),
+            discards: attribute("driver", "discard") == Some("unmap"),
+            is_encrypted: (own.into_iter().chain([disk]))
+                .any(|it| children(it, "encryption").next().is_some()),
             image: own.and_then(Source::read),
             data_file: (own.into_iter().flat_map(|it| children(it, "dataStore")))
                 .flat_map(|it| children(it, "source"))
@@ -108,6 +118,13 @@ impl Disk {
     /// Its image, and then those below.
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
         self.image.iter().chain(&self.below)
+    }
+}
+
+impl DomainXml<'_> {
+    /// Its disks.
+    pub fn disks(&self) -> Vec<Disk> {
+        self.all("devices/disk").map(Disk::read).collect()
     }
 }
 
@@ -158,6 +175,29 @@ impl Connection {
         let path = self.call(VOL_GET_PATH, Encoder::default().fixed(&volume))?;
         Ok(Some(PathBuf::from(Decoder::new(&path).string()?)).filter(|it| it.is_absolute()))
     }
+
+    /// The directory of a pool whose volumes are files.
+    pub fn pool_directory(&mut self, pool: &str) -> Result<Option<PathBuf>, Error> {
+        let pool = self.call(POOL_LOOKUP_BY_NAME, Encoder::default().bytes(pool))?;
+        let reply = self.call(POOL_GET_XML_DESC, Encoder::default().fixed(&pool).u32(0))?;
+        let xml = Decoder::new(&reply).string()?;
+        let document = Document::parse(&xml).map_err(|error| Error::Xml(error.to_string()))?;
+        let pool = document.root_element();
+        let path = children(pool, "target").flat_map(|it| children(it, "path")).next();
+        let has_files = matches!(pool.attribute("type"), Some("dir" | "fs"));
+        Ok(path.and_then(|it| it.text()).filter(|_| has_files).map(PathBuf::from))
+    }
+
+    /// Has libvirt look again at which volumes a pool has.
+    pub fn refresh_pool(&mut self, pool: &str) -> Result<(), Error> {
+        let pool = self.call(POOL_LOOKUP_BY_NAME, Encoder::default().bytes(pool))?;
+        self.call(POOL_REFRESH, Encoder::default().fixed(&pool).u32(0)).map(drop)
+    }
+
+    /// Whether a migration takes `migrate_disks_detect_zeroes`, which came in libvirt 10.9.
+    pub fn can_detect_zeroes(&mut self) -> Result<bool, Error> {
+        Ok(Decoder::new(&self.call(GET_LIB_VERSION, Encoder::default())?).u64()? >= 10_009_000)
+    }
 }
 
 /// The address in a `<source>` that is no file, if each host would find something of its own there.
@@ -207,7 +247,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn l6_a_pivot_gives_a_disk_a_new_source_and_an_eject_or_a_mirror_does_not() {
+    fn a_pivot_gives_a_disk_a_new_source_and_an_eject_or_a_mirror_does_not() {
         let disks = |target: &str, inner: &str| {
             let disk = format!("<disk>{inner}<target dev='{target}'/></disk>");
             Disk::all_in(&format!("<domain><devices>{disk}</devices></domain>")).unwrap()

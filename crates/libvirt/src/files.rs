@@ -144,17 +144,29 @@ impl DomainXml<'_> {
     /// The files other than disks that a migration's destination overwrites: those with the guest's state,
     /// and what character devices write to. The XML need not have passed vetting.
     pub fn overwritten_files(&self) -> Vec<PathBuf> {
-        let output = self.all("devices").flat_map(|it| it.descendants()).filter_map(|it| {
-            match (it.tag_name().name(), it.parent()?.attribute("type")) {
+        self.state_files().into_iter().chain(self.outputs().map(|it| it.0)).collect()
+    }
+
+    /// Those of them whose contents are lost by that, unless they are mapped as memory.
+    pub fn replaced_files(&self) -> Vec<PathBuf> {
+        let (mut files, mapped) = (self.state_files(), self.mapped_files());
+        files.retain(|it| !mapped.contains(it));
+        files.extend(self.outputs().filter(|it| !it.1).map(|it| it.0));
+        files
+    }
+
+    /// The files that character devices write to, and whether each is appended to.
+    fn outputs(&self) -> impl Iterator<Item = (PathBuf, bool)> {
+        self.all("devices").flat_map(|it| it.descendants()).filter_map(|it| {
+            let path = match (it.tag_name().name(), it.parent()?.attribute("type")) {
                 ("log", _) => it.attribute("file"),
                 ("source", Some("file")) => it.attribute("path"),
                 _ => None,
-            }
-        });
-        // Any number of domains may write to `/dev/null`.
-        let output = output.filter(|it| !it.starts_with("/dev/"));
-        let output = output.map(PathBuf::from).filter(|it| it.is_absolute());
-        self.state_files().into_iter().chain(output).collect()
+            };
+            // Any number of domains may write to `/dev/null`.
+            let path = path.filter(|it| it.starts_with('/') && !it.starts_with("/dev/"))?;
+            Some((path.into(), it.attribute("append") == Some("on")))
+        })
     }
 
     /// The files other than disks that hold the guest's state: those that are mapped, flash, and a TPM's.

@@ -101,22 +101,6 @@ impl Launcher {
         Ok(Proven { storage, images })
     }
 
-    /// As [`Self::verify_disks`], if the source or the controller is too old to have them marked.
-    /// `in_use` are the images of this host's other VMs.
-    pub fn verify_unmarked_disks(
-        &self,
-        name: &str,
-        settings: &serde_json::Value,
-        in_use: &[PathBuf],
-    ) -> Result<Option<Proven>, String> {
-        let Self::Qemu(_) = self else { return Ok(None) };
-        let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        let images = crate::qemu::images(settings)?;
-        let vouched = self.vouched_directories();
-        let images = crate::disks::verify_unmarked(&storage, name, images, in_use, vouched)?;
-        Ok(Some(Proven { storage, images }))
-    }
-
     fn vouched_directories(&self) -> &[PathBuf] {
         match self {
             Self::Process { .. } => &[],
@@ -137,7 +121,7 @@ impl Kind {
     /// The disks and backing files that a VM's settings name.
     pub fn images(self, settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
         match self {
-            Self::Qemu => Ok(crate::qemu::images(settings)?.into_iter().map(|it| it.0).collect()),
+            Self::Qemu => crate::qemu::images(settings),
             Self::Process | Self::Libvirt => Ok(Vec::new()),
         }
     }

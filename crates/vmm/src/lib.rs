@@ -20,13 +20,11 @@ mod throttle;
 mod whereabouts;
 
 use std::os::fd::BorrowedFd;
-use std::path::PathBuf;
 
-use decant_api::disks::Unlisted;
 pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
-pub use qemu::{Installation, Monitor, is_tested_qemu, with_backing};
+pub use qemu::{Installation, Monitor, is_tested_qemu};
 pub use stream::{Invitation, Sent, StreamFigures, StreamSender};
 pub use throttle::Throttle;
 pub use whereabouts::{FindDomain, Whereabouts, job_label};
@@ -152,11 +150,6 @@ pub trait Vmm: Send + Sync {
 
     /// Waits for the DMA to guest RAM that is now in flight, which dirty tracking cannot see.
     fn await_device_writes(&self) -> Result<(), Error>;
-
-    /// The backing files that the VMM has opened by itself, and its settings do not list.
-    fn unlisted_images(&self) -> Result<Vec<(PathBuf, Unlisted)>, Error> {
-        Ok(Vec::new())
-    }
 
     /// The descriptor by which it has each image open, in the order of [`Kind::images`]. None if it
     /// cannot tell.

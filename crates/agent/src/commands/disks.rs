@@ -1,51 +1,48 @@
 //! The first step of a move: the source marks the VM's disks, and the destination proves that it has
 //! the same ones.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain};
-use decant_api::disks::{Image, REFUSAL};
+use decant_api::agent::{Attempt, IncomingDisks};
+use decant_api::disks::Image;
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
-use decant_domain::{DiskPlan, Libvirt, Purpose, check_not_swapped};
+use decant_domain::{ArrivingDisks, Chooser, DiskError, DiskPlan, Purpose, check_not_swapped};
 use decant_libvirt::disks::Disk;
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
 use parking_lot::Mutex;
 
 use super::Agent;
 use crate::domains::handle_of;
-use crate::files;
 use crate::inventory::RequestError;
 use crate::moving::internal;
 
-/// How long after its disks were verified a domain may still be announced.
+/// How long after its disks were verified a VM may still be announced.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(300);
-
-/// Why a domain is refused if this step was left out.
-const UNPROVEN: &str = "nothing has proven that both hosts have the same ones; try again if an agent \
-                        has just restarted, or upgrade decant on both hosts and the controllers";
-
-/// How many proofs are remembered to have been made.
-const HISTORY: usize = 256;
-
-const FORGOTTEN: &str = "their proof is no longer held, as after a restart of the agent; try again";
 
 /// What is kept between this step and the rest of a move. Take no other lock under these.
 #[derive(Default)]
 pub struct Pending {
     /// By the VM's name.
     marked: Mutex<BTreeMap<String, Marked>>,
-    /// For which attempt each VM's disks were verified, by name. Its settings may have gained backing files.
-    completed: Mutex<BTreeMap<String, (MigrationId, VmSpec)>>,
-    /// The files that were proven for each attempt, and when, until its VMM is launched.
-    proven: Mutex<BTreeMap<MigrationId, (Instant, Proven)>>,
-    /// When the disks of each domain that is not announced yet were verified, by its UUID.
-    verified: Mutex<BTreeMap<String, Instant>>,
-    /// Held while the list of [`Agent::past_proofs`] is changed.
-    history: Mutex<()>,
+    /// By the VM's name, until it is announced.
+    verified: Mutex<BTreeMap<String, Verified>>,
     /// The marks of dry runs, and when they were made. A move's own are not disturbed.
     pub rehearsed: Mutex<BTreeMap<MigrationId, (Instant, Marks)>>,
+}
+
+/// What a destination has proven for a VM's latest attempt.
+struct Verified {
+    attempt: MigrationId,
+    at: Instant,
+    proof: Proof,
+}
+
+enum Proof {
+    /// Of a VM that decant launches.
+    Launched(Proven),
+    Domain(Box<ArrivingDisks>),
 }
 
 /// A VM's disks, as they were marked for its latest attempt.
@@ -86,20 +83,12 @@ impl Agent {
             let vmm = host.guest(name).ok_or_else(gone)?.vmm;
             let paths = host.inventory.entries[name].kind.images(&vm.settings).map_err(refusal)?;
             drop(host);
-            let unlisted = vmm.unlisted_images().map_err(internal)?;
-            let all = (paths.into_iter().map(|path| (path, None)))
-                .chain(unlisted.into_iter().map(|(path, place)| (path, Some(place))));
             let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
-            let mark = |(path, unlisted): (PathBuf, _)| {
-                Ok(Image {
-                    expected: marks.add(&path)?,
-                    path,
-                    volume: None,
-                    unlisted,
-                    only_defined: false,
-                })
+            let mark = |path: PathBuf| {
+                Ok(Image { expected: marks.add(&path)?, path, volume: None, only_defined: false })
             };
-            let images = all.map(mark).collect::<Result<_, String>>().map_err(refusal)?;
+            let images =
+                paths.into_iter().map(mark).collect::<Result<_, String>>().map_err(refusal)?;
             self.check_not_swapped(vm)?;
             (None, marks, images)
         })
@@ -128,27 +117,26 @@ impl Agent {
     pub fn verify_disks(&self, incoming: &IncomingDisks) -> Result<(), Problem> {
         let IncomingDisks { attempt, images } = incoming;
         self.check_incoming(attempt)?;
-        let settings = decant_vmm::with_backing(&attempt.vm.settings, images);
-        let vm = VmSpec { settings, ..attempt.vm.clone() };
-        if let Some(proven) = self.verify_images(&vm, images)? {
-            self.note_proof(attempt)?;
-            let _earlier = self.disks.proven.lock().insert(attempt.id, (Instant::now(), proven));
-        }
-        self.disks.completed.lock().insert(vm.name.clone(), (attempt.id, vm));
+        let vm = &attempt.vm;
+        // Before the same places are claimed again.
+        drop(self.take_proof(attempt));
+        let proof = if vm.vmm == LIBVIRT {
+            Proof::Domain(self.verify_domain(vm, images, Chooser::Decant)?.into())
+        } else {
+            Proof::Launched(self.launcher(vm)?.verify_disks(&vm.settings, images).map_err(refusal)?)
+        };
+        let verified = Verified { attempt: attempt.id, at: Instant::now(), proof };
+        let _earlier = self.disks.verified.lock().insert(vm.name.clone(), verified);
         Ok(())
     }
 
-    /// The IDs and epochs of the latest attempts whose disks were proven here, by any agent since the boot.
-    fn past_proofs(&self) -> Result<VecDeque<(MigrationId, u64)>, Problem> {
-        let read = files::read_unless_damaged(&self.config.state_dir.join("proven"));
-        read.map(Option::unwrap_or_default).map_err(internal)
-    }
-
-    fn note_proof(&self, attempt: &Attempt) -> Result<(), Problem> {
-        let (_lock, mut all) = (self.disks.history.lock(), self.past_proofs()?);
-        all.push_front((attempt.id, attempt.epoch));
-        all.truncate(HISTORY);
-        files::write(&self.config.state_dir.join("proven"), &all).map_err(internal)
+    fn verify_domain(
+        &self,
+        vm: &VmSpec,
+        images: &[Image],
+        chooser: Chooser,
+    ) -> Result<ArrivingDisks, Problem> {
+        self.libvirt()?.verify_disks(&handle_of(vm)?, images, chooser).map_err(conflict)
     }
 
     pub fn unlocked_files(&self, incoming: &IncomingDisks) -> Result<Vec<String>, Problem> {
@@ -157,94 +145,47 @@ impl Agent {
         Ok(paths.iter().map(|it| it.to_string_lossy().into()).collect())
     }
 
-    pub(super) fn take_proven(&self, attempt: &Attempt) -> Option<Proven> {
-        self.disks.proven.lock().remove(&attempt.id).map(|it| it.1)
+    /// It also drops what is left of the VM's earlier attempts.
+    fn take_proof(&self, attempt: &Attempt) -> Option<Proof> {
+        let verified = self.disks.verified.lock().remove(&attempt.vm.name);
+        verified.filter(|it| it.attempt == attempt.id).map(|it| it.proof)
     }
 
-    /// The attempt, with the backing files that were verified for it. If none were, as with a source or
-    /// a controller of an earlier release, this host has to make sure of the disks by itself.
-    pub(super) fn with_verified_disks(
+    /// The proven images of a VM that decant is to launch, unless it has none.
+    pub(super) fn take_proven(&self, attempt: &Attempt) -> Result<Option<Proven>, Problem> {
+        if let Some(Proof::Launched(proven)) = self.take_proof(attempt) {
+            return Ok(Some(proven));
+        }
+        // Settings that cannot be read are refused at the launch.
+        let images = self.launcher(&attempt.vm)?.kind().images(&attempt.vm.settings);
+        match images.is_ok_and(|it| !it.is_empty()) {
+            true => Err(conflict(DiskError::Unproven)),
+            false => Ok(None),
+        }
+    }
+
+    /// An arriving domain's disks, as a controller has had them verified, or else by these `images`.
+    pub(super) fn take_disks(
         &self,
         attempt: &Attempt,
-    ) -> Result<(Attempt, Option<Proven>), Problem> {
-        let mut proven = self.take_proven(attempt);
-        let completed = self.disks.completed.lock().remove(&attempt.vm.name);
-        // A proof counts only while its files are held.
-        if let Some((_, vm)) = completed.filter(|(id, _)| *id == attempt.id && proven.is_some()) {
-            return Ok((Attempt { vm, ..attempt.clone() }, proven));
-        }
-        if attempt.vm.may_have_disks() {
-            // No peer is old then, so what follows would be a weaker proof for no reason.
-            if self.past_proofs()?.contains(&(attempt.id, attempt.epoch)) {
-                return Err(refusal(FORGOTTEN.into()));
-            }
-            let launcher = self.launcher(&attempt.vm)?;
-            let host = self.fresh_host();
-            let live = host.inventory.entries.values().filter(|it| !it.has_failed());
-            let others = live.filter(|it| it.spec.name != attempt.vm.name);
-            let in_use =
-                others.flat_map(|it| it.kind.images(&it.spec.settings).unwrap_or_default());
-            let in_use = Vec::from_iter(in_use);
-            drop(host);
-            proven = launcher
-                .verify_unmarked_disks(&attempt.vm.name, &attempt.vm.settings, &in_use)
-                .map_err(refusal)?;
-        }
-        Ok((attempt.clone(), proven))
-    }
-
-    /// Fails if a domain has a file or a device for a disk, and nobody has had it verified.
-    pub(super) fn check_verified(&self, incoming: &IncomingDomain) -> Result<(), Problem> {
-        let IncomingDomain { attempt, offer, images } = incoming;
-        let completed = self.disks.completed.lock().get(&attempt.vm.name).map(|it| it.0);
-        let disks = Disk::all_in(&offer.xml).map_err(internal)?;
-        let has_images = disks.iter().any(|it| it.sources().next().is_some());
-        match has_images && images.is_empty() && completed != Some(attempt.id) {
-            true => Err(refusal(UNPROVEN.into())),
-            false => Ok(()),
-        }
-    }
-
-    pub(super) fn verify_images(
-        &self,
-        vm: &VmSpec,
         images: &[Image],
-    ) -> Result<Option<Proven>, Problem> {
-        self.disks.verified.lock().extend(vm.domain().map(|it| (it.uuid, Instant::now())));
-        match vm.vmm == LIBVIRT {
-            _ if images.is_empty() => Ok(None),
-            true => self.libvirt()?.verify_disks(&handle_of(vm)?, images, Purpose::Move).map(Some),
-            false => self.launcher(vm)?.verify_disks(&vm.settings, images).map(Some),
+        chooser: Chooser,
+    ) -> Result<ArrivingDisks, Problem> {
+        match self.take_proof(attempt).filter(|_| images.is_empty()) {
+            Some(Proof::Domain(disks)) => Ok(*disks),
+            _ => self.verify_domain(&attempt.vm, images, chooser),
         }
-        .map_err(refusal)
     }
 
-    /// Call it once an arriving domain has its entry.
-    pub(super) fn note_announced(&self, vm: &VmSpec) {
-        self.disks.completed.lock().remove(&vm.name);
-        vm.domain().and_then(|it| self.disks.verified.lock().remove(&it.uuid));
-    }
-
-    /// Removes the marks of dry runs, and closes the proven files, if their controller never came back.
+    /// Removes the marks of dry runs, and gives up what was proven, if their controller never came back.
     pub(super) fn expire_marks(&self) {
-        self.disks.proven.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
-        self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
-    }
-
-    pub(super) fn seal_places(&self, libvirt: &Libvirt) {
-        let is_here = |uuid: &str| {
-            let mut verified = self.disks.verified.lock();
-            verified.retain(|_, at| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
-            let is_expected = verified.contains_key(uuid);
-            drop(verified);
-            let host = self.host.lock();
-            let entries = host.inventory.entries.values().filter(|it| !it.has_failed());
-            let mut domains = entries.filter_map(|it| it.spec.domain());
-            is_expected || domains.any(|it| it.uuid == uuid)
-        };
-        if let Err(error) = libvirt.seal_places(is_here) {
-            tracing::warn!(%error, "cannot record what domains have left on local storage");
+        let is_old = |_: &String, it: &mut Verified| it.at.elapsed() > ANNOUNCEMENT_TIMEOUT;
+        let old = Vec::from_iter(self.disks.verified.lock().extract_if(.., is_old));
+        if !old.is_empty() {
+            // Dropping them asks libvirt.
+            decant_threads::BACKGROUND.run("release-disks", move || drop(old));
         }
+        self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
     }
 
     /// Fails if a domain has other disks or sizes by now than those that its destination has seen.
@@ -252,7 +193,7 @@ impl Agent {
     pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<Vec<Disk>, Problem> {
         let marked = self.disks.marked.lock().remove(&attempt.vm.name);
         let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
-        let marked = marked.ok_or_else(|| refusal(UNPROVEN.into()))?;
+        let marked = marked.ok_or_else(|| conflict(DiskError::Unproven))?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let mut connection = libvirt.connect().map_err(internal)?;
         // Before the plan, so that they hold no change that the comparison has missed.
@@ -269,5 +210,9 @@ impl Agent {
 }
 
 pub(super) fn refusal(reason: String) -> Problem {
-    Problem::new(ProblemKind::Conflict, format!("{REFUSAL}: {reason}"))
+    conflict(reason.into())
+}
+
+pub(super) fn conflict(error: DiskError) -> Problem {
+    Problem::new(ProblemKind::Conflict, error.to_string())
 }

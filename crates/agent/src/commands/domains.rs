@@ -10,8 +10,8 @@ use decant_api::agent::{
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::definition::Stamp;
 use decant_domain::{
-    Arrival, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy, resume_old_copy,
-    workarounds::interrupts,
+    Arrival, Chooser, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy,
+    resume_old_copy, workarounds::interrupts,
 };
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
@@ -52,7 +52,7 @@ impl Agent {
             agent.start_lock.refresh();
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
-                agent.seal_places(libvirt);
+                libvirt.tidy_disks();
                 if let Err(error) = grants.sweep(libvirt, Instant::now()) {
                     tracing::warn!(%error, "cannot remove the grants that other hosts have left");
                 }
@@ -151,14 +151,12 @@ impl Agent {
         if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
-        let proven = self.take_proven(attempt);
+        let disks = self.take_disks(attempt, images, Chooser::Decant)?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
-        self.check_verified(incoming)?;
-        let proven = self.verify_images(&attempt.vm, images)?.or(proven);
         let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
         self.receive_domain(attempt, size_mib, |file| {
-            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, proven, file);
+            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, disks, file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
@@ -202,10 +200,10 @@ impl Agent {
         if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
             return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
         }
-        let proven = self.take_proven(attempt);
+        let disks = self.take_disks(attempt, &[], Chooser::Decant)?;
         let (fallbacks, offer) = (self.fallbacks()?, offer.ok_or_else(unoffered)?);
         self.receive_domain(attempt, u64::MAX, |_| {
-            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer, proven)?))
+            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer, disks)?))
         })
     }
 
@@ -232,7 +230,6 @@ impl Agent {
         host.reserve(entry.clone(), vm_dir.clone());
         let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
         drop(host);
-        self.note_announced(&attempt.vm);
         // A controller sends none to a drained host, and its word that this one is open may come later.
         if attempt.vm.engine().is_some() {
             self.start_lock.release();

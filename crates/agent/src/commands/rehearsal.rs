@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use decant_api::agent::{Consent, Needs, Rehearsal};
-use decant_api::{LIBVIRT, MigrationEngine, Problem, VmSpec};
+use decant_api::{LIBVIRT, MigrationEngine, Problem};
 use decant_domain::{
     Arrival, Departure, Purpose, check_for_bitmaps, definition, overwritten_files,
 };
 
 use super::Agent;
-use super::disks::refusal;
+use super::disks::{conflict, refusal};
 use crate::domains::handle_of;
 use crate::moving::internal;
 
@@ -47,16 +47,14 @@ impl Agent {
     pub fn rehearse_incoming(&self, needs: &Needs) -> Result<Consent, Problem> {
         let Needs { vm, images, offer, images_with_bitmaps, overwritten_files } = needs;
         if vm.vmm != LIBVIRT {
-            let settings = decant_vmm::with_backing(&vm.settings, images);
-            let vm = VmSpec { settings, ..vm.clone() };
-            let launcher = self.launcher(&vm)?;
+            let launcher = self.launcher(vm)?;
             if vm.may_have_disks() {
                 launcher.verify_disks(&vm.settings, images).map_err(refusal)?;
             }
             return Ok(Consent::default());
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
-        libvirt.verify_disks(&domain, images, Purpose::DryRun).map_err(refusal)?;
+        libvirt.rehearse_disks(&domain, images, &[]).map_err(conflict)?;
         definition::check_no_managed_save(&domain).map_err(internal)?;
         let engine_refusal = match offer {
             Some(offer) => {

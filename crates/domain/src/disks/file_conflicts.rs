@@ -262,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn l27_a_link_does_not_hide_whose_a_file_is() {
+    fn a_link_does_not_hide_whose_a_file_is() {
         let directory = tempfile::tempdir().unwrap();
         let at = |name| directory.path().join(name);
         std::os::unix::fs::symlink(directory.path(), at("link")).unwrap();
@@ -279,7 +279,7 @@ mod tests {
     }
 
     #[test]
-    fn l27_an_arriving_domains_files_are_kept_for_it_until_it_is_done() {
+    fn an_arriving_domains_files_are_kept_for_it_until_it_is_done() {
         let files = [PathBuf::from("/reserved")];
         let is_free_for =
             |id| check_paths(&files, &Reservation::new(&domain(id), &files).1).is_ok();
@@ -290,7 +290,7 @@ mod tests {
     }
 
     #[test]
-    fn l27_no_file_of_another_domain_is_overwritten() {
+    fn no_file_of_another_domain_is_overwritten() {
         let all = [
             os("<nvram>/a</nvram>"),
             os("<nvram type='file'> <source file='/a'/> </nvram>"),
@@ -310,7 +310,7 @@ mod tests {
     }
 
     #[test]
-    fn l27_ordinary_domains_take_nothing_from_each_other() {
+    fn ordinary_domains_take_nothing_from_each_other() {
         for xml in [
             os("<loader readonly='yes' type='pflash'>/code</loader><nvram template='/vars'/>"),
             os("<loader type='rom'>/bios</loader><kernel>/linux</kernel>"),
@@ -326,7 +326,7 @@ mod tests {
     }
 
     #[test]
-    fn l28_a_file_that_is_mapped_as_memory_bars_a_move() {
+    fn a_file_that_is_mapped_as_memory_bars_a_move() {
         for xml in [
             nvdimm("/local/a"),
             devices("<pstore backend='acpi-erst'><path>/a</path></pstore>"),
@@ -337,7 +337,7 @@ mod tests {
     }
 
     #[test]
-    fn l28_the_proxys_caller_may_move_only_a_mapped_file_that_is_not_shared() {
+    fn the_proxys_caller_may_move_only_a_mapped_file_that_is_not_shared() {
         let may_move = |here, there| {
             host().check_mapped_files_differ(&parse(&nvdimm(here)), &parse(&nvdimm(there))).is_ok()
         };

@@ -1,11 +1,26 @@
 //! A moving domain's disks: which are shared and which are copied, and the proof of each.
+//!
+//! ```text
+//! source       plan ─ mark ──────────────────────────────────────────────── Confirm ─ set aside
+//! destination           verify, book ─ Prepare ─ record ─ name ─ Finish ─ check ─ Resume
+//! ```
 
+pub(crate) mod arriving;
+pub(crate) mod caller;
 pub(crate) mod copy_targets;
+pub(crate) mod descriptors;
+pub(crate) mod error;
 pub(crate) mod file_conflicts;
 pub(crate) mod flush;
+pub(crate) mod left_behind;
+pub(crate) mod marking;
 pub(crate) mod open_images;
+pub(crate) mod own_files;
 pub(crate) mod owners;
 pub(crate) mod plan;
+pub(crate) mod proven_files;
+pub(crate) mod qemu_img;
 pub(crate) mod real_paths;
-pub(crate) mod uncopied;
+pub(crate) mod space;
 pub(crate) mod unlocked;
+pub(crate) mod users;

@@ -278,7 +278,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn l26_a_path_that_comes_to_lead_to_another_image_is_refused() {
+    fn a_path_that_comes_to_lead_to_another_image_is_refused() {
         let home = tempfile::tempdir().unwrap();
         let [one, two, link, file] = ["1", "2", "link", "record"].map(|it| home.path().join(it));
         let [first, second] = [&one, &two].map(|it| File::create(it).unwrap());

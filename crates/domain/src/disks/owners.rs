@@ -30,7 +30,11 @@ impl DiskOwner {
             let (path, file) = (path_of(&storage, handle)?, storage.stat(handle)?);
             Ok(Self { path, inode: file.inode, user: file.user, group: file.group })
         };
-        xml.writable_files().map(owner).collect()
+        // A disk that is being copied has another name.
+        let is_missing = |it: &io::Result<Self>| {
+            it.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        };
+        xml.writable_files().map(owner).filter(|it| !is_missing(it)).collect()
     }
 
     /// Gives back the disks that root has now.

@@ -1,66 +1,46 @@
 //! A domain's disks in a move: each is proven to be shared or identical, is copied, or bars the move.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use decant_api::disks::{Expected, Image, Volume};
+use decant_api::disks::Image;
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::files::Role;
-use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, Parameter, XmlView};
+use decant_vmm::disks::is_within;
 use serde_json::{Value, json};
 
-use crate::disks::copy_targets::{Places, chain_below};
-use crate::disks::open_images::check_not_swapped;
-use crate::{Libvirt, find_qemu};
-use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
-use decant_vmm::disks::{
-    Marks, Proven, can_grow_on_fuse, find_image, is_unlocked, is_within, verify,
-};
-use decant_vmm::qemu::await_sleeping_requests;
-use decant_vmm::storage::Storage;
-
-/// As long as the engine waits for a disk.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::Libvirt;
+use crate::disks::descriptors::is_named_in;
 
 /// One of a domain's images on this host.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Located {
-    target: String,
-    source: Source,
-    path: PathBuf,
+pub(crate) struct Located {
+    pub target: String,
+    pub source: Source,
+    pub path: PathBuf,
     /// The format, if libvirt's own migration copies it.
-    copied_as: Option<String>,
+    pub copied_as: Option<String>,
     /// Whether it is a local file that is only read, so that one with the same contents will do.
-    is_compared: bool,
+    pub is_compared: bool,
 }
 
 /// A file or device that a domain's definition names, and the running domain does not have.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Defined {
-    source: Source,
-    path: PathBuf,
-    is_compared: bool,
+pub(crate) struct Defined {
+    pub source: Source,
+    pub path: PathBuf,
+    pub is_compared: bool,
     /// Whether its header may name a backing file that the definition does not.
-    is_open_ended: bool,
-}
-
-/// Why a domain's disks are marked or verified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// A move follows.
-    Move,
-    /// Nothing follows, so no place is made, claimed or given up.
-    DryRun,
+    pub is_open_ended: bool,
 }
 
 /// The images that a move of a domain has to account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskPlan {
-    images: Vec<Located>,
+    pub(crate) images: Vec<Located>,
     /// What only its next start would open.
-    defined: Vec<Defined>,
+    pub(crate) defined: Vec<Defined>,
     /// The size of each disk as the guest sees it, by its target, once they have been measured.
     sizes: BTreeMap<String, u64>,
     /// Why the domain cannot be moved safely in any way.
@@ -71,6 +51,20 @@ impl DiskPlan {
     /// The disks that libvirt's own migration must copy, such as `vda`.
     pub fn copied(&self) -> impl Iterator<Item = &str> {
         self.images.iter().filter(|it| it.copied_as.is_some()).map(|it| it.target.as_str())
+    }
+
+    /// The parameters with which the source's Begin and Perform copy them. Prepare needs only
+    /// `migrate_disks`, and an older libvirt there would refuse the rest.
+    pub fn copy_parameters(
+        &self,
+        libvirt: &mut Connection,
+    ) -> Result<Vec<(&'static str, Parameter)>, Error> {
+        let mut names = vec!["migrate_disks"];
+        if self.copied().next().is_some() && libvirt.can_detect_zeroes()? {
+            names.push("migrate_disks_detect_zeroes");
+        }
+        let each = |name| self.copied().map(move |disk| (name, disk.into()));
+        Ok(names.into_iter().flat_map(each).collect())
     }
 
     /// Adds the disks' sizes, which the XML lacks. A waiting QEMU keeps those that it started with.
@@ -109,7 +103,7 @@ impl DiskPlan {
 
     /// Fails if the domain would get its own copy of a local image, by which it sees another
     /// domain's writes, or that one its.
-    fn check_no_sharer(
+    pub(crate) fn check_no_sharer(
         &self,
         libvirt: &mut Connection,
         domain: &Domain,
@@ -299,6 +293,11 @@ impl Libvirt {
         self.vouched_servers.iter().any(fits)
     }
 
+    /// Whether the operator has vouched for an argument that gives QEMU that file.
+    pub(crate) fn is_vouched_argument(&self, xml: &DomainXml<'_>, path: &Path) -> bool {
+        xml.storage_arguments().any(|(_, value)| self.is_vouched(value) && is_named_in(value, path))
+    }
+
     /// Checks the storage that is no `<disk>`.
     pub(crate) fn check_exports(&self, xml: &DomainXml<'_>) -> Result<(), String> {
         // The value may hold a password, so it is not shown.
@@ -314,7 +313,7 @@ impl Libvirt {
     }
 
     /// A device needs no listing, since its path says nothing of who else sees it.
-    fn check_shared(&self, path: &Path, is_device: bool) -> Result<(), String> {
+    pub(crate) fn check_shared(&self, path: &Path, is_device: bool) -> Result<(), String> {
         let shown = path.display();
         if is_within(path, &self.local_directories) {
             Err(format!(
@@ -330,201 +329,9 @@ impl Libvirt {
             ))
         }
     }
-
-    /// On the source: marks the shared images, and says what the destination must find.
-    pub fn mark_disks(
-        &self,
-        domain: &Domain,
-        purpose: Purpose,
-    ) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
-        let text = |error: &dyn ToString| error.to_string();
-        let mut libvirt = self.connect().map_err(|it| text(&it))?;
-        let plan = self.plan_disks(&mut libvirt, domain).map_err(|it| text(&it))?;
-        plan.refusal.clone().map_or(Ok(()), Err)?;
-        plan.check_no_sharer(&mut libvirt, domain).map_err(|it| text(&it))??;
-        check_not_swapped(&mut libvirt, domain)?;
-        let qemu = find_qemu(domain).map_err(|it| text(&it))?.ok_or("it has no QEMU")?;
-        let (marks, mut images) = (Marks::new(qemu.pid()).map_err(|it| text(&it))?, Vec::new());
-        // A disk that it has had here and no longer has is no copy that may be overwritten.
-        if purpose == Purpose::Move {
-            Places::release_all(domain).map_err(|it| text(&it))?;
-        }
-        for Located { target, source, path, copied_as, is_compared } in plan.images.iter().cloned()
-        {
-            let expected = match copied_as {
-                None if is_compared => marks.hash(&path)?,
-                None => marks.add(&path)?,
-                Some(format) => {
-                    // So that the domain may come back to the copy that it leaves behind.
-                    if purpose == Purpose::Move {
-                        Places::new(&marks.storage).claim(&path, domain).map_err(|it| text(&it))?;
-                    }
-                    let bytes = libvirt.capacity(domain, &target).map_err(|it| text(&it))?;
-                    Expected::Vacant { format, bytes }
-                }
-            };
-            images.push(image(path, source, expected));
-        }
-        for defined in &plan.defined {
-            images.extend(self.mark_defined(&marks, defined)?);
-        }
-        // The fallback has no later step at which to look, since QEMU decides when to pause.
-        let is_fit = await_sleeping_requests(qemu.pid(), REQUEST_TIMEOUT);
-        let is_fit = is_fit.and_then(|()| match purpose {
-            Purpose::Move => keep_claims(qemu.pid()).and_then(|()| check_locks(qemu.pid())),
-            Purpose::DryRun => check_locks_unclaimed(qemu.pid()),
-        });
-        is_fit.map_err(|it| text(&it))?;
-        // Last, since QEMU would wait for storage that hangs, and the guest with it.
-        Ok((plan.measured(&mut libvirt, domain).map_err(|it| text(&it))?, marks, images))
-    }
-
-    /// Marks an image of the definition's, and the backing files that libvirt would find below it.
-    fn mark_defined(&self, marks: &Marks, top: &Defined) -> Result<Vec<Image>, String> {
-        let mut all = vec![(top.source.clone(), top.path.clone(), top.is_compared)];
-        let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
-        for path in chain.transpose().map_err(|it| it.to_string())?.into_iter().flatten() {
-            let source = Source::File(path.clone());
-            let is_device = is_device(&source, &path);
-            let is_compared = is_within(&path, &self.local_directories) && !is_device;
-            if !is_compared {
-                self.check_shared(&path, is_device)
-                    .map_err(|it| format!("in its definition, {it}"))?;
-            }
-            all.push((source, path, is_compared));
-        }
-        let mut images = Vec::new();
-        for (source, path, is_compared) in all {
-            let Some(expected) = marks.add_unopened(&path, is_compared)? else { continue };
-            images.push(Image { only_defined: true, ..image(path, source, expected) });
-        }
-        Ok(images)
-    }
-
-    /// On the destination: proves the shared images, and then claims places for the others.
-    pub fn verify_disks(
-        &self,
-        domain: &Domain,
-        images: &[Image],
-        purpose: Purpose,
-    ) -> Result<Proven, String> {
-        let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
-        let (mut copies, mut proven) = (Vec::new(), Vec::new());
-        for image @ Image { expected, .. } in images {
-            let path = locate(&mut libvirt, image)?;
-            if !matches!(expected, Expected::Vacant { .. } | Expected::Identical { .. }) {
-                self.check_shared(&path, matches!(expected, Expected::Device { .. }))?;
-            } else if !is_within(&path, &self.local_directories) {
-                return Err(format!("{} is not in `local_directories` here", path.display()));
-            }
-            match expected {
-                Expected::Vacant { format, bytes } => copies.push((path, format, *bytes)),
-                // No QEMU opens it in this move, so nothing later may expect to find it open.
-                _ if image.only_defined => {
-                    let proof = verify(&storage, &path, expected, &self.vouched_directories);
-                    proof.map_err(|why| format!("in its definition, {why}"))?;
-                }
-                _ => {
-                    let file = verify(&storage, &path, expected, &self.vouched_directories)?;
-                    Places::new(&storage).check_no_writer(
-                        &mut libvirt,
-                        Some(domain),
-                        &path,
-                        expected,
-                    )?;
-                    // For its refusal of lazy refcounts, which binds the engine too.
-                    is_unlocked(&storage, &path, expected)?;
-                    proven.push((path, file));
-                }
-            }
-        }
-        let proven = Proven::hold(proven)?;
-        copies.into_iter().try_for_each(|(path, format, bytes)| {
-            let reserved = Places::new(&storage).reserve(
-                &mut libvirt,
-                domain,
-                &path,
-                (format, bytes),
-                purpose,
-            );
-            reserved.map_err(|error| format!("cannot copy a disk to `{}`: {error}", path.display()))
-        })?;
-        Ok(proven)
-    }
-
-    /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2
-    /// files that no lock guards between the two hosts, by both hosts' paths.
-    pub fn find_unlocked_files(&self, images: &[Image]) -> Result<BTreeSet<PathBuf>, String> {
-        let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
-        let mut unlocked = BTreeSet::new();
-        for image in images {
-            let path = locate(&mut libvirt, image)?;
-            if is_unlocked(&storage, &path, &image.expected)? {
-                unlocked.extend([path, image.path.clone()]);
-            }
-        }
-        Ok(unlocked)
-    }
 }
 
-/// On the destination: fails if libvirt's own migration cannot hand over the bitmaps in these images.
-/// The source appends them in the pause, and Finish reads them before anyone can refresh a size.
-pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
-    images.iter().try_for_each(|path| {
-        let storage = Storage::spawn()?;
-        let (file, stat) = find_image(&storage, path)?;
-        match can_grow_on_fuse(&storage, file, &stat)? {
-            false => Ok(()),
-            true => Err(io::Error::other(format!(
-                "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
-                 migration can then leave the guest without its disk; delete them with \
-                 `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
-                path.display()
-            ))),
-        }
-    })
-}
-
-pub(crate) fn image(path: PathBuf, source: Source, expected: Expected) -> Image {
-    let volume = match source {
-        Source::Volume(pool, name) => Some(Volume { pool, name }),
-        _ => None,
-    };
-    Image { path, volume, unlisted: None, only_defined: false, expected }
-}
-
-/// An image's path on the destination.
-fn locate(libvirt: &mut Connection, Image { path, volume, .. }: &Image) -> Result<PathBuf, String> {
-    let source = match volume.clone() {
-        Some(Volume { pool, name }) => Source::Volume(pool, name),
-        None => Source::File(path.clone()),
-    };
-    let found = libvirt.path_of(&source).map_err(|error| error.to_string())?;
-    found.ok_or_else(|| format!("{} is on the network here", path.display()))
-}
-
-/// On the destination: a proven path by which the domain's QEMU, the process `pid`, would use another file.
-pub(crate) fn find_changed<'a>(
-    libvirt: &mut Connection,
-    (domain, pid): (&Domain, i32),
-    proven: &'a Proven,
-) -> io::Result<Option<&'a Path>> {
-    if proven.images.is_empty() {
-        return Ok(None);
-    }
-    let mut used = Vec::new();
-    for disk in libvirt.disks(domain, false).map_err(io::Error::other)? {
-        for source in disk.sources() {
-            let path = libvirt.path_of(source).map_err(io::Error::other)?;
-            used.extend(path.map(|it| (it, disk.writes_to(source))));
-        }
-    }
-    proven.find_changed(pid, &used)
-}
-
-fn is_device(source: &Source, path: &Path) -> bool {
+pub(crate) fn is_device(source: &Source, path: &Path) -> bool {
     matches!(source, Source::Device(_)) || path.starts_with("/dev")
 }
 
@@ -557,7 +364,7 @@ mod tests {
     }
 
     #[test]
-    fn l33_a_chain_that_the_xml_lists_below_a_copied_disk_counts() {
+    fn a_chain_that_the_xml_lists_below_a_copied_disk_counts() {
         let listed = |disk: &str| {
             let disks = Disk::all_in(&xml(disk)).unwrap();
             host().plan(&disks, &disks, path_of).unwrap()
@@ -576,7 +383,7 @@ mod tests {
     }
 
     #[test]
-    fn l34_storage_on_qemus_command_line_needs_the_operators_word() {
+    fn storage_on_qemus_command_line_needs_the_operators_word() {
         let moves = |arguments: &str| {
             let line =
                 String::from_iter(arguments.split(' ').map(|it| format!("<arg value='{it}'/>")));
@@ -603,7 +410,7 @@ mod tests {
     }
 
     #[test]
-    fn l23_a_local_disk_that_domains_share_is_not_copied() {
+    fn a_local_disk_that_domains_share_is_not_copied() {
         for source in ["file='/local/a'", "dev='/dev/vg0/a'", "pool='local' volume='a'"] {
             let refusal = plan(&format!("<source {source}/><shareable/>")).refusal;
             assert!(refusal.is_some_and(|it| it.contains("shareable")), "{source}");
@@ -614,7 +421,7 @@ mod tests {
     }
 
     #[test]
-    fn l23_a_local_image_is_not_parted_from_its_reader_or_its_writer() {
+    fn a_local_image_is_not_parted_from_its_reader_or_its_writer() {
         let (writer, reader) =
             ("<source file='/local/a'/>", "<source file='/local/a'/><readonly/>");
         let is_parted = |own, other| {
@@ -626,7 +433,7 @@ mod tests {
     }
 
     #[test]
-    fn l24_a_disk_that_only_the_definition_has_is_not_left_behind() {
+    fn a_disk_that_only_the_definition_has_is_not_left_behind() {
         for (live, defined) in [
             ("", "<source file='/local/a'/>"),
             ("", "<source dev='/dev/vg0/a'/>"),
@@ -640,7 +447,7 @@ mod tests {
     }
 
     #[test]
-    fn l24_what_else_only_the_definition_has_is_proven_or_compared() {
+    fn what_else_only_the_definition_has_is_proven_or_compared() {
         let chain = over("/local/a", "/elsewhere/base");
         for (live, definition, compared) in [
             ("", xml("<source file='/shared/a'/>"), &[false][..]),
@@ -658,22 +465,7 @@ mod tests {
     }
 
     #[test]
-    fn l24_a_backing_file_that_only_a_header_names_counts_too() {
-        let home = tempfile::tempdir().unwrap();
-        let [top, base] = ["top", "base"].map(|it| home.path().join(it));
-        let header = [b"QFI\xfb\0\0\0\x03", &20u64.to_be_bytes()[..], b"\0\0\0\x04base"].concat();
-        std::fs::write(&top, header).and_then(|()| std::fs::write(&base, "")).unwrap();
-        let source = Source::File(top.clone());
-        let top = Defined { source, path: top, is_compared: false, is_open_ended: true };
-        let marks = Marks::new(std::process::id().cast_signed()).unwrap();
-        assert!(host().mark_defined(&marks, &top).unwrap_err().contains("base is in neither"));
-        let host = Libvirt { local_directories: vec![base], ..host() };
-        let images = host.mark_defined(&marks, &top).unwrap();
-        assert!(matches!(images[1].expected, Expected::Identical { .. }));
-    }
-
-    #[test]
-    fn l25_a_disk_that_its_own_host_serves_needs_the_operators_word() {
+    fn a_disk_that_its_own_host_serves_needs_the_operators_word() {
         let at = |protocol, hosts| format!("<source protocol='{protocol}'>{hosts}</source>");
         let below = |top| {
             let base = at("nbd", "<host name='::1'/>");
@@ -705,7 +497,7 @@ mod tests {
     }
 
     #[test]
-    fn l25_a_directory_that_the_guest_mounts_must_be_shared() {
+    fn a_directory_that_the_guest_mounts_must_be_shared() {
         for (directory, moves) in [("/local/a", false), ("/shared/a", true)] {
             let device = format!("<filesystem><source dir='{directory}'/></filesystem>");
             let xml = format!("<domain><devices>{device}</devices></domain>");

@@ -1,10 +1,11 @@
 //! What is asked of QEMU's open images as they pass from one host to the other.
 
+use std::os::fd::RawFd;
 use std::{fs, io};
 
 use rustix::fs::{FileType, OFlags};
 
-use crate::storage::{Locked, Stat, Storage, open_files};
+use crate::storage::{Locked, Storage, open_files};
 
 // QEMU locks a byte for each permission: see `RAW_LOCK_PERM_BASE` in its `block/file-posix.c`.
 /// The byte of the permission to read.
@@ -95,30 +96,10 @@ pub fn keep_claims(pid: i32) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a process of this host has a writer's lock on the image, and is no QEMU of the VM `name`.
-/// Two agents may share a host, and then the source's QEMU is here too.
-pub fn has_other_writer(storage: &Storage, image: &Stat, name: &str) -> io::Result<bool> {
-    let (inode, own) = (format!("\nino:\t{}\n", image.inode), format!("\0-name\0{name}\0"));
-    let read = |pid, file: &str| {
-        let bytes = fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default();
-        String::from_utf8_lossy(&bytes).into_owned()
-    };
-    let pids =
-        fs::read_dir("/proc")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
-    for pid in pids {
-        for (fd, _) in open_files(pid).unwrap_or_default() {
-            let info = read(pid, &format!("fdinfo/{fd}"));
-            if info.contains(&inode)
-                && has_lock(&info, WRITES)
-                && !read(pid, "cmdline").contains(&own)
-                && let Some(file) = storage.find_open(pid, fd)?
-                && storage.cached_stat(file)?.is_same(image)
-            {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
+/// Whether QEMU has locked that descriptor's file as it does an image. It need not, with `locking=off`.
+pub fn is_locked_as_image(pid: i32, fd: RawFd) -> bool {
+    let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
+    has_lock(&info, READS)
 }
 
 /// Whether a descriptor's `fdinfo` shows a lock on `byte`. Each line ends with its first and last.
@@ -190,18 +171,18 @@ mod tests {
     }
 
     #[test]
-    fn k26_a_domain_keeps_its_claim_as_it_is_saved_and_until_it_exits() {
+    fn a_domain_keeps_its_claim_as_it_is_saved_and_until_it_exits() {
         assert_claim_lasts_until(None, &[("quit", json!({}))]);
     }
 
     #[test]
-    fn k26_a_domains_claim_goes_with_a_disk_that_is_detached() {
+    fn a_domains_claim_goes_with_a_disk_that_is_detached() {
         let unplug = ("device_del", json!({ "id": "device" }));
         assert_claim_lasts_until(None, &[unplug, ("blockdev-del", json!({ "node-name": "disk" }))]);
     }
 
     #[test]
-    fn k26_after_a_failed_move_a_claim_goes_once_a_snapshot_makes_its_image_a_backing_file() {
+    fn after_a_failed_move_a_claim_goes_once_a_snapshot_makes_its_image_a_backing_file() {
         let top =
             json!({ "node-name": "disk", "snapshot-file": "top", "snapshot-node-name": "top" });
         let ending = [("cont", json!({})), ("blockdev-snapshot-sync", top)];

@@ -7,5 +7,5 @@ mod proof;
 pub use self::proof::{Marks, Proven, check_descriptors};
 pub use self::proof::{
     READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
-    verify, verify_unmarked,
+    verify,
 };

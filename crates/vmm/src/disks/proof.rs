@@ -14,7 +14,6 @@ use decant_api::disks::{Expected, marker_path};
 use rustix::fs::{FileType, OFlags};
 
 use super::device;
-use super::handover::{READS, WRITES, has_other_writer};
 use crate::storage::{Handle, Locked, Stat, Storage, open_files};
 
 /// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
@@ -170,34 +169,6 @@ impl Proven {
         Ok(this)
     }
 
-    /// A proven path by which a domain's QEMU, the process `pid`, has another file open or will open one.
-    /// `used` has the paths of its images, each with whether the guest writes to it.
-    pub fn find_changed(&self, pid: i32, used: &[(PathBuf, bool)]) -> io::Result<Option<&Path>> {
-        // A helper of its own, since that keeps whatever it has found, and so a wrong mount busy.
-        let marks = Marks::new(pid)?;
-        for (path, image) in &self.images {
-            let mut uses = used.iter().filter(|it| it.0 == *path).peekable();
-            // It has been ejected, or a hook of this host's has given its disk another path.
-            if uses.peek().is_none() {
-                continue;
-            }
-            let is_proven = match marks.find_open(path, image)? {
-                // QEMU opens a path again only to write to it, in Finish or else as it resumes.
-                Some(false) if uses.any(|it| it.1) => leads_to(&marks.storage, path, image)?,
-                // It may have this file in another disk's place, if the two have swapped names.
-                Some(true) => {
-                    let now = marks.storage.cached_stat(marks.storage.find(path)?)?;
-                    now.is_same(image) || !self.images.iter().any(|it| it.1.is_same(&now))
-                }
-                open => open.is_some(),
-            };
-            if !is_proven {
-                return Ok(Some(path));
-            }
-        }
-        Ok(None)
-    }
-
     /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
     pub fn check_opened_by(self, pid: i32) -> Result<(), String> {
         let marks = Marks { storage: self.storage, pid };
@@ -266,41 +237,6 @@ pub fn is_unlocked(storage: &Storage, path: &Path, expected: &Expected) -> Resul
         Ok((is_unlocked && has_lazy_refcounts(&head(storage, file)?)).then(|| lazy.into()))
     };
     explain(path, find_image(storage, path).and_then(check)).map(|()| is_unlocked)
-}
-
-/// On the destination, if an earlier release has marked nothing: the locks of the source's QEMU are
-/// all there is to go by. Each image comes with whether the VM writes to it.
-pub fn verify_unmarked(
-    storage: &Storage,
-    name: &str,
-    mut images: Vec<(PathBuf, bool)>,
-    in_use: &[PathBuf],
-    vouched: &[PathBuf],
-) -> Result<Vec<(PathBuf, Stat)>, String> {
-    images.sort_by_key(|(_, is_written)| !is_written);
-    let mut proven = Vec::<(PathBuf, Stat)>::new();
-    images.iter().try_for_each(|(path, is_written)| {
-        let check = |(file, stat): (Handle, Stat)| {
-            let byte = if *is_written { WRITES } else { READS };
-            let lock = storage.test_lock(storage.open(file, OFlags::RDONLY)?, byte);
-            // The lock may be another VM's, on a copy. Any number of VMs may read one.
-            let may_be_shared = match is_written {
-                true => !in_use.contains(path) && !has_other_writer(storage, &stat, name)?,
-                false => proven.iter().any(|it| it.1.mount == stat.mount),
-            };
-            let is_locked = lock.is_ok_and(|it| it != Locked::No) && may_be_shared;
-            if !is_locked && !is_within(path, vouched) {
-                return Ok(Some(format!(
-                    "may not be the file that the VM has open, and an earlier release cannot prove \
-                     it; upgrade decant on the source and the controllers, or, {VOUCH}"
-                )));
-            }
-            proven.push((path.clone(), stat));
-            if *is_written { why_miss_growth(storage, file, &stat) } else { Ok(None) }
-        };
-        explain(path, find_image(storage, path).and_then(check))
-    })?;
-    Ok(proven)
 }
 
 fn explain(path: &Path, difference: io::Result<Option<String>>) -> Result<(), String> {
@@ -375,12 +311,7 @@ fn compare(
     if !is_proven {
         return Ok(Some(other.into()));
     }
-    // A marker shows through from a lower layer. A lock shows only within one overlay.
-    if let Expected::Marked { lock, .. } = expected
-        && !is_vouched
-        && is_on_overlay(storage, &stat)?
-        && !sees(storage, file, *lock)
-    {
+    if is_on_overlay(storage, &stat)? && !passes_writes_on(storage, (file, &stat), expected)? {
         let overlay = "is on an overlay here, which would keep the VM's writes from the shared \
                        storage; mount that storage by itself";
         return Ok(Some(overlay.into()));
@@ -398,6 +329,31 @@ fn compare(
             }))
         }
         _ => why_miss_growth(storage, file, &stat),
+    }
+}
+
+/// Whether writes to an image on an overlay reach the source's file. A marker also shows through from a
+/// lower layer, so it must be in the upper one with the image, unless a lock shows that the source has
+/// this very overlay.
+fn passes_writes_on(
+    storage: &Storage,
+    (file, image): (Handle, &Stat),
+    expected: &Expected,
+) -> io::Result<bool> {
+    match expected {
+        Expected::Marked { lock, .. } | Expected::Unmarked { lock, .. }
+            if sees(storage, file, *lock) =>
+        {
+            Ok(true)
+        }
+        Expected::Marked { marker, .. } => {
+            let (real, mount) = (storage.real_path(file)?, storage.mount_of(image)?);
+            let Some(upper) = mount.and_then(|it| it.in_upper_layer(&real)) else {
+                return Ok(false);
+            };
+            Ok(storage.has_entry(&upper)? && storage.has_entry(&marker_path(&upper, *marker))?)
+        }
+        _ => Ok(false),
     }
 }
 
@@ -501,44 +457,4 @@ fn network_inode(storage: &Storage, image: &Stat) -> io::Result<Option<String>> 
 
 fn name_of(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn l6_only_another_file_that_qemu_has_open_or_will_open_counts_as_a_change() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, new] = ["disk", "new"].map(|it| directory.path().join(it));
-        let open = |path: &Path| fs::File::create(path).unwrap();
-        let (writer, reader) = (open(&path), fs::File::open(&path).unwrap());
-        let other = open(&new);
-        let image = find_image(&Storage::spawn().unwrap(), &path).unwrap().1;
-        let proven = Proven::hold(vec![(path.clone(), image)]).unwrap();
-        // Another process stands for QEMU, since this one's descriptors come and go.
-        let is_changed_for = |proven: &Proven, file: &fs::File, is_written: Option<bool>| {
-            let mut qemu = Command::new("cat");
-            qemu.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(file.try_clone().unwrap());
-            let mut qemu = qemu.spawn().unwrap();
-            let used = Vec::from_iter(is_written.map(|it| (path.clone(), it)));
-            let changed = proven.find_changed(qemu.id().cast_signed(), &used);
-            qemu.wait().unwrap();
-            changed.unwrap().is_some()
-        };
-        let is_changed = |file, is_written| is_changed_for(&proven, file, is_written);
-        assert!(!is_changed(&reader, Some(true)));
-
-        fs::rename(&new, &path).unwrap();
-        assert!(!is_changed(&reader, Some(false)), "it is never opened again");
-        assert!(!is_changed(&writer, Some(true)), "it has been taken over");
-        assert!(!is_changed(&other, None), "the domain no longer has it");
-        assert!(is_changed(&reader, Some(true)), "it will be opened again");
-        assert!(is_changed(&other, Some(false)) && is_changed(&other, Some(true)));
-
-        let second = find_image(&proven.storage, &path).unwrap().1;
-        let images = vec![(path.clone(), image), (new, second)];
-        let swapped = Proven { storage: Storage::spawn().unwrap(), images };
-        assert!(is_changed_for(&swapped, &writer, Some(true)), "its path is another disk's");
-    }
 }

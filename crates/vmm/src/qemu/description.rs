@@ -220,13 +220,11 @@ impl Installation {
     }
 }
 
-/// The disks and backing files that a VM's settings name, and whether the VM writes to each.
-pub fn images(settings: &serde_json::Value) -> Result<Vec<(PathBuf, bool)>, String> {
+/// The disks and backing files that a VM's settings name.
+pub fn images(settings: &serde_json::Value) -> Result<Vec<PathBuf>, String> {
     let vm = Option::<Description>::deserialize(settings).map_err(|error| error.to_string())?;
-    let chain = |disk: Disk| {
-        let backing = disk.backing.into_iter().map(|it| (it.path, false));
-        [(disk.path, !disk.read_only)].into_iter().chain(backing)
-    };
+    let chain =
+        |disk: Disk| [disk.path].into_iter().chain(disk.backing.into_iter().map(|it| it.path));
     Ok(vm.unwrap_or_default().disks.into_iter().flat_map(chain).collect())
 }
 

@@ -5,7 +5,6 @@
 //! a file. It also hands over the disks: pausing gives up their locks, and only resuming takes
 //! them, on either host.
 
-mod backing;
 mod command;
 mod description;
 mod disk_io;
@@ -23,12 +22,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use decant_api::disks::Unlisted;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
-pub use self::backing::with_backing;
 use self::command::Command;
 pub use self::description::Installation;
 pub(crate) use self::description::images;
@@ -368,18 +365,6 @@ impl Vmm for Qemu {
         }
         let checked = self.disks()?.check_before_pause(self.process.pid(), CALL_TIME);
         checked.map_err(|error| self.process.blame(ACTION, error))
-    }
-
-    /// Only the first release's QEMUs are asked. They are root, and gain nothing by a lie, while
-    /// one in a sandbox could name another VM's disk.
-    fn unlisted_images(&self) -> Result<Vec<(PathBuf, Unlisted)>, Error> {
-        let status = fs::read(format!("/proc/{}/status", self.process.pid())).unwrap_or_default();
-        // The guest cannot add a line: its process's name is shown escaped.
-        if !String::from_utf8_lossy(&status).contains("\nUid:\t0\t") {
-            return Ok(Vec::new());
-        }
-        let drives = self.talk("list its disks", |it| it.call("query-block", json!({})))?;
-        Ok(backing::unlisted(&drives))
     }
 
     fn image_descriptors(&self) -> Result<Vec<std::os::fd::RawFd>, Error> {

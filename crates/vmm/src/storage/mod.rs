@@ -4,6 +4,8 @@
 //! would keep the agent's locks and ports from every later agent. So the agent names files, and the
 //! helper holds them. A helper that does not answer is left behind.
 
+mod mount;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -19,6 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, MemfdFlags, OFlags, memfd_create};
 
+pub use self::mount::Mount;
 use crate::socket::Socket;
 
 const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/storage-helper"));
@@ -258,10 +261,14 @@ impl Storage {
 
     /// The type of the file system that a file is on, such as `nfs4`.
     pub fn file_system(&self, file: &Stat) -> io::Result<Option<String>> {
+        Ok(self.mount_of(file)?.map(|it| it.file_system))
+    }
+
+    /// The mount that a file was found on.
+    pub fn mount_of(&self, file: &Stat) -> io::Result<Option<Mount>> {
         let mounts = fs::read(format!("/proc/{}/mountinfo", self.pid))?;
         let (mounts, id) = (String::from_utf8_lossy(&mounts), format!("{} ", file.mount));
-        let mount = mounts.lines().find(|line| line.starts_with(&id));
-        Ok(mount.and_then(|line| line.split_once(" - ")?.1.split(' ').next().map(String::from)))
+        Ok(mounts.lines().find(|line| line.starts_with(&id)).and_then(Mount::parse))
     }
 
     /// A path by which another process can open a file.

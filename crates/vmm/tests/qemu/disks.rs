@@ -27,10 +27,7 @@ fn with_disk() -> Guest {
 fn mark(guest: &Guest, source: &dyn Vmm) -> Result<(Marks, Image), String> {
     let marks = Marks::new(source.attachment().pid).unwrap();
     let expected = marks.add(&guest.disk())?;
-    Ok((
-        marks,
-        Image { path: guest.disk(), volume: None, unlisted: None, only_defined: false, expected },
-    ))
+    Ok((marks, Image { path: guest.disk(), volume: None, only_defined: false, expected }))
 }
 
 fn verify(guest: &Guest, image: &Image) -> Result<(), String> {

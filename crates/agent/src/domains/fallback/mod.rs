@@ -26,7 +26,6 @@ use decant_domain::{Libvirt, Reservation, check_for_bitmaps};
 use decant_libvirt::Domain;
 use decant_libvirt::disks::Disk;
 use decant_threads::Reserved;
-use decant_vmm::disks::Proven;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -121,7 +120,7 @@ impl Fallbacks {
         &self,
         attempt: &Attempt,
         offer: &FallbackOffer,
-        proven: Option<Proven>,
+        disks: decant_domain::ArrivingDisks,
     ) -> Result<Arc<Fallback>, Problem> {
         let is_other = |it: &Domain| it.name != attempt.vm.name;
         let domain = handle_of(&attempt.vm)?;
@@ -150,7 +149,7 @@ impl Fallbacks {
             fallback.clone(),
             reservation,
             Some(before),
-            proven,
+            Some(disks),
         );
         Ok(fallback)
     }

@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 use decant_api::{FailureKind, prepare_timeout};
 use decant_domain::definition::{self, Stamp};
 use decant_domain::{
-    DiskOwner, DomainQemu, Libvirt, Reservation, awaits_finish, watch_for_end,
+    ArrivingDisks, DiskError, DiskOwner, DomainQemu, Libvirt, Reservation, awaits_finish,
     workarounds::interrupts, workarounds::tpm_placeholder,
 };
 use decant_libvirt::PauseReason::{IoError, Migration, StartingUp};
 use decant_libvirt::files::LOG_DIRECTORY;
 use decant_libvirt::{Connection, Domain, DomainXml, Lifecycle, State, XmlView};
 use decant_threads::Reserved;
-use decant_vmm::disks::Proven;
 use serde_json::json;
 
 use super::domain_log;
@@ -65,7 +64,7 @@ pub fn spawn(
     fallback: Arc<Fallback>,
     reservation: Reservation,
     before: Option<Before>,
-    proven: Option<Proven>,
+    disks: Option<ArrivingDisks>,
 ) {
     let (is_recovered, memory_mib) =
         (before.is_none(), fallback.migration().stats.total_bytes >> 20);
@@ -74,7 +73,7 @@ pub fn spawn(
         fallback: fallback.clone(),
         _reservation: reservation,
         before,
-        proven,
+        disks,
         is_on_other_file: false,
         finished: None,
         deadline,
@@ -88,7 +87,7 @@ struct Receiver {
     fallback: Arc<Fallback>,
     _reservation: Reservation,
     before: Option<Before>,
-    proven: Option<Proven>,
+    disks: Option<ArrivingDisks>,
     /// Whether a proven path has been seen to give QEMU another file.
     is_on_other_file: bool,
     /// The definition as Finish has left it.
@@ -164,9 +163,6 @@ impl Receiver {
             (Some(qemu), None) => qemu.is_incoming,
             (None, _) => false,
         };
-        if is_ours {
-            watch_for_end(&local.domain);
-        }
         // libvirt has yet to clean up after it.
         let is_ending = known.is_some() && self.qemu.is_none();
         Ok(match state {
@@ -243,16 +239,12 @@ impl Receiver {
 
     /// libvirt may have ended the source's copy by now, so only the sight of another file holds the guest.
     fn check_disks(&mut self, local: &mut Local) -> Result<(), Trouble> {
-        let Some(proven) = &self.proven else { return Ok(()) };
+        let Some(disks) = &mut self.disks else { return Ok(()) };
         let qemu = self.qemu.as_ref().ok_or("its QEMU cannot be found")?;
-        match qemu.find_changed_disk(&mut local.connection, &local.domain, proven) {
-            Ok(None) => {}
-            Ok(Some(path)) => {
-                let why = format!(
-                    "`{}` has changed since it was proven, so the guest stays paused; \
-                     do not resume it, since it would run on another file",
-                    path.display()
-                );
+        match qemu.check_disks(&mut local.connection, disks) {
+            Ok(()) => {}
+            Err(error @ DiskError::Refused(_)) => {
+                let why = format!("{error}; the guest stays paused, so do not resume it");
                 self.fallback.update(|it| it.resume_error = Some(why.clone()));
                 self.is_on_other_file = true;
                 return Err(why.into());

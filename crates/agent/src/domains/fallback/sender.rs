@@ -79,6 +79,9 @@ impl Sender {
             if then != Stage::Leaving {
                 definition::unlock(&local.domain)?;
             }
+            if then == Stage::Left {
+                self.libvirt.set_aside_disks(&local.domain);
+            }
             DiskOwner::restore_all(&notes.disk_owners);
             self.fallback.enter(status::Stage::Source(then), self.cause(then))?;
         }

@@ -2,19 +2,36 @@
 //!
 //! That caller says which disks are copied and where the others are, so no list of directories counts.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use decant_api::disks::{Expected, Finding, Image, Volume};
+use decant_api::disks::{Expected, Finding, Image};
 use decant_api::proxy::Copies;
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Domain, DomainXml, XmlView};
-
-use crate::disks::copy_targets::{Places, chain_below};
-use crate::disks::open_images::check_not_swapped;
-use crate::disks::plan::image;
-use crate::{Libvirt, find_qemu};
 use decant_vmm::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
 use decant_vmm::storage::Storage;
+
+use crate::disks::arriving::locate;
+use crate::disks::descriptors::readable_files;
+use crate::disks::left_behind::note_departure;
+use crate::disks::marking::{Purpose, check_fit_to_leave, image, text, vacant};
+use crate::disks::open_images::check_not_swapped;
+use crate::disks::qemu_img;
+use crate::disks::users::{chain_below, check_no_writer};
+use crate::{Libvirt, find_qemu};
+
+/// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
+type Order<'a> = (&'a Copies, Option<&'a str>, Definition);
+
+/// The images that the destination has found to be the source's.
+struct Examined {
+    marks: Marks,
+    /// Those that QEMU will open.
+    images: Vec<Image>,
+    may_miss_growth: bool,
+    unlocked: Vec<PathBuf>,
+}
 
 /// An image that the destination must have already.
 #[derive(Debug, PartialEq)]
@@ -42,9 +59,50 @@ impl Libvirt {
     pub fn prove_uncopied(
         &self,
         domain: &Domain,
-        (copies, destination_xml, definition): (&Copies, Option<&str>, Definition),
-        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+        order: Order<'_>,
+        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<(bool, Vec<PathBuf>), String> {
+        self.examine_uncopied(domain, order, examine).map(|it| (it.may_miss_growth, it.unlocked))
+    }
+
+    /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
+    /// which of the images that are only read are shared, and which are each host's own.
+    pub fn mark_for_caller(
+        &self,
+        domain: &Domain,
+        order @ (copies, destination_xml, _): Order<'_>,
+        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<(Marks, Vec<Image>), String> {
+        let Examined { marks, mut images, .. } = self.examine_uncopied(domain, order, examine)?;
+        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
+        check_fit_to_leave(qemu.pid(), Purpose::Move).map_err(text)?;
+        let mut libvirt = self.connect().map_err(text)?;
+        let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
+        let own = libvirt.disks(domain, false).map_err(text)?;
+        for disk in own.iter().filter(|it| is_copied(it, copies)) {
+            let other = theirs.iter().flatten().find(|it| it.target == disk.target).unwrap_or(disk);
+            let Some(there) = other.image.clone() else { continue };
+            let here = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
+            let thin_bytes = match (&here, copies) {
+                _ if other.format != "qcow2" => None,
+                (Some(path), Copies::Top(_)) => path.metadata().ok().map(|it| it.blocks() * 512),
+                (Some(path), _) => qemu_img::measure(path, &disk.format).ok(),
+                (None, _) => None,
+            };
+            let expected = vacant((&mut libvirt, domain), other, thin_bytes).map_err(text)?;
+            images.push(image_at(there, here.unwrap_or_default(), expected));
+        }
+        Ok((marks, images))
+    }
+
+    fn examine_uncopied(
+        &self,
+        domain: &Domain,
+        (copies, destination_xml, definition): Order<'_>,
+        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<Examined, String> {
+        // What the caller's migration leaves on this host is the caller's to clear up.
+        note_departure(domain, &[]);
         let mut libvirt = self.connect().map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         let own = libvirt.disks(domain, false).map_err(text)?;
@@ -60,28 +118,25 @@ impl Libvirt {
             check_state_kept(domain, &xml, theirs, libvirt.definition(domain).map_err(text)?)?;
         }
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
-        local_servers(&own, theirs.as_deref(), &defined, copies)
+        let mut copied = Disk::all_in(&xml).map_err(text)?;
+        copied.retain(|it| is_copied(it, copies));
+        let sent = theirs.unwrap_or(copied);
+        local_servers(&own, Some(&sent), &defined, copies)
             .try_for_each(|it| self.check_server(it))?;
         check_not_swapped(&mut libvirt, domain)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
         let (marks, mut all) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
-        let mut copied = Disk::all_in(&xml).map_err(text)?;
-        copied.retain(|it| is_copied(it, copies));
-        let sent = theirs.unwrap_or(copied);
         for Uncopied { here, there, is_written } in uncopied(&own, Some(&sent), copies)? {
             let Some(own_path) = libvirt.path_of(&here).map_err(text)? else { continue };
-            let (path, volume) = match there {
-                Source::File(path) | Source::Device(path) => (path, None),
-                Source::Volume(pool, name) => (own_path.clone(), Some(Volume { pool, name })),
-            };
-            let image = Image {
-                path,
-                volume,
-                unlisted: None,
-                only_defined: false,
-                expected: marks.add(&own_path)?,
-            };
-            all.push((image, own_path, is_written));
+            all.push((
+                image_at(there, own_path.clone(), marks.add(&own_path)?),
+                own_path,
+                is_written,
+            ));
+        }
+        for file in self.unlisted_storage(&marks.storage, &mut libvirt, (domain, qemu.pid()))? {
+            let (path, source) = (file.path.clone(), Source::File(file.path.clone()));
+            all.push((image(path, source, marks.add(&file.path)?), file.path, file.is_writable));
         }
         let live = own.iter().flat_map(Disk::sources).filter_map(|it| libvirt.path_of(it).ok()?);
         let (live, mut unopened) = (Vec::from_iter(live), Vec::new());
@@ -129,12 +184,14 @@ impl Libvirt {
             difference.map_or(Ok(()), |why| Err(format!("in its definition, {why}")))?;
         }
         let findings = examine(all.iter().map(|it| it.0.clone()).collect())?;
-        let (mut may_miss_growth, mut unlocked, mut compared) = (false, Vec::new(), Vec::new());
+        let (mut may_miss_growth, mut unlocked) = (false, Vec::new());
+        let (mut images, mut compared) = (Vec::new(), Vec::new());
         for ((image, own_path, is_written), finding) in all.into_iter().zip(findings) {
             match finding.difference {
                 None => {
                     may_miss_growth |= is_written && finding.may_miss_growth;
                     unlocked.extend(finding.is_unlocked.then_some(own_path));
+                    images.push(image);
                 }
                 Some(why) if is_written || matches!(image.expected, Expected::Device { .. }) => {
                     return Err(why);
@@ -145,11 +202,12 @@ impl Libvirt {
         }
         let hash =
             |(image, path): (Image, PathBuf)| Ok(Image { expected: marks.hash(&path)?, ..image });
-        let compared = compared.into_iter().map(hash).collect::<Result<_, String>>()?;
-        examine(compared)?
-            .into_iter()
-            .find_map(|it| it.difference)
-            .map_or(Ok((may_miss_growth, unlocked)), Err)
+        let compared: Vec<_> = compared.into_iter().map(hash).collect::<Result<_, String>>()?;
+        if let Some(why) = examine(compared.clone())?.into_iter().find_map(|it| it.difference) {
+            return Err(why);
+        }
+        images.extend(compared);
+        Ok(Examined { marks, images, may_miss_growth, unlocked })
     }
 
     /// On the source, if its definition goes along: fails if that names a disk which the caller's XML
@@ -175,19 +233,18 @@ impl Libvirt {
             (Storage::spawn().map_err(text)?, self.connect().map_err(text)?);
         let disks = arriving.map(|it| libvirt.disks(it, false)).transpose().map_err(text)?;
         let sources = disks.iter().flatten().flat_map(Disk::sources);
-        let allowed = Vec::from_iter(sources.filter_map(|it| libvirt.path_of(it).ok().flatten()));
-        let mut examine = |Image { path, volume, expected, .. }: &Image| {
-            let source = match volume.clone() {
-                Some(Volume { pool, name }) => Source::Volume(pool, name),
-                None => Source::File(path.clone()),
-            };
-            let found = libvirt.path_of(&source).map_err(text)?;
-            let path = found.ok_or_else(|| format!("{} is on the network here", path.display()))?;
+        let mut allowed = Vec::from_iter(sources.filter_map(|it| libvirt.path_of(it).ok()?));
+        if let Some(qemu) = arriving.map(find_qemu).transpose().map_err(text)?.flatten() {
+            let open = readable_files(&storage, qemu.pid()).map_err(text)?;
+            allowed.extend(open.into_iter().map(|it| it.path));
+        }
+        let mut examine = |image @ Image { expected, .. }: &Image| {
+            let path = locate(&mut libvirt, image)?;
             if arriving.is_some() && !allowed.contains(&path) {
                 return Err(format!("{} is no image of the domain here", path.display()));
             }
             verify(&storage, &path, expected, &self.vouched_directories)?;
-            Places::new(&storage).check_no_writer(&mut libvirt, arriving, &path, expected)?;
+            check_no_writer(&storage, &mut libvirt, arriving, &path, expected)?;
             let (file, stat) = find_image(&storage, &path).map_err(text)?;
             Ok(Finding {
                 difference: None,
@@ -198,6 +255,14 @@ impl Libvirt {
         let refusal =
             |why| Finding { difference: Some(why), may_miss_growth: false, is_unlocked: false };
         Ok(images.iter().map(|it| examine(it).unwrap_or_else(refusal)).collect())
+    }
+}
+
+/// An image that the destination has at `there`. A volume's path is for messages only.
+fn image_at(there: Source, here: PathBuf, expected: Expected) -> Image {
+    match &there {
+        Source::File(path) | Source::Device(path) => image(path.clone(), there, expected),
+        Source::Volume(..) => image(here, there, expected),
     }
 }
 
@@ -309,11 +374,10 @@ fn local_servers<'a>(
         matches!(copies, Copies::Whole(_)) && same.any(|it| is_copied(it, copies))
     };
     let disks = own.iter().chain(theirs.into_iter().flatten()).chain(defined);
-    disks.filter(move |it| !is_copied_whole(it)).flat_map(|it| &it.local_servers)
-}
-
-fn text(error: impl ToString) -> String {
-    error.to_string()
+    let uncopied = disks.filter(move |it| !is_copied_whole(it)).flat_map(|it| &it.local_servers);
+    // The destination opens a chain that its XML lists, even below a whole copy.
+    let listed = theirs.into_iter().flatten().filter(|it| it.image.is_some());
+    uncopied.chain(listed.flat_map(|it| &it.local_servers))
 }
 
 #[cfg(test)]
@@ -337,7 +401,7 @@ mod tests {
     }
 
     #[test]
-    fn l6_all_that_libvirt_does_not_copy_is_proven() {
+    fn all_that_libvirt_does_not_copy_is_proven() {
         let own = disks(&[
             "<source file='/top'/><backingStore><source file='/base'/></backingStore>",
             "<source file='/iso'/><readonly/>",
@@ -356,7 +420,7 @@ mod tests {
     }
 
     #[test]
-    fn l24_a_definition_does_not_go_along_if_it_names_a_disk_that_the_caller_puts_elsewhere() {
+    fn a_definition_does_not_go_along_if_it_names_a_disk_that_the_caller_puts_elsewhere() {
         let over = |base| {
             format!("<source file='/p/a'/><backingStore><source file='{base}'/></backingStore>")
         };
@@ -381,7 +445,7 @@ mod tests {
     }
 
     #[test]
-    fn l33_a_chain_that_the_xml_lists_below_a_whole_copy_is_proven() {
+    fn a_chain_that_the_xml_lists_below_a_whole_copy_is_proven() {
         let own = disks(&["<source file='/a'/><backingStore><source file='/b'/></backingStore>"]);
         let whole = Copies::Whole(vec![]);
         assert_eq!(paths(&own, Some(&own), &whole), "/b");
@@ -389,7 +453,7 @@ mod tests {
     }
 
     #[test]
-    fn l25_a_server_on_either_host_counts_unless_its_disk_is_copied() {
+    fn a_server_on_either_host_counts_unless_its_disk_is_copied() {
         let at = |host| disks(&[&format!("<source protocol='nbd'><host name='{host}'/></source>")]);
         let (near, far) = (at("localhost"), at("san"));
         let count = |own, theirs, copies| local_servers(own, theirs, &[], copies).count();
@@ -401,7 +465,7 @@ mod tests {
     }
 
     #[test]
-    fn l6_an_image_is_looked_for_where_the_callers_xml_has_it() {
+    fn an_image_is_looked_for_where_the_callers_xml_has_it() {
         let own = disks(&["<source file='/a'/><backingStore><source file='/b'/></backingStore>"]);
         assert_eq!(paths(&own, Some(&disks(&["<source file='/c'/>"])), &Copies::None), "/c!/b");
         let network = disks(&["<source protocol='rbd' name='a'/>"]);

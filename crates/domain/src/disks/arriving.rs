@@ -1,0 +1,404 @@
+//! A domain's disks on its destination, from their proof until the move has ended.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use decant_api::disks::{Expected, Image, Volume};
+use decant_libvirt::disks::Source;
+use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
+use decant_vmm::Process;
+use decant_vmm::disks::{
+    Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, verify,
+};
+use decant_vmm::storage::{Stat, Storage};
+use rustix::fs::{FileType, OFlags};
+
+use crate::Libvirt;
+use crate::disks::copy_targets::{Place, Target, Wanted, pin};
+use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
+use crate::disks::error::DiskError;
+use crate::disks::file_conflicts::Reservation;
+use crate::disks::own_files::{OwnFiles, partial_name};
+use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
+use crate::disks::space::{Booking, Copy};
+use crate::disks::users::check_no_writer;
+
+/// The largest file of UEFI variables, or log, that is saved before libvirt overwrites it.
+const MAX_SAVED_BYTES: u64 = 256 << 20;
+
+/// Who has chosen the destination, and what is copied there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chooser {
+    /// decant, by the host's `directories` and `local_directories`.
+    Decant,
+    /// The proxy's caller, who has the grant. Its choice of a copy's target is its word for that place.
+    Caller,
+}
+
+/// What a destination has proven and claimed for one move. Keep it until that has ended: dropping it
+/// frees the booked space, and removes the files that were made for copies which never began.
+pub struct ArrivingDisks {
+    libvirt: Libvirt,
+    domain: Domain,
+    proven: Proven,
+    /// What the source said of each of the proven images.
+    expected: Vec<Expected>,
+    targets: Vec<Target>,
+    booking: Arc<Booking>,
+    /// Keeps other arrivals off this domain's UEFI variables and logs.
+    reservation: Option<Reservation>,
+}
+
+/// The outcome of the checks that a move and a dry run share.
+struct Checked {
+    images: Vec<((PathBuf, Stat), Expected)>,
+    targets: Vec<Target>,
+}
+
+impl Libvirt {
+    /// Proves the shared images, and then books and claims a place for each of the others.
+    pub fn verify_disks(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        chooser: Chooser,
+    ) -> Result<ArrivingDisks, DiskError> {
+        let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
+        let Checked { images, targets } =
+            self.check_images(&storage, (&mut connection, domain), images, chooser)?;
+        let (images, expected) = images.into_iter().unzip();
+        let mut disks = ArrivingDisks {
+            libvirt: self.clone(),
+            domain: domain.clone(),
+            proven: Proven::hold(images)?,
+            expected,
+            booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
+            targets,
+            reservation: None,
+        };
+        for target in &mut disks.targets {
+            let path = target.wanted.path.clone();
+            target.claim(&storage, &mut connection).map_err(DiskError::of_target(&path))?;
+        }
+        Ok(disks)
+    }
+
+    /// For a dry run: fails if [`Self::verify_disks`] would, once the disks in `planned` have been copied here.
+    pub fn rehearse_disks(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        planned: &[Image],
+    ) -> Result<(), DiskError> {
+        let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
+        let checked =
+            self.check_images(&storage, (&mut connection, domain), images, Chooser::Decant)?;
+        let planned = planned.iter().filter_map(|image| {
+            let Wanted { path, space, .. } = wanted(image, locate(&mut connection, image).ok()?)?;
+            let directory = path.parent().filter(|it| is_within(it, &self.local_directories))?;
+            Some(Copy { file: pin(directory).ok()?, path, partial: None, bytes: space })
+        });
+        let planned = Vec::from_iter(planned);
+        Booking::check(domain.uuid, &copies(&checked.targets)?, &planned).map_err(no_room)
+    }
+
+    fn check_images(
+        &self,
+        storage: &Storage,
+        (connection, domain): (&mut Connection, &Domain),
+        images: &[Image],
+        chooser: Chooser,
+    ) -> Result<Checked, DiskError> {
+        let (mut proven, mut copied) = (Vec::new(), Vec::new());
+        for image @ Image { expected, .. } in images {
+            let path = locate(connection, image)?;
+            if chooser == Chooser::Decant {
+                self.check_listed(&path, expected)?;
+            }
+            if let Some(wanted) = wanted(image, path.clone()) {
+                copied.push(wanted);
+            } else if image.only_defined {
+                // No QEMU opens it in this move, so nothing later may expect to find it open.
+                let proof = verify(storage, &path, expected, &self.vouched_directories);
+                proof.map_err(|why| format!("in its definition, {why}"))?;
+            } else {
+                let file = self.prove(storage, (connection, domain), &path, expected)?;
+                proven.push(((path, file), expected.clone()));
+            }
+        }
+        if !copied.is_empty() {
+            // What this domain has left here, or an earlier attempt, may still be in the way.
+            self.tidy_disks();
+        }
+        let check = |wanted: Wanted| {
+            let path = wanted.path.clone();
+            Target::check(storage, (connection, domain), wanted, chooser == Chooser::Caller)
+                .map_err(DiskError::of_target(&path))
+        };
+        let targets = copied.into_iter().map(check).collect::<Result<_, _>>()?;
+        Ok(Checked { images: proven, targets })
+    }
+
+    fn check_listed(&self, path: &Path, expected: &Expected) -> Result<(), String> {
+        match expected {
+            Expected::Vacant { .. } | Expected::Identical { .. } => {
+                let unlisted = || format!("{} is not in `local_directories` here", path.display());
+                is_within(path, &self.local_directories).then_some(()).ok_or_else(unlisted)
+            }
+            _ => self.check_shared(path, matches!(expected, Expected::Device { .. })),
+        }
+    }
+
+    fn prove(
+        &self,
+        storage: &Storage,
+        (connection, domain): (&mut Connection, &Domain),
+        path: &Path,
+        expected: &Expected,
+    ) -> Result<Stat, String> {
+        let file = verify(storage, path, expected, &self.vouched_directories)?;
+        check_no_writer(storage, connection, Some(domain), path, expected)?;
+        // For its refusal of lazy refcounts, which binds the engine too.
+        is_unlocked(storage, path, expected).map(|_| file)
+    }
+
+    /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2
+    /// files that no lock guards between the two hosts, by both hosts' paths.
+    pub fn find_unlocked_files(&self, images: &[Image]) -> Result<BTreeSet<PathBuf>, String> {
+        let storage = Storage::spawn().map_err(|error| error.to_string())?;
+        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
+        let mut unlocked = BTreeSet::new();
+        for image in images {
+            let path = locate(&mut libvirt, image)?;
+            if is_unlocked(&storage, &path, &image.expected)? {
+                unlocked.extend([path, image.path.clone()]);
+            }
+        }
+        Ok(unlocked)
+    }
+}
+
+impl ArrivingDisks {
+    /// Sees to the files other than disks that Prepare, or the domain's next start, would write: UEFI
+    /// variables, a TPM's state and logs. It refuses another domain's, and saves what any other holds.
+    pub fn before_prepare(
+        &mut self,
+        xml: &DomainXml<'_>,
+        definition: Option<&str>,
+    ) -> Result<(), DiskError> {
+        let (libvirt, domain) = (&self.libvirt, &self.domain);
+        let has_images = xml.disks().iter().any(|it| it.sources().next().is_some());
+        if has_images && self.proven.images.is_empty() && self.targets.is_empty() {
+            return Err(DiskError::Unproven);
+        }
+        let definition = definition.map(DomainXml::parse).transpose()?;
+        let all = || definition.iter().chain([xml]);
+        let files = Vec::from_iter(all().flat_map(DomainXml::overwritten_files));
+        let is_other = |it: &Domain| it.name != domain.name;
+        self.reservation = Some(libvirt.reserve_files(domain, &files, is_other)??);
+        let mut replaced = BTreeSet::from_iter(all().flat_map(DomainXml::replaced_files));
+        // A file on the shared storage is the running domain's own.
+        replaced.retain(|it| !is_within(it, &libvirt.directories));
+        if replaced.is_empty() {
+            return Ok(());
+        }
+        // A definition of this very domain is an operator's word for the files that it names.
+        let vouched = match libvirt.connect()?.definition(domain)? {
+            Some(own) => DomainXml::parse(&own)?.overwritten_files(),
+            None => Vec::new(),
+        };
+        let storage = Storage::spawn()?;
+        replaced.iter().filter(|it| !vouched.contains(it)).try_for_each(|path| {
+            let failed = |error| format!("cannot save what `{}` holds: {error}", path.display());
+            Ok(save_old_contents(&storage, path).map_err(failed)?)
+        })
+    }
+
+    /// Fails unless the prepared QEMU, the process `pid`, has the proven images open and no other storage.
+    /// From now on each new copy has a name of decant's own, until [`ProvenFiles::before_finish`].
+    pub fn after_prepare(
+        &mut self,
+        connection: &mut Connection,
+        pid: i32,
+    ) -> Result<ProvenFiles, DiskError> {
+        let storage = Storage::spawn()?;
+        let mut proven = self.account_for_open_files(&storage, connection, pid)?;
+        for Target { wanted, real, place, found, .. } in &self.targets {
+            let Some(found) = found.filter(|it| !it.is_device()) else { continue };
+            let partial = (*place != Place::Given).then(|| partial_name(real));
+            self.booking.attach(real, pin(real)?, partial.clone());
+            if let Some(partial) = partial {
+                OwnFiles::of_host().adopt(real, &partial).map_err(DiskError::of_target(real))?;
+                let (path, id, pool) = (real.clone(), FileId::of(&found), wanted.pool.clone());
+                proven.copies.push(PartialCopy { path, partial, id, pool });
+            }
+        }
+        if !std::mem::take(&mut self.targets).is_empty()
+            && let Some(qemu) = Process::adopt(pid.cast_unsigned())?
+        {
+            self.booking.watch(qemu)?;
+        }
+        Ok(proven)
+    }
+
+    /// Set if the QEMU was killed because its copies were about to fill a file system.
+    pub fn why_ended(&self) -> Option<String> {
+        self.booking.why_ended()
+    }
+
+    pub(crate) fn account_for_open_files(
+        &mut self,
+        storage: &Storage,
+        connection: &mut Connection,
+        pid: i32,
+    ) -> Result<ProvenFiles, DiskError> {
+        // libvirt makes a caller's missing target itself.
+        for Target { wanted, found, .. } in self.targets.iter_mut().filter(|it| it.found.is_none())
+        {
+            let made = find_image(storage, &wanted.path);
+            *found = Some(made.map_err(DiskError::of_target(&wanted.path))?.1);
+        }
+        let xml = connection.xml(&self.domain, XmlView::Live)?;
+        let xml = DomainXml::parse(&xml)?;
+        let (open, named) =
+            (readable_files(storage, pid)?, Named::other_than_disks(storage, &xml)?);
+        let is_open = |image: &Stat| open.iter().any(|it| it.stat.is_same(image));
+        let mut images = self.proven.images.clone();
+        images
+            .extend(self.targets.iter().filter_map(|it| Some((it.wanted.path.clone(), it.found?))));
+        let mut others = Vec::new();
+        for file in open.iter().filter(|it| it.is_storage) {
+            if images.iter().any(|it| it.1.is_same(&file.stat)) {
+                continue;
+            }
+            // A hook may have given an image another path, to another mount of the same storage.
+            let mut unopened = images.iter_mut().zip(&self.expected).filter(|it| !is_open(&it.0.1));
+            if let Some((image, _)) = unopened.find(|it| self.is_image(connection, file, it.1)) {
+                *image = (file.path.clone(), file.stat);
+            } else if named.has(file) || self.libvirt.is_vouched_argument(&xml, &file.path) {
+                others.push(FileId::of(&file.stat));
+            } else if let Some((path, _)) = images.iter().find(|it| it.0 == file.path) {
+                return Err(changed(path).into());
+            } else {
+                return Err(unproven(&file.path));
+            }
+        }
+        // Any other image, as one that a wrapper adds, may be written.
+        let (mut read, mut written) = (Vec::new(), Vec::new());
+        for disk in connection.disks(&self.domain, false)? {
+            for source in disk.sources() {
+                let paths = if disk.writes_to(source) { &mut written } else { &mut read };
+                paths.extend(connection.path_of(source).ok().flatten());
+            }
+        }
+        let record = |(path, image): (PathBuf, Stat)| {
+            if !is_open(&image) {
+                let (path, remedy) = (path.display(), "see whether a hook changes that disk");
+                return Err(format!("QEMU has not opened `{path}` here; {remedy}").into());
+            }
+            let is_written = written.contains(&path) || !read.contains(&path);
+            Ok(ProvenImage { path, id: FileId::of(&image), is_written })
+        };
+        let images = images.into_iter().map(record).collect::<Result<_, DiskError>>()?;
+        Ok(ProvenFiles { uuid: self.domain.uuid.0, images, others, copies: Vec::new() })
+    }
+
+    /// Whether an open file passes the proof of an image, by its own path.
+    fn is_image(&self, connection: &mut Connection, file: &OpenFile, expected: &Expected) -> bool {
+        let prove = |storage| {
+            self.libvirt.prove(&storage, (connection, &self.domain), &file.path, expected).ok()
+        };
+        Storage::spawn().ok().and_then(prove).is_some_and(|it| it.is_same(&file.stat))
+    }
+}
+
+impl Drop for ArrivingDisks {
+    fn drop(&mut self) {
+        for target in self.targets.iter().filter(|it| it.place == Place::Missing) {
+            if let Err(error) = target.remove_if_unused(&self.libvirt) {
+                tracing::warn!(path = ?target.real, %error, "leaving a blank file behind");
+            }
+        }
+    }
+}
+
+/// Fails if libvirt's own migration cannot hand over the bitmaps in these images.
+/// The source appends them in the pause, and Finish reads them before anyone can refresh a size.
+pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
+    images.iter().try_for_each(|path| {
+        let storage = Storage::spawn()?;
+        let (file, stat) = find_image(&storage, path)?;
+        match can_grow_on_fuse(&storage, file, &stat)? {
+            false => Ok(()),
+            true => Err(io::Error::other(format!(
+                "it has checkpoints or their bitmaps, and `{}` is on FUSE, where libvirt's own \
+                 migration can then leave the guest without its disk; delete them with \
+                 `virsh checkpoint-delete`, or `qemu-img bitmap --remove` while it is shut off",
+                path.display()
+            ))),
+        }
+    })
+}
+
+/// `path` may be a directory of files, as a TPM's state is.
+fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
+    let file = match storage.find(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        file => file?,
+    };
+    let stat = storage.stat(file)?;
+    if stat.kind == FileType::Directory {
+        let mut files = std::fs::read_dir(path)?.flatten();
+        return files.try_for_each(|it| match it.file_type()?.is_file() {
+            true => save_old_contents(storage, &it.path()),
+            false => Ok(()),
+        });
+    }
+    if stat.kind != FileType::RegularFile {
+        return Ok(());
+    }
+    if stat.bytes > MAX_SAVED_BYTES {
+        return Err(io::Error::other("it is too big; if nobody needs it, remove it"));
+    }
+    let mut contents = Vec::new();
+    storage.copy(storage.open(file, OFlags::RDONLY)?, stat.bytes)?.read_to_end(&mut contents)?;
+    if contents.iter().any(|it| *it != 0) {
+        let copy = OwnFiles::of_host().save_contents(path, &contents)?;
+        tracing::info!(?path, ?copy, "saved a file that an arriving domain will overwrite");
+    }
+    Ok(())
+}
+
+/// Set if the image is to be copied to `path`.
+fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
+    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted } = image.expected.clone()
+    else {
+        return None;
+    };
+    let pool = image.volume.as_ref().map(|it| it.pool.clone());
+    Some(Wanted { path, pool, format, bytes, space: thin_bytes.unwrap_or(bytes), is_encrypted })
+}
+
+fn copies(targets: &[Target]) -> io::Result<Vec<Copy>> {
+    targets.iter().filter_map(|it| it.copy().transpose()).collect()
+}
+
+fn no_room((path, cause): (PathBuf, io::Error)) -> DiskError {
+    DiskError::Target { path, cause }
+}
+
+/// An image's path on this host. A volume that is to be copied need not exist yet.
+pub(crate) fn locate(libvirt: &mut Connection, image: &Image) -> Result<PathBuf, String> {
+    let Some(Volume { pool, name }) = image.volume.clone() else { return Ok(image.path.clone()) };
+    let is_file_name = Path::new(&name).file_name() == Some(name.as_ref());
+    let found = match libvirt.path_of(&Source::Volume(pool.clone(), name.clone())) {
+        Err(error) if is_file_name && matches!(image.expected, Expected::Vacant { .. }) => {
+            libvirt.pool_directory(&pool).and_then(|it| Ok(Some(it.ok_or(error)?.join(name))))
+        }
+        found => found,
+    };
+    let found = found.map_err(|error| error.to_string())?;
+    found.ok_or_else(|| format!("{} is on the network here", image.path.display()))
+}

@@ -1,0 +1,193 @@
+//! What an arriving QEMU may have open when its guest first runs.
+//!
+//! QEMU opens its images' paths in Prepare, and again in Finish to write to them, so only a look after
+//! Finish settles which files the guest gets. The guest has not run by then, and its source can take
+//! it back. This record is all that the look needs, so a restarted agent makes it too.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use decant_libvirt::Uuid;
+use decant_vmm::disks::changed;
+use decant_vmm::storage::Storage;
+use serde::{Deserialize, Serialize};
+
+use crate::Libvirt;
+use crate::disks::descriptors::{FileId, readable_files};
+use crate::disks::error::DiskError;
+use crate::disks::own_files::{OwnFiles, rename};
+use crate::disks::space::Booking;
+
+/// The files that a destination has accepted for a domain. Keep it in the move's record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenFiles {
+    pub(crate) uuid: [u8; 16],
+    /// The proven images, and the targets of copies.
+    pub(crate) images: Vec<ProvenImage>,
+    /// Firmware, UEFI variables, and storage that an operator has vouched for.
+    pub(crate) others: Vec<FileId>,
+    pub(crate) copies: Vec<PartialCopy>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProvenImage {
+    /// The path by which QEMU opens it.
+    pub path: PathBuf,
+    pub id: FileId,
+    pub is_written: bool,
+}
+
+/// A new file that a disk is copied into. It has a name of decant's own until it is whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PartialCopy {
+    pub path: PathBuf,
+    pub partial: PathBuf,
+    pub id: FileId,
+    pub pool: Option<String>,
+}
+
+impl ProvenFiles {
+    /// Gives each copied disk its real name, for good. Call it once the copy is whole, before Finish.
+    pub fn before_finish(&self) -> Result<(), DiskError> {
+        Booking::stop_watch(Uuid(self.uuid));
+        for PartialCopy { path, partial, .. } in &self.copies {
+            match rename(partial, path) {
+                // It has been renamed already. If it has gone instead, `before_resume` finds out.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                renamed => renamed.map_err(DiskError::of_target(path))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the QEMU with that `pid` has these files open, and no other storage. Call it between
+    /// Finish and Resume. After an error the guest must never run here.
+    pub fn before_resume(&self, pid: i32) -> Result<(), DiskError> {
+        // A helper of its own, since a helper keeps whatever it has found, and so a wrong mount busy.
+        let storage = Storage::spawn()?;
+        let open = readable_files(&storage, pid)?;
+        for ProvenImage { path, id, is_written } in &self.images {
+            let now = || storage.find(path).and_then(|it| storage.cached_stat(it));
+            let modes = open.iter().filter(|it| id.is(&it.stat)).map(|it| it.is_writable);
+            let is_copy = self.copies.iter().any(|it| it.path == *path);
+            let is_proven = match modes.max() {
+                None => false,
+                // QEMU never opens it again.
+                Some(_) if !is_written => true,
+                // It may have this file in another disk's place, if the two have swapped names.
+                Some(true) if !is_copy => {
+                    let now = now()?;
+                    id.is(&now) || !self.images.iter().any(|it| it.id.is(&now))
+                }
+                // QEMU will open the path again as it resumes, or at the domain's next start.
+                Some(_) => id.is(&now()?),
+            };
+            if !is_proven {
+                return Err(changed(path).into());
+            }
+        }
+        let mut accepted = Vec::from_iter(self.images.iter().map(|it| it.id));
+        accepted.extend(&self.others);
+        match open
+            .iter()
+            .find(|file| file.is_storage && !accepted.iter().any(|it| it.is(&file.stat)))
+        {
+            Some(file) => Err(unproven(&file.path)),
+            None => Ok(()),
+        }
+    }
+
+    /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
+    /// Unless the guest `may_have_run` here, it removes the copies.
+    pub fn conclude(&self, libvirt: &Libvirt, may_have_run: bool) {
+        for copy in &self.copies {
+            if !may_have_run && let Err(error) = copy.discard() {
+                tracing::warn!(path = ?copy.path, %error, "cannot remove the copy of a disk");
+            }
+            // A pool that was refreshed meanwhile knows the file by its other name.
+            if let Some(pool) = &copy.pool {
+                _ = libvirt.connect().and_then(|mut it| it.refresh_pool(pool));
+            }
+        }
+        Booking::release(Uuid(self.uuid));
+    }
+}
+
+impl PartialCopy {
+    fn discard(&self) -> io::Result<()> {
+        let storage = Storage::spawn()?;
+        let is_at = |path| storage.find(path).and_then(|it| storage.cached_stat(it));
+        if is_at(&self.partial).is_ok() {
+            fs::remove_file(&self.partial)
+        } else if !is_at(&self.path).is_ok_and(|it| self.id.is(&it)) {
+            Ok(())
+        } else if Booking::is_written(&self.partial) {
+            fs::remove_file(&self.path)
+        } else {
+            // It had its real name while no agent was here, so anyone may have used it.
+            OwnFiles::of_host().set_aside(&self.path).map(drop)
+        }
+    }
+}
+
+/// The refusal of a file that QEMU has open, and nothing accounts for.
+pub(crate) fn unproven(path: &Path) -> DiskError {
+    DiskError::Refused(format!(
+        "QEMU has opened `{}` here, which is no proven image; see whether a mount, a hook, a wrapper \
+         in `<emulator>` or an image's header gives it that file",
+        path.display()
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::process::{Command, Stdio};
+
+    use decant_vmm::disks::find_image;
+
+    use super::*;
+
+    fn image(path: &Path, is_written: bool) -> ProvenImage {
+        let id = FileId::of(&find_image(&Storage::spawn().unwrap(), path).unwrap().1);
+        ProvenImage { path: path.into(), id, is_written }
+    }
+
+    /// Another process stands for QEMU, since this one's descriptors come and go. The record goes
+    /// through JSON, as it does for a restarted agent.
+    fn may_resume(images: &[ProvenImage], [one, two]: [&File; 2]) -> bool {
+        let proven =
+            ProvenFiles { uuid: [0; 16], images: images.into(), others: vec![], copies: vec![] };
+        let proven: ProvenFiles =
+            serde_json::from_slice(&serde_json::to_vec(&proven).unwrap()).unwrap();
+        let mut qemu = Command::new("cat");
+        qemu.stdin(Stdio::piped()).stdout(one.try_clone().unwrap());
+        let mut qemu = qemu.stderr(two.try_clone().unwrap()).spawn().unwrap();
+        let checked = proven.before_resume(qemu.id().cast_signed());
+        qemu.wait().unwrap();
+        assert!(matches!(checked, Ok(()) | Err(DiskError::Refused(_))), "{checked:?}");
+        checked.is_ok()
+    }
+
+    #[test]
+    fn a_guest_resumes_only_on_the_proven_files_and_on_all_of_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, new] = ["disk", "new"].map(|it| directory.path().join(it));
+        let [writer, other] = [&path, &new].map(|it| File::create_new(it).unwrap());
+        let (reader, null) = (File::open(&path).unwrap(), File::open("/dev/null").unwrap());
+        let (written, read, second) =
+            ([image(&path, true)], [image(&path, false)], image(&new, true));
+        assert!(may_resume(&written, [&reader, &null]));
+        assert!(!may_resume(&written, [&writer, &other]), "nobody has proven the other");
+        assert!(!may_resume(&[], [&reader, &null]), "nobody has proven anything");
+        assert!(!may_resume(&written, [&null, &null]), "it has its disk from elsewhere");
+
+        fs::rename(&new, &path).unwrap();
+        assert!(may_resume(&read, [&reader, &null]), "it is never opened again");
+        assert!(may_resume(&written, [&writer, &null]), "it has been taken over");
+        assert!(!may_resume(&written, [&reader, &null]), "it will be opened again");
+        assert!(!may_resume(&read, [&other, &null]) && !may_resume(&written, [&other, &null]));
+        let swapped = [written[0].clone(), second];
+        assert!(!may_resume(&swapped, [&writer, &other]), "its path is another disk's");
+    }
+}

@@ -1,0 +1,81 @@
+//! What decant asks of `qemu-img`.
+
+use std::io;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+
+use decant_vmm::disks::READ_TIMEOUT;
+use serde_json::{Value, json};
+
+/// The exit code of `timeout`.
+const TIMED_OUT: i32 = 124;
+
+/// An image's name for `qemu-img`, which leaves out its backing files.
+pub struct Alone(String);
+
+/// What a guest would read from an image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    Zeros,
+    Data,
+    TooBigToTell,
+}
+
+impl Alone {
+    pub fn new(path: &Path, format: &str, is_device: bool) -> Self {
+        let driver = if is_device { "host_device" } else { "file" };
+        let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
+        if format == "qcow2" {
+            image["backing"] = json!(null);
+        }
+        Self(format!("json:{image}"))
+    }
+
+    /// It fails while a QEMU writes to the image.
+    pub fn contents(&self) -> io::Result<Contents> {
+        // The longer of two images is compared with zeros.
+        let nothing = format!("json:{}", json!({ "driver": "null-co", "size": 0 }));
+        let output = run(&["compare", "-q", &self.0, &nothing])?;
+        match output.status.code() {
+            Some(0) => Ok(Contents::Zeros),
+            Some(1) => Ok(Contents::Data),
+            Some(TIMED_OUT) => Ok(Contents::TooBigToTell),
+            _ => Err(complaint(&output)),
+        }
+    }
+
+    pub fn remove_bitmaps(&self) -> io::Result<()> {
+        let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.0])?)?;
+        let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
+        let mut names = bitmaps.filter_map(|it| it["name"].as_str());
+        names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.0, name]).map(drop))
+    }
+}
+
+/// Makes `path` a thin, blank image. It overwrites what is there.
+pub fn format(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
+    ask(&["create", "-q", "-f", format, &path.to_string_lossy(), &bytes.to_string()]).map(drop)
+}
+
+/// The bytes that hold data in an image and its backing files, once they are uncompressed, with the
+/// metadata of a qcow2 image for them. A guest may be running on it.
+pub fn measure(path: &Path, format: &str) -> io::Result<u64> {
+    let path = path.to_string_lossy();
+    let json = ask(&["measure", "-U", "--output=json", "-O", "qcow2", "-f", format, &path])?;
+    let required = serde_json::from_slice::<Value>(&json)?["required"].as_u64();
+    required.ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn ask(arguments: &[&str]) -> io::Result<Vec<u8>> {
+    let output = run(arguments)?;
+    if output.status.success() { Ok(output.stdout) } else { Err(complaint(&output)) }
+}
+
+fn run(arguments: &[&str]) -> io::Result<Output> {
+    let mut command = Command::new("timeout");
+    command.args([READ_TIMEOUT, "qemu-img"]).args(arguments).stdin(Stdio::null()).output()
+}
+
+fn complaint(output: &Output) -> io::Error {
+    io::Error::other(String::from_utf8_lossy(&output.stderr).trim())
+}

@@ -1,0 +1,117 @@
+//! Which of a host's domains use a file: by their XML, or by the header of one of their images.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use decant_api::disks::Expected;
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::find_image;
+use decant_vmm::storage::{Stat, Storage};
+
+use crate::disks::real_paths::read_header;
+
+/// libvirt follows no longer chain of backing files.
+const MAX_CHAIN: usize = 200;
+
+/// The domains that name the file at `path`, which is `place`, as they run or as they are defined.
+pub(crate) fn users(
+    libvirt: &mut Connection,
+    path: &Path,
+    place: Option<&Stat>,
+    only_writers: bool,
+) -> io::Result<Vec<Domain>> {
+    let mut users = Vec::new();
+    for domain in libvirt.all_domains().map_err(io::Error::other)? {
+        // One helper would run out of descriptors on a host with many domains.
+        let storage = Storage::spawn()?;
+        let is_it = |other: &Path| match (other == path, place) {
+            (false, Some(place)) => {
+                let other = storage.find(other).and_then(|it| storage.cached_stat(it));
+                Ok(unless_hung(other)?.is_some_and(|it| it.is_same(place)))
+            }
+            (is_it, _) => io::Result::Ok(is_it),
+        };
+        for of_definition in [false, true] {
+            let disks = match libvirt.disks(&domain, of_definition) {
+                Err(error) if error.is_no_domain() => continue,
+                disks => disks.map_err(io::Error::other)?,
+            };
+            for disk in &disks {
+                let sources = disk.sources().filter(|it| !only_writers || disk.writes_to(it));
+                // A volume of a pool that is not active has no path. Its data still protects it.
+                let paths = sources.filter_map(|it| libvirt.path_of(it).ok().flatten());
+                let mut paths = Vec::from_iter(paths);
+                // A definition leaves its backing files to the images' headers.
+                while of_definition
+                    && !only_writers
+                    && disk.format == "qcow2"
+                    && let Some(last) = paths.last().filter(|_| paths.len() < MAX_CHAIN)
+                    && let Some(Some(backing)) = unless_hung(backing_of(&storage, last))?
+                {
+                    paths.push(backing);
+                }
+                for other in &paths {
+                    users.extend(is_it(other)?.then(|| domain.clone()));
+                }
+            }
+        }
+    }
+    Ok(users)
+}
+
+/// Fails if an image that only has the same contents is another domain's disk. Either domain could
+/// then write to the other's, as by `virsh blockcommit`.
+pub(crate) fn check_no_writer(
+    storage: &Storage,
+    libvirt: &mut Connection,
+    domain: Option<&Domain>,
+    path: &Path,
+    expected: &Expected,
+) -> Result<(), String> {
+    if !matches!(expected, Expected::Identical { .. }) {
+        return Ok(());
+    }
+    let writers = find_image(storage, path).and_then(|it| users(libvirt, path, Some(&it.1), true));
+    let writers = writers.map_err(|error| error.to_string())?;
+    writers.iter().find(|it| Some(*it) != domain).map_or(Ok(()), |Domain { name, .. }| {
+        let path = path.display();
+        Err(format!(
+            "`{path}` is a disk of the domain `{name}` here; give one of them another path"
+        ))
+    })
+}
+
+/// A file that is missing or unreadable is not the place, but one that hangs may be.
+fn unless_hung<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
+}
+
+/// The files below a qcow2 image, as the headers have them.
+pub(crate) fn chain_below(storage: &Storage, image: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut chain = Vec::<PathBuf>::new();
+    while chain.len() < MAX_CHAIN
+        && let Some(Some(backing)) =
+            unless_hung(backing_of(storage, chain.last().map_or(image, |it| it)))?
+    {
+        chain.push(backing);
+    }
+    Ok(chain)
+}
+
+/// The backing file that an image names if it is qcow2, however odd it is otherwise.
+fn backing_of(storage: &Storage, image: &Path) -> io::Result<Option<PathBuf>> {
+    let header = read_header(storage, find_image(storage, image)?.0)?;
+    let name = || {
+        let fields = header.strip_prefix(b"QFI\xfb")?.get(4..)?;
+        let (at, rest) = fields.split_first_chunk()?;
+        let (at, length) = (u64::from_be_bytes(*at), u32::from_be_bytes(*rest.first_chunk()?));
+        let name = header.get(at as usize..)?.get(..length as usize)?;
+        (at != 0 && length != 0).then(|| image.with_file_name(OsStr::from_bytes(name)))
+    };
+    Ok(name())
+}

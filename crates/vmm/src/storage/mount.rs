@@ -1,0 +1,54 @@
+//! One line of `/proc/PID/mountinfo`. See `proc_pid_mountinfo(5)`.
+
+use std::path::{Path, PathBuf};
+
+/// A mounted file system.
+#[derive(Clone, Debug)]
+pub struct Mount {
+    /// Its type, such as `nfs4`.
+    pub file_system: String,
+    /// The part of it that is mounted.
+    root: PathBuf,
+    point: PathBuf,
+    /// Where an overlay keeps what is written.
+    upper_layer: Option<PathBuf>,
+}
+
+impl Mount {
+    pub(super) fn parse(line: &str) -> Option<Self> {
+        let (mount, source) = line.split_once(" - ")?;
+        let (mut mount, mut source) = (mount.split(' ').skip(3), source.split(' '));
+        let (root, point) = (unescaped(mount.next()?), unescaped(mount.next()?));
+        let (file_system, options) = (source.next()?.into(), source.nth(1).unwrap_or_default());
+        let upper_layer = options.split(',').find_map(|it| it.strip_prefix("upperdir="));
+        Some(Self { file_system, root, point, upper_layer: upper_layer.map(unescaped) })
+    }
+
+    /// Where an overlay keeps the file at `path` once it has been written.
+    pub fn in_upper_layer(&self, path: &Path) -> Option<PathBuf> {
+        let mut upper = self.upper_layer.clone().filter(|it| it.is_absolute())?;
+        upper.extend(self.root.strip_prefix("/").ok()?);
+        upper.extend(path.strip_prefix(&self.point).ok()?);
+        Some(upper)
+    }
+}
+
+/// The kernel writes these few characters in octal.
+fn unescaped(field: &str) -> PathBuf {
+    let codes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\054", ","), (r"\134", r"\")];
+    codes.iter().fold(field.to_owned(), |text, (code, it)| text.replace(code, it)).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_a_bound_overlay_is_found_in_its_upper_layer() {
+        let line =
+            r"9 1 0:5 /vms /srv/my\040vms rw shared:2 - overlay x rw,lowerdir=/l,upperdir=/u";
+        let upper = |line| Mount::parse(line).unwrap().in_upper_layer("/srv/my vms/a".as_ref());
+        assert_eq!(upper(line), Some("/u/vms/a".into()));
+        assert_eq!(upper(r"9 1 0:5 / /srv/my\040vms ro - overlay x ro,lowerdir=/l:/u"), None);
+    }
+}
