@@ -43,9 +43,9 @@ impl Moving for Move {
 }
 
 pub fn from_engine(error: decant_engine::Error) -> Problem {
-    use decant_engine::Error::{Duplicate, Ended, NotSource, Streams, TooLate};
+    use decant_engine::Error::{Duplicate, Ended, NoPostcopy, NotSource, Streams, TooLate};
     match error {
-        Streams(_) | NotSource => Problem::new(ProblemKind::Invalid, error),
+        Streams(_) | NotSource | NoPostcopy => Problem::new(ProblemKind::Invalid, error),
         Duplicate(_) | TooLate(_) | Ended => Problem::new(ProblemKind::Conflict, error),
         _ => internal(error),
     }

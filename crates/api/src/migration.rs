@@ -124,6 +124,19 @@ impl Parameters {
     /// The most bulk streams that a migration may have.
     pub const MAX_STREAMS: u8 = 64;
 
+    /// QEMU's default downtime limit. Without postcopy, decant's own is out of reach for most guests.
+    const STREAM_DOWNTIME_MS: u64 = 300;
+
+    /// What holds of these parameters if QEMU's own stream carries the guest, which has no postcopy.
+    pub fn for_stream(self) -> Self {
+        let floor_ms = if self.postcopy == Postcopy::Never { 1 } else { Self::STREAM_DOWNTIME_MS };
+        Self {
+            postcopy: Postcopy::Never,
+            max_downtime_ms: self.max_downtime_ms.max(floor_ms),
+            ..self
+        }
+    }
+
     /// A guest always gets some time to run.
     pub const MAX_THROTTLE_PERCENT: u8 = 99;
 

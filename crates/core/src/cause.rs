@@ -31,6 +31,11 @@ pub enum Cause {
          drops large packets (check its MTU), other traffic fills the link, or a host is too busy to copy pages"
     )]
     Stalled(Duration),
+    /// The hosts hear each other, but QEMU's own stream has sent nothing for this long.
+    #[error(
+        "libvirt's migration sent nothing for {0:.0?}; check QEMU's way to the destination, and the guest's disks"
+    )]
+    StreamStalled(Duration),
     /// The source answers, but has not sent its commit.
     #[error("the source did not hand the guest over within {0:.0?} of pausing it")]
     NotCommitted(Duration),
@@ -90,6 +95,7 @@ impl Cause {
             | Self::Connection(_)
             | Self::Silent(..)
             | Self::Stalled(_)
+            | Self::StreamStalled(_)
             | Self::NotCommitted(_) => FailureKind::PeerLost,
             Self::Refused(_) => FailureKind::Incompatible,
             Self::NotConverging(_) => FailureKind::NotConverging,

@@ -16,6 +16,7 @@
 //! The engine and the simulator run the whole of both machines. The model check runs their `Handover`s,
 //! which know no time, and so can take any timeout at any moment.
 
+mod carrier;
 mod cause;
 pub mod destination;
 pub mod recovery;
@@ -23,6 +24,7 @@ pub mod source;
 mod status;
 pub mod timeout;
 
+pub use carrier::Carrier;
 pub use cause::Cause;
 pub use status::{LocalState, Stall, Status, TooLate};
 

@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Begun, Connection, Domain, DomainXml, Error, XmlView, flags};
+use decant_libvirt::{Begun, Connection, Domain, DomainXml, Error, Parameter, XmlView, flags};
 use decant_vmm::{Process, job_label};
 use rustix::net::{SocketAddrUnix, bind};
 use serde_json::json;
@@ -41,9 +41,11 @@ impl Job {
         libvirt: &Libvirt,
         domain: &Domain,
         qemu: Arc<Process>,
+        parameters: &[(&str, Parameter)],
+        flags: u32,
     ) -> Result<(Self, Begun), Error> {
         let mut connection = connect(libvirt, domain)?;
-        let begun = connection.begin(domain, JOB)?;
+        let begun = connection.begin_with(domain, parameters, JOB | flags)?;
         Ok((Self { connection, cancels: Some((domain.clone(), qemu)), has_begun: true }, begun))
     }
 
@@ -69,6 +71,11 @@ impl Job {
     /// Whether libvirt is sure to keep others from resuming the domain.
     pub fn is_open(&self) -> bool {
         self.has_begun && !self.connection.is_closed()
+    }
+
+    /// Hangs up with no cancel, since libvirt has ended the job by itself.
+    pub fn forget(mut self) {
+        self.cancels = None;
     }
 
     /// From now on the job outlives the agent, and dropping it leaves a paused guest paused.

@@ -4,17 +4,22 @@
 //! [The job](crate::job) is lost if libvirtd restarts. [The bar](crate::resume_blocker) then keeps the
 //! guest from being resumed.
 
+mod stream;
+
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
+use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
-use decant_libvirt::{Connection, Domain, DomainXml, State, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, Parameter, State, flags};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
+use self::stream::Sending;
 use crate::carrier::layout::Layout;
+use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
@@ -24,10 +29,10 @@ use crate::disks::unlocked::has_reloaded_bitmaps;
 use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
-use crate::steps::{RUN_AGAIN, STOP, Step};
-use crate::{End, Libvirt, Mover, find_qemu, read_status};
+use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
+use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
-use decant_vmm::{Attachment, Error, Throttle, Vmm, Whereabouts};
+use decant_vmm::{Attachment, Error, StreamSender, Throttle, Vmm, Whereabouts};
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -43,6 +48,8 @@ pub struct Departure {
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
     saver: Mutex<Option<Saver>>,
+    /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
+    sending: Option<Sending>,
     disks: Disks,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
@@ -51,20 +58,49 @@ pub struct Departure {
 impl Departure {
     /// What a destination needs in order to prepare for the domain. Nothing here changes.
     pub fn offer(libvirt: &Libvirt, domain: &Domain) -> Result<Offer, Error> {
+        Self::offer_by(libvirt, domain, None)
+    }
+
+    /// The same, for a move by QEMU's own stream.
+    pub fn offer_stream(
+        libvirt: &Libvirt,
+        domain: &Domain,
+        stream: Stream,
+    ) -> Result<Offer, Error> {
+        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
+        let mut connection = libvirt.connect().map_err(|it| failed(&it))?;
+        let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
+        unguarded.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
+        let offer = Self::offer_by(libvirt, domain, Some(stream))?;
+        // One that only the definition has would be left behind.
+        for xml in offer.definition.iter().chain([&offer.xml]) {
+            let xml = DomainXml::parse(xml).map_err(|it| failed(&it))?;
+            check_no_mapped_file(&xml).map_err(|it| failed(&it))?;
+        }
+        Ok(offer)
+    }
+
+    fn offer_by(
+        libvirt: &Libvirt,
+        domain: &Domain,
+        stream: Option<Stream>,
+    ) -> Result<Offer, Error> {
         let ask = || {
             let mut connection = libvirt.connect()?;
-            let begun = connection.begin(domain, flags::LIVE)?;
+            let (parameters, flags) = arguments_of(stream.as_ref());
+            let begun = connection.begin_with(domain, &parameters, flags)?;
             let definition = connection.definition(domain)?;
-            let Layout { regions, sizes, .. } = Layout::query(&mut connection, domain)?;
+            let layout = stream.is_none().then(|| Layout::query(&mut connection, domain));
+            let (regions, sizes) = layout.transpose()?.map(|it| (it.regions, it.sizes)).unzip();
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,
                 cookie: begun.cookie,
                 autostart: definition.is_some() && connection.autostart(domain)?,
                 definition,
                 checkpoints: connection.checkpoints(domain)?,
-                regions: regions.into_iter().map(|region| region.name).collect(),
-                small_blocks: sizes,
-                stream: None,
+                regions: regions.into_iter().flatten().map(|region| region.name).collect(),
+                small_blocks: sizes.unwrap_or_default(),
+                stream: stream.clone(),
             })
         };
         ask().map_err(|error| Error::failed("begin its migration", error))
@@ -78,27 +114,32 @@ impl Departure {
         let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         let process = Arc::new(process);
         let open = || {
-            let (mut job, now) = Job::begin(libvirt, &domain, process.clone())?;
+            let (parameters, flags) = arguments_of(offer.stream.as_ref());
+            let (mut job, now) = Job::begin(libvirt, &domain, process.clone(), &parameters, flags)?;
             let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
                 && job.definition(&domain)? == offer.definition
                 && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
                 && job.checkpoints(&domain)? == offer.checkpoints;
-            let refusal = match is_same {
-                true => libvirt.refusal(&mut job, &domain, &process)?,
-                false => Some("it was changed while its destination was being prepared".into()),
+            let refusal = match (is_same, &offer.stream) {
+                (true, None) => libvirt.refusal(&mut job, &domain, &process)?,
+                (true, Some(_)) => None,
+                (false, _) => {
+                    Some("it was changed while its destination was being prepared".into())
+                }
             };
-            let layout = Layout::query(&mut job, &domain)?;
-            Ok::<_, decant_libvirt::Error>((job, refusal, layout))
+            let layout = offer.stream.is_none().then(|| Layout::query(&mut job, &domain));
+            Ok::<_, decant_libvirt::Error>((job, refusal, layout.transpose()?))
         };
         let (mut job, refusal, layout) = open().map_err(|error| failed(&error))?;
         if let Some(reason) = refusal {
             return Err(failed(&reason));
         }
+        let (regions, small_blocks) = layout.map(|it| (it.regions, it.small_blocks)).unzip();
         let record = Record {
             name: domain.name,
             uuid: domain.uuid.to_string(),
             process: process.identity().map_err(|_| Error::Exited)?,
-            regions: layout.regions,
+            regions: regions.unwrap_or_default(),
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             keeps_definition: false,
@@ -108,9 +149,10 @@ impl Departure {
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
-        let saver = Saver::track(&copy, &mut job, layout.small_blocks, offer)
-            .map_err(|error| copy.blame("be tracked", error))?;
-        let disks = if !xml.has_disks() {
+        let saver = small_blocks.map(|blocks| Saver::track(&copy, &mut job, blocks, offer));
+        let saver = saver.transpose().map_err(|error| copy.blame("be tracked", error))?;
+        // QEMU's own dirty log sees what its disks write to RAM.
+        let disks = if !xml.has_disks() || copy.is_streamed() {
             Disks::None
         } else if xml.reads_disks_by_threads() {
             let vcpus =
@@ -119,7 +161,7 @@ impl Departure {
         } else {
             Disks::Drain
         };
-        Self::start(copy, Some(job), Some(saver), disks, offer.definition.clone())
+        Self::start(copy, Some(job), saver, disks, Some(offer))
     }
 
     /// Leaves the domain's definition on this host, as `virsh migrate` does by default.
@@ -152,10 +194,12 @@ impl Departure {
         job: Option<Job>,
         saver: Option<Saver>,
         disks: Disks,
-        offered_definition: Option<String>,
+        offer: Option<&Offer>,
     ) -> Result<Arc<Self>, Error> {
+        let offered_definition = offer.and_then(|offer| offer.definition.clone());
+        let sending = offer.and_then(|offer| offer.stream.clone()).map(Sending::new);
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
-        let this = Arc::new(Self { copy, job, monitor, saver, disks, offered_definition });
+        let this = Arc::new(Self { copy, job, monitor, saver, sending, disks, offered_definition });
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
         thread
@@ -266,9 +310,13 @@ impl Departure {
                 if self.copy.autostart { definition::remove_autostart_link(domain) } else { Ok(()) }
             }),
             Step::RaiseBar => resume_blocker::raise(job, domain)
-                .and_then(|()| resume_blocker::anchor(job, domain))
+                .and_then(|()| match self.copy.is_streamed() {
+                    true => Ok(()),
+                    false => resume_blocker::anchor(job, domain),
+                })
                 .map_err(failed),
             Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
+            Step::AbortStream => self.abort_stream(job),
             Step::LowerBar => resume_blocker::lower(job, domain).map_err(failed),
             Step::Resume => self.cancel_and_resume(job).map_err(failed),
             Step::RestoreAutostart => definition::put_back_autostart_once(domain)
@@ -278,24 +326,30 @@ impl Departure {
 
     fn cancel_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
         let domain = &self.copy.domain;
+        self.prepare_to_renew_leases(job)?;
         self.copy.watch(job.confirm(domain, JOB, true))?;
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
         // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
-        match job.state(domain)? {
-            State::Paused(Migration | ApiError | User) => self.copy.resume(job),
-            _ => Ok(()),
+        if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
+            self.copy.resume(job)?;
         }
+        self.recover_from_stream(job)
     }
 
     fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
+        let reply = self.with_monitor(|it| it.qmp(&self.copy.domain, command, arguments));
+        reply.map_err(|error| self.copy.blame(action, error))
+    }
+
+    fn with_monitor<T>(
+        &self,
+        call: impl FnOnce(&mut Connection) -> Result<T, decant_libvirt::Error>,
+    ) -> Result<T, decant_libvirt::Error> {
         let mut kept = self.monitor.lock();
-        let call = || {
-            let mut monitor = kept.take().map_or_else(|| self.copy.libvirt.connect(), Ok)?;
-            let reply = monitor.qmp(&self.copy.domain, command, arguments)?;
-            *kept = Some(monitor);
-            Ok::<_, decant_libvirt::Error>(reply)
-        };
-        call().map_err(|error| self.copy.blame(action, error))
+        let mut monitor = kept.take().map_or_else(|| self.copy.libvirt.connect(), Ok)?;
+        let reply = call(&mut monitor)?;
+        *kept = Some(monitor);
+        Ok(reply)
     }
 
     fn pause_reached(&self) -> Pause {
@@ -334,7 +388,7 @@ impl Vmm for Departure {
         }
         self.stamp_definition(job)?;
         job.keep_paused();
-        self.take_steps("pause", job, &STOP)?;
+        self.take_steps("pause", job, if self.copy.is_streamed() { &SENT } else { &STOP })?;
         let after = job.state(domain).map_err(|it| failed(&it))?;
         if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
@@ -342,11 +396,16 @@ impl Vmm for Departure {
     fn save(&self) -> Result<Vec<u8>, Error> {
         const ACTION: &str = "save its devices";
         let (mut job, mut saver) = (self.job.lock(), self.saver.lock());
-        let (Some(job), Some(saver)) = (job.as_mut(), saver.as_mut()) else {
-            return Err(Error::failed(ACTION, "its move has ended"));
+        let ended = || Error::failed(ACTION, "its move has ended");
+        let job = job.as_mut().ok_or_else(ended)?;
+        let stream = match (saver.as_mut(), &self.sending) {
+            (Some(saver), _) => saver
+                .save(job, &self.copy, self.copy.process()?)
+                .map_err(|error| self.copy.blame(ACTION, error))?,
+            (None, sending) => {
+                sending.as_ref().and_then(Sending::take_cookie).ok_or_else(ended)?.into()
+            }
         };
-        let stream = saver.save(job, &self.copy, self.copy.process()?);
-        let stream = stream.map_err(|error| self.copy.blame(ACTION, error))?;
         self.set_pause(Pause::Saved)?;
         // The move's guard ends the job before it reads the record. If it has, the guest may be running
         // here, and this state goes nowhere.
@@ -362,7 +421,7 @@ impl Vmm for Departure {
     }
 
     fn resume(&self) -> Result<(), Error> {
-        let mut job = self.job.lock();
+        let mut job = self.interrupt_perform()?;
         if self.pause_reached() == Pause::None {
             *job = None;
             self.copy.process()?;
@@ -378,6 +437,10 @@ impl Vmm for Departure {
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);
         Ok(())
+    }
+
+    fn stream_sender(&self) -> Option<&dyn StreamSender> {
+        self.copy.is_streamed().then_some(self)
     }
 
     fn whereabouts(&self) -> Option<Whereabouts> {
@@ -480,6 +543,11 @@ impl Mover for Departure {
             false => Ok(()),
         }
     }
+}
+
+/// Begin's parameters and flags for either carrier.
+fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
+    stream.map_or((Vec::new(), flags::LIVE), |it| (qemu::parameters(it), qemu::flags(it)))
 }
 
 /// Reads libvirtd's status file, which is there while libvirtd is not.

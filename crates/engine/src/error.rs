@@ -80,6 +80,14 @@ pub enum Error {
         /// The part of that downtime which does not depend on the guest's writes.
         fixed: Duration,
     },
+    /// QEMU's own stream has sent the guest this many times over.
+    #[error(
+        "libvirt's migration does not converge: it has sent the guest {0} times over; allow a longer downtime or more throttling"
+    )]
+    EndlessStream(u64),
+    /// Postcopy was asked of a migration that QEMU's own stream carries.
+    #[error("libvirt's own migration carries this VM, and decant does not use its postcopy")]
+    NoPostcopy,
     /// The forecast met the downtime goal, but acknowledgements did not.
     #[error(
         "after {0} rounds, pages still take longer to be acknowledged than the downtime allows; \
@@ -110,7 +118,7 @@ impl From<Error> for Cause {
             }
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
-            Error::NotConverging { .. } | Error::Straggling(_) => {
+            Error::NotConverging { .. } | Error::Straggling(_) | Error::EndlessStream(_) => {
                 Self::NotConverging(error.to_string())
             }
             _ => Self::Host(error.to_string()),

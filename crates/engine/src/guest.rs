@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use decant_core::{Cause, LocalState, recovery};
+use decant_core::{Carrier, Cause, LocalState, recovery};
 use decant_memory::{GuestView, Ram};
 use decant_protocol::handshake::RegionSize;
 use decant_vmm::{RamLayout, Vmm};
@@ -22,6 +22,14 @@ pub struct Guest {
 }
 
 impl Guest {
+    pub(crate) fn carrier(&self) -> Carrier {
+        if self.vmm.attachment().ram == RamLayout::Streamed {
+            Carrier::Qemu
+        } else {
+            Carrier::Engine
+        }
+    }
+
     pub(crate) fn memory(&self) -> Result<(Ram, GuestView), Error> {
         self.with_view(self.open_ram()?)
     }
@@ -108,7 +116,9 @@ impl Guest {
         work: impl FnOnce(&Ram, &GuestView) -> Result<(), decant_memory::Error>,
     ) {
         let restored = memory.and_then(|(ram, view)| Ok(work(&ram, &view)?));
-        if let Some(error) = restored.err().filter(|_| self.vmm.is_alive()) {
+        if let Some(error) =
+            restored.err().filter(|_| self.vmm.is_alive() && self.carrier() == Carrier::Engine)
+        {
             tracing::warn!(%error, "the guest may run slower than before");
         }
     }

@@ -9,7 +9,7 @@ use decant_api::agent::Attempt;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Stats};
 use decant_core::recovery::{Marker, Step};
-use decant_core::{Cause, LocalState, Status, TooLate};
+use decant_core::{Carrier, Cause, LocalState, Status, TooLate};
 use decant_protocol::cast::{micros, narrow};
 use decant_protocol::delta::Delta;
 use decant_protocol::frame::Label;
@@ -95,8 +95,12 @@ impl Move {
 
     /// Ends a migration that is not committed. Unlike one that is cancelled, a drain soon repeats it.
     pub fn abandon(&self, why: &str) {
+        self.abandon_for(Cause::Host(why.into()));
+    }
+
+    pub(crate) fn abandon_for(&self, cause: Cause) {
         let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
-        machine.inspect(|machine| machine.abandon(Cause::Host(why.into())));
+        machine.inspect(|machine| machine.abandon(cause));
     }
 
     /// Has a committed source hold its copy now, as it does at the postcopy timeout.
@@ -107,6 +111,9 @@ impl Move {
 
     /// Asks the source to switch over now, even if postcopy was forbidden.
     pub fn start_postcopy(&self) -> Result<(), Error> {
+        if self.carrier() == Carrier::Qemu {
+            return Err(Error::NoPostcopy);
+        }
         let mut state = self.0.state.lock();
         match state.step {
             Step::Destination(_) => return Err(Error::NotSource),
@@ -176,6 +183,10 @@ impl Move {
 
     pub(crate) fn attempt(&self) -> &Attempt {
         &self.0.attempt
+    }
+
+    pub(crate) fn carrier(&self) -> Carrier {
+        self.0.state.lock().record.migration.engine.into()
     }
 
     pub(crate) fn label(&self) -> Label {

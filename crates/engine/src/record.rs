@@ -12,7 +12,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_api::agent::Attempt;
-use decant_api::{Migration, Parameters, Stats};
+use decant_api::{Migration, MigrationEngine, Parameters, Stats};
 use decant_core::recovery::Step;
 use decant_protocol::PAGE_BYTES;
 use decant_protocol::handshake::RegionSize;
@@ -56,7 +56,7 @@ pub struct Silence {
 impl Record {
     pub fn new(attempt: Attempt, address: Option<SocketAddr>, total_bytes: u64) -> Self {
         let stats = Stats { total_bytes, remaining_bytes: total_bytes, ..Stats::default() };
-        let migration = attempt.unstarted(stats);
+        let migration = Migration { engine: MigrationEngine::Decant, ..attempt.unstarted(stats) };
         Self {
             attempt,
             address,
@@ -68,6 +68,15 @@ impl Record {
             sequence: 0,
             silence: None,
         }
+    }
+
+    /// The record of an attempt that QEMU's own stream carries.
+    pub fn of_stream(attempt: Attempt, address: Option<SocketAddr>) -> Self {
+        let (total_bytes, parameters) = (attempt.vm.memory_mib << 20, attempt.parameters);
+        let mut this = Self::new(attempt, address, total_bytes);
+        this.migration.engine = MigrationEngine::Libvirt;
+        this.migration.parameters = parameters.for_stream();
+        this
     }
 
     /// Whether the engine could have written this, and can go on from it.

@@ -1,8 +1,8 @@
 //! The notes that a source's libvirt leaves for the destination's, which are XML too.
 
-use crate::Error;
 use crate::writer::{Edits, escaped};
-use crate::xml::{is_named, parse_document};
+use crate::xml::{child, is_named, parse_document};
+use crate::{Error, JobStats, Parameter};
 
 /// What Begin writes for a live migration. libvirt names in `<feature>` whatever else it insists on.
 const NOTES: [&str; 9] = [
@@ -28,6 +28,19 @@ pub fn rewrite_cookie(cookie: &str) -> Result<String, Error> {
     edits.remove(notes().filter(|it| !NOTES.iter().any(|name| is_named(*it, name))));
     edits.remove(notes().filter(|it| is_named(*it, "lockstate")).flat_map(|it| it.children()));
     Ok(edits.write(root) + "\0")
+}
+
+/// The job's statistics in Perform's cookie. `stopped` is when the guest was paused, in ms since 1970.
+pub fn cookie_statistics(cookie: &str) -> JobStats {
+    let Ok(document) = parse_document(cookie.trim_end_matches('\0'), "qemu-migration") else {
+        return JobStats::default();
+    };
+    let figures =
+        child(document.root_element(), "statistics").into_iter().flat_map(|it| it.children());
+    let named = figures.filter_map(|it| {
+        Some((it.tag_name().name().into(), Parameter::Number(it.text()?.parse().ok()?)))
+    });
+    JobStats(named.collect())
 }
 
 /// Stands in for the cookie of a Perform whose reply is lost.

@@ -78,6 +78,14 @@ pub enum ToSource {
     PartialAck(BatchId, Vec<Page>),
     /// Answers a `Ping` that follows a `Demand`.
     PongWith(Advice),
+    /// Where QEMU's own stream is to go, if that carries the guest. It follows the first `Step` of each
+    /// control connection if that is `Receiving`.
+    Invitation {
+        /// The notes of the destination's libvirt for the source's.
+        cookie: String,
+        /// The port on which QEMU listens, unless the source has chosen it.
+        port: Option<u16>,
+    },
 }
 
 /// What a source wants of the destination's link, for all its migrations there.

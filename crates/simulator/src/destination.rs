@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use decant_core::destination::{Action, ConnectionId, Destination, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
-use decant_core::{Cause, MAX_CONNECTIONS};
+use decant_core::{Carrier, Cause, MAX_CONNECTIONS};
 use decant_protocol::handover::destination::{Found as Probed, Step as DestinationStep};
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{ToDestination, ToSource};
@@ -89,6 +89,8 @@ impl DestinationHost {
         machine: Destination,
         versions: Option<PageVersions>,
     ) {
+        let machine = machine.carried_by(env.scenario.carrier);
+        let versions = versions.filter(|_| env.scenario.carrier == Carrier::Engine);
         self.agent = Some(Agent { machine, versions, sockets: BTreeMap::new(), has_joined: false });
         self.host.wake(env, Duration::ZERO, Wakeup::Timer);
     }
@@ -140,7 +142,10 @@ impl DestinationHost {
             Wakeup::Done(call) => self.on_done(env, call),
             Wakeup::PageFault => self.fetch(env, self.waiting),
             Wakeup::Cancel => env.checker.on_cancel(agent.machine.cancel().is_ok()),
-            Wakeup::DialTimeout(_) | Wakeup::Dequeued | Wakeup::ForcePostcopy => {}
+            Wakeup::DialTimeout(_)
+            | Wakeup::Dequeued
+            | Wakeup::Streamed(_)
+            | Wakeup::ForcePostcopy => {}
         }
         let agent = self.agent.as_mut().expect("it is awake");
         if agent.machine.silence().is_zero() {

@@ -86,6 +86,8 @@ pub enum Wakeup {
     Done(Call),
     /// The migration's turn on the link has come.
     Dequeued,
+    /// QEMU's own stream has ended, and with all of the guest sent if this says so.
+    Streamed(bool),
     /// The guest waits for a page.
     PageFault,
     Cancel,
@@ -100,6 +102,8 @@ pub enum Event {
     Agent(Side, u32, Wakeup),
     /// A call by that agent has its turn in the VMM.
     Vmm(Side, u32, Call),
+    /// QEMU's own stream ends, unless it has been aborted.
+    StreamEnds,
     /// The guest touches a page.
     Access,
     /// The fault with this index in the scenario strikes.

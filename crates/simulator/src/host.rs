@@ -22,6 +22,8 @@ pub struct Host {
     pub side: Side,
     pub process: Process,
     pub has_run: bool,
+    /// Whether QEMU's own stream is sending the guest. It needs no agent, and a resume aborts it.
+    pub is_streaming: bool,
     pub ram: Vec<u32>,
     /// `None` once the RAM is gone.
     marker: Option<Step>,
@@ -56,6 +58,7 @@ impl Host {
             side,
             process,
             has_run: process == Process::Running,
+            is_streaming: false,
             ram,
             marker: Some(step),
             records: vec![(step, local)],
@@ -146,6 +149,7 @@ impl Host {
             (_, Call::Resume) => Process::Running,
             (process, Call::Load | Call::Probe | Call::Restore) => process,
         };
+        self.is_streaming &= call != Call::Resume;
         self.has_run |= self.process == Process::Running;
     }
 

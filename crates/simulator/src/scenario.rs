@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use decant_api::{Parameters, Postcopy};
+use decant_core::Carrier;
 use rand::{Rng, RngExt};
 
 use crate::event::ms;
@@ -10,6 +11,7 @@ use crate::faults::{self, Fault, pick};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    pub carrier: Carrier,
     pub parameters: Parameters,
     pub pages: u32,
     /// The guest's last so many pages are zero, until it writes them.
@@ -43,6 +45,7 @@ impl Scenario {
         let postcopy_timeouts =
             [Some(0), Some(2_000), Some(5_000), Some(12_000), Some(30_000), Some(30_000), None];
         let mut this = Self {
+            carrier: Carrier::Engine,
             parameters: Parameters {
                 postcopy: pick(rng, &[Postcopy::Auto, Postcopy::Auto, Postcopy::Never]),
                 max_downtime_ms: pick(rng, &[50, 50, 2000]),
@@ -71,6 +74,12 @@ impl Scenario {
         this.faults = faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms));
         this.zero_pages = this.pages * pick(rng, &[0, 1, 2, 3]) / 4;
         this
+    }
+
+    /// The same faults, for a domain that QEMU's own stream carries.
+    pub fn streamed(self) -> Self {
+        let parameters = self.parameters.for_stream();
+        Self { carrier: Carrier::Qemu, parameters, is_domain: true, ..self }
     }
 
     /// The guest's RAM when the move begins.

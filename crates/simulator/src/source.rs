@@ -6,14 +6,14 @@ use std::time::Duration;
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, PageEvent, Readings, Source};
 use decant_core::timeout::{CONNECTION, TICK};
-use decant_core::{Cause, LocalState};
+use decant_core::{Carrier, Cause, LocalState};
 use decant_protocol::handover::source::Step as SourceStep;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{ToDestination, ToSource};
 use decant_protocol::{BatchId, PageSet, StreamId};
 
 use crate::environment::Environment;
-use crate::event::{Call, Packet, Side, Socket, Time, Wakeup, ms};
+use crate::event::{Call, Event, Packet, Side, Socket, Time, Wakeup, ms};
 use crate::host::{Found, Host, Process};
 use crate::outbox::{self, Outbox};
 
@@ -56,7 +56,7 @@ enum Dial {
 
 impl SourceHost {
     pub fn new(env: &mut Environment) -> Self {
-        let (pages, step) = (env.scenario.pages, Step::Source(SourceStep::Precopy));
+        let (pages, step) = (env.scenario.pages, Step::Source(env.scenario.carrier.first_record()));
         let mut this = Self {
             host: Host::new(Side::Source, step, Process::Running, env.scenario.first_ram()),
             dirty: Some(PageSet::empty(pages)),
@@ -90,7 +90,10 @@ impl SourceHost {
 
     fn start(&mut self, env: &mut Environment, machine: Source, outbox: Option<Outbox>) {
         // The throttle dies with its agent.
-        let has_throttle = self.host.agent_number == 0;
+        let has_pages = env.scenario.carrier == Carrier::Engine;
+        let has_throttle = self.host.agent_number == 0 && has_pages;
+        let machine = machine.carried_by(env.scenario.carrier, env.instant());
+        let outbox = outbox.filter(|_| has_pages);
         self.agent = Some(Agent {
             machine,
             outbox,
@@ -147,6 +150,11 @@ impl SourceHost {
                 agent.outbox.iter_mut().for_each(|outbox| outbox.start(env.scenario.rounds));
                 agent.machine.on_dequeued(now);
             }
+            Wakeup::Streamed(true) => agent.machine.on_streamed(Duration::ZERO, now),
+            Wakeup::Streamed(false) => {
+                agent.machine.handle(Input::Failed(Cause::Host("the stream broke".into())), now)
+            }
+            Wakeup::ForcePostcopy if env.scenario.carrier == Carrier::Qemu => {}
             Wakeup::Cancel => env.checker.on_cancel(agent.machine.cancel(now).is_ok()),
             Wakeup::ForcePostcopy => {
                 agent.is_postcopy_forced = true;
@@ -178,6 +186,7 @@ impl SourceHost {
             is_preempted: env.now < self.preempted_until && !agent.has_converged,
             min_rtt: 2 * env.scenario.latency,
             disk_wait: if awaits_disks { env.now - self.disks_hung.0 } else { Duration::ZERO },
+            stream_idle: Duration::ZERO,
             max_downtime_ms: None,
             stop_reason: None,
         };
@@ -246,6 +255,11 @@ impl SourceHost {
             (Action::StartPrecopy, _) => {
                 let queued = env.up_to(ms(50));
                 host.wake(env, queued, Wakeup::Dequeued);
+                if env.scenario.carrier == Carrier::Qemu {
+                    host.is_streaming = true;
+                    let length = env.up_to(env.scenario.frame_time * env.scenario.pages);
+                    env.after(queued + length, Event::StreamEnds);
+                }
             }
             (Action::FreezePages, outbox) => outbox.iter_mut().for_each(Outbox::freeze),
             (Action::PushMissing, outbox) => outbox.iter_mut().for_each(Outbox::push_missing),
@@ -259,7 +273,7 @@ impl SourceHost {
                 agent.dial(env, host, Lane::Control, Dial::Outcome(outcome))
             }
             (Action::Dial(id, lane), _) => agent.dial(env, host, lane, Dial::Member(id)),
-            (Action::Knock, None) => {}
+            (Action::Knock | Action::StartWorkers(_), None) => {}
             (Action::Knock, Some(_)) => agent.dial(env, host, Lane::Bulk(StreamId(0)), Dial::Knock),
             (Action::StartWorkers(finals), outbox) => {
                 let outbox = outbox.as_mut().expect("no session opens without an outbox");
@@ -369,7 +383,7 @@ impl Agent {
         };
         env.checker.source_heard_at = env.now;
         let event = self.machine.on_message(id, message, env.instant());
-        let outbox = self.outbox.as_mut().expect("no session opens without an outbox");
+        let Some(outbox) = &mut self.outbox else { return };
         match event.expect("the destination is honest") {
             Some(PageEvent::Ack { batch, .. }) => {
                 if let Some(socket) = self.large_batches.remove(&batch) {

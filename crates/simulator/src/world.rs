@@ -112,6 +112,7 @@ impl World {
                 self.host(side).carry_out(call);
                 self.on_event(Event::Agent(side, number, Wakeup::Done(call)));
             }
+            Event::StreamEnds => self.end_stream(),
             Event::Access => self.access(),
             Event::Fault(index) => self.strike(index),
             Event::Restart(side) if self.env.now == self.away_until[side as usize] => {
@@ -162,6 +163,20 @@ impl World {
             self.check_safety();
             self.strike_imminent();
         }
+    }
+
+    /// QEMU pauses the guest by itself, and only the agent that began the stream hears of that.
+    fn end_stream(&mut self) {
+        let (here, there) = (&mut self.source.host, &mut self.destination);
+        let has_arrived =
+            std::mem::take(&mut here.is_streaming) && here.is_alive() && there.host.is_alive();
+        if has_arrived {
+            here.process = Process::Paused;
+            there.host.ram.clone_from(&here.ram);
+            there.finals.insert(there.finals.bounds());
+        }
+        self.env.log(format_args!("QEMU's stream ends; the guest has arrived: {has_arrived}"));
+        self.on_event(Event::Agent(Side::Source, 0, Wakeup::Streamed(has_arrived)));
     }
 
     /// The guest reads a page and then writes it, wherever it runs.

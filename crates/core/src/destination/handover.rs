@@ -9,7 +9,7 @@ use decant_protocol::handover::source::Step as Peer;
 use decant_protocol::message::{Reason, ToSource};
 
 use super::action::Action;
-use crate::{Cause, LocalState, TooLate};
+use crate::{Carrier, Cause, LocalState, TooLate};
 
 /// What can happen to a destination's handover.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -129,6 +129,12 @@ impl Handover {
         }
         this.advance();
         this
+    }
+
+    /// The same attempt, before any event, with this carrier. A VMM that has loaded QEMU's own stream
+    /// has every page.
+    pub fn carried_by(self, carrier: Carrier) -> Self {
+        Self { pages: if carrier == Carrier::Qemu { Pages::Revealed } else { self.pages }, ..self }
     }
 
     /// Takes an event.

@@ -17,7 +17,7 @@ use super::handover::{Handover, Input, Output};
 use super::session::Session;
 use crate::status::final_phase;
 use crate::timeout::{self, IdleTimer};
-use crate::{Cause, Stall, Status, TooLate, recovery};
+use crate::{Carrier, Cause, Stall, Status, TooLate, recovery};
 
 /// How long the source has to hear the outcome and hang up.
 const LINGER: Duration = timeout::BEFORE_COMMIT;
@@ -33,6 +33,7 @@ const QUICK_RESTART: Duration = Duration::from_secs(2);
 /// See the [module](super).
 pub struct Destination {
     parameters: Parameters,
+    carrier: Carrier,
     handover: Handover,
     /// Whether this agent has a place for the guest's pages. An attempt that ends at once has none.
     takes_pages: bool,
@@ -69,6 +70,7 @@ impl Destination {
     pub fn new(parameters: Parameters, now: Instant) -> Self {
         Self {
             parameters,
+            carrier: Carrier::Engine,
             handover: Handover::default(),
             takes_pages: true,
             session: None,
@@ -107,6 +109,11 @@ impl Destination {
             handover,
             ..Self::new(parameters, now)
         }
+    }
+
+    /// The same attempt, before any event, with this carrier.
+    pub fn carried_by(self, carrier: Carrier) -> Self {
+        Self { carrier, handover: self.handover.carried_by(carrier), ..self }
     }
 
     /// Gives a recovered attempt what the last agent had as [`silence`](Self::silence), and when.
@@ -415,7 +422,8 @@ impl Destination {
             is_committed: handover.is_committed(),
             stall,
             downtime: None,
-            postcopy: postcopy.filter(|_| phase == Phase::Completed),
+            postcopy: postcopy
+                .filter(|_| phase == Phase::Completed && self.carrier == Carrier::Engine),
         }
     }
 

@@ -11,7 +11,7 @@ use decant_protocol::message::{MAX_STATE_BYTES, Reason, ToDestination};
 use decant_sabotage::Sabotage;
 
 use super::action::Action;
-use crate::{Cause, LocalState, TooLate};
+use crate::{Carrier, Cause, LocalState, TooLate};
 
 /// What can happen to a source's handover.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -95,6 +95,7 @@ enum Ending {
 /// The source's handover. It knows neither time nor sockets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Handover {
+    carrier: Carrier,
     step: Step,
     vmm: Vmm,
     /// A pause or a resume that waits for the VMM to finish an earlier call.
@@ -118,6 +119,7 @@ impl Handover {
     /// A new attempt, whose first step has been recorded.
     pub fn new(allows_postcopy: bool) -> Self {
         Self {
+            carrier: Carrier::Engine,
             step: Step::Precopy,
             vmm: Vmm::Running,
             order: None,
@@ -157,6 +159,14 @@ impl Handover {
     pub fn held() -> Self {
         let (step, vmm, ending) = (Step::InDoubt, Vmm::Done, Ending::Held);
         Self { step, vmm, ending, is_committed: true, ..Self::new(true) }
+    }
+
+    /// The same attempt, before any event, with this carrier.
+    pub fn carried_by(self, carrier: Carrier) -> Self {
+        let is_streamed = carrier == Carrier::Qemu;
+        // Any end of the attempt must then resume the guest, which also ends the stream.
+        let vmm = if is_streamed && self.vmm == Vmm::Running { Vmm::Paused } else { self.vmm };
+        Self { carrier, vmm, is_settled: is_streamed, ..self }
     }
 
     /// Takes an event.
@@ -238,7 +248,13 @@ impl Handover {
     /// Nobody has heard of the commit, so it is forgotten, with whatever has been decided since.
     fn on_commit_refused(&mut self, cause: Cause) {
         let (step, vmm, is_connected) = (Step::Pausing, Vmm::Paused, self.is_connected);
-        *self = Self { step, vmm, is_connected, ..Self::new(self.allows_postcopy) };
+        *self = Self {
+            carrier: self.carrier,
+            step,
+            vmm,
+            is_connected,
+            ..Self::new(self.allows_postcopy)
+        };
         self.fail(cause);
     }
 
@@ -297,7 +313,10 @@ impl Handover {
         if self.step.is_over() {
             self.act(Action::EndThrottle);
         }
-        self.act(Action::Record(self.step));
+        // To write the first record again could overwrite the guard's.
+        if (self.step, self.carrier.first_record()) != (Step::Pausing, Step::Pausing) {
+            self.act(Action::Record(self.step));
+        }
         // No page that a resumed guest writes may reach the destination as final.
         if self.order.is_some_and(|order| order != Order::Pause) || self.step == Step::Lost {
             self.act(Action::ClosePages);
@@ -450,6 +469,10 @@ impl Handover {
         }
     }
 
+    pub(super) fn carrier(&self) -> Carrier {
+        self.carrier
+    }
+
     pub(super) fn has_output(&self) -> bool {
         !self.outputs.is_empty()
     }
@@ -483,6 +506,9 @@ impl Handover {
 
     /// Whether the guest is paused, and its commit waits for the last page.
     pub(super) fn needs_all_pages(&self) -> bool {
-        self.step == Step::Pausing && self.vmm == Vmm::Paused && !self.allows_postcopy
+        self.step == Step::Pausing
+            && self.vmm == Vmm::Paused
+            && !self.allows_postcopy
+            && self.carrier == Carrier::Engine
     }
 }

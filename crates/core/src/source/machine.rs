@@ -17,7 +17,7 @@ use super::pool::{Guest, Pool};
 use super::sessions::{self, Restart, Sessions};
 use crate::status::final_phase;
 use crate::timeout::{self, IdleTimer, MAX_TICK_GAP, STALL, TICK};
-use crate::{Cause, Stall, Status, TooLate, recovery};
+use crate::{Carrier, Cause, Stall, Status, TooLate, recovery};
 
 /// The idle timeout of a guest that is paused and not committed, unless its downtime goal is longer.
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +35,9 @@ const KNOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The migration fails when QEMU's own stream has sent nothing for this long.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The throttle is lifted when the migration has been unable to send for this long, plus two RTTs.
 const LIFT_THROTTLE_AFTER: Duration = Duration::from_millis(100);
@@ -57,6 +60,8 @@ pub struct Readings {
     pub min_rtt: Duration,
     /// How long the drain of the guest's disks that is under way has taken.
     pub disk_wait: Duration,
+    /// For how long QEMU's own stream has sent nothing.
+    pub stream_idle: Duration,
     /// The downtime goal, if it may have changed since the migration began.
     pub max_downtime_ms: Option<u64>,
     /// Why the VMM has stopped by itself, if it has.
@@ -135,6 +140,10 @@ pub struct Source {
     stall: Option<Stall>,
     /// When the VMM was asked to pause the guest. The downtime is measured from here.
     paused_at: Option<Instant>,
+    /// The downtime before that, if QEMU's own stream had paused the guest.
+    paused_earlier: Duration,
+    /// The part of [`Readings::stream_idle`] for which this host was awake.
+    stream_idle: Duration,
     /// When the VMM gave the device state.
     saved_at: Option<Instant>,
     sent_state: Option<SentState>,
@@ -195,6 +204,8 @@ impl Source {
             connection_error: None,
             stall: None,
             paused_at: None,
+            paused_earlier: Duration::ZERO,
+            stream_idle: Duration::ZERO,
             saved_at: None,
             sent_state: None,
             is_interrupted: false,
@@ -205,6 +216,14 @@ impl Source {
             is_pushing: false,
             is_urgent: false,
         }
+    }
+
+    /// The same attempt, before any event, with this carrier.
+    pub fn carried_by(mut self, carrier: Carrier, now: Instant) -> Self {
+        if carrier == Carrier::Qemu {
+            self.sessions = Sessions::new(0, self.pages, now);
+        }
+        Self { handover: self.handover.carried_by(carrier), ..self }
     }
 
     /// Takes an event for the handover: an operator's request, a failure, or an answer of the VMM.
@@ -264,6 +283,16 @@ impl Source {
     pub fn on_converged(&mut self, now: Instant) {
         self.precopy = Precopy::Converged;
         self.advance(now);
+    }
+
+    /// QEMU's own stream has sent every page, and has had the guest paused for so long.
+    pub fn on_streamed(&mut self, paused_for: Duration, now: Instant) {
+        if self.handover.step() == Step::Precopy {
+            // The stream may have kept pings from getting through, and no longer does.
+            self.idle.restart();
+            (self.paused_at, self.paused_earlier) = (Some(now), paused_for);
+            self.handle(Input::Switchover, now);
+        }
     }
 
     /// Takes the result of [`Action::OpenSession`]. If the connection is wanted, gives its id: it is the
@@ -357,6 +386,9 @@ impl Source {
             ToSource::PongWith(advice) => return Ok(self.on_pong(id, advice, now)),
             ToSource::Step(peer, reason) => self.handle(Input::Heard(peer, reason), now),
             ToSource::StreamLost(stream) => pool.close(stream, now),
+            ToSource::Invitation { .. } => {
+                return Err(Malformed::Invalid("it invites a stream out of turn"));
+            }
             ToSource::UrgentStalled => pool.on_urgent_stalled(),
             ToSource::Finals(words) => self.sessions.on_finals(
                 PageSet::from_words(self.pages, words)
@@ -438,6 +470,11 @@ impl Source {
         self.disk_wait = readings.disk_wait.min(self.disk_wait + gap.min(MAX_TICK_GAP));
         let disk_wait = if is_precopy { self.disk_wait } else { Duration::ZERO };
         self.stall = self.find_stall(disk_wait, readings.stop_reason.is_some(), now);
+        self.stream_idle = readings.stream_idle.min(self.stream_idle + gap.min(MAX_TICK_GAP));
+        if is_precopy && self.stream_idle > STREAM_TIMEOUT {
+            self.handle(Input::Failed(Cause::StreamStalled(self.stream_idle)), now);
+        }
+        self.stall = self.stall.or(Stall::after(self.stream_idle, None));
         self.lift_throttle_if_blocked(readings, self.idle.idle().max(disk_wait), gap);
 
         if disk_wait > DISK_TIMEOUT {
@@ -540,6 +577,7 @@ impl Source {
             self.actions.push_back(Action::PushMissing);
         }
         let is_urgent = match step {
+            _ if self.handover.carrier() == Carrier::Qemu => false,
             Step::Committed => true,
             _ => self.handover.is_serving_held() && self.handover.is_connected(),
         };
@@ -630,9 +668,9 @@ impl Source {
             failure,
             is_committed: handover.is_committed(),
             stall: self.stall.filter(|_| !handover.is_concluded()),
-            downtime: since(self.paused_at, self.resumed_at),
+            downtime: since(self.paused_at, self.resumed_at).map(|it| it + self.paused_earlier),
             postcopy: since(self.paused_at.and(self.resumed_at), self.ended_at)
-                .filter(|_| phase == Phase::Completed),
+                .filter(|_| phase == Phase::Completed && handover.carrier() == Carrier::Engine),
         }
     }
 

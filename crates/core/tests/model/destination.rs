@@ -73,7 +73,10 @@ impl Destination {
             finals: PageSet::empty(pages),
             has_run: false,
             waiting: None,
-            agent: Agent::Busy(Runner::new(Handover::default(), claims)),
+            agent: Agent::Busy(Runner::new(
+                Handover::default().carried_by(scenario.carrier),
+                claims,
+            )),
         }
     }
 
@@ -330,7 +333,10 @@ impl World {
             _ if takes_pages && !this.is_whole() => Some(Rare::DestinationRestartedInPostcopy),
             _ => None,
         };
-        this.agent = Agent::Busy(Runner::new(Handover::recover(step, has_vmm, failure), claims));
+        this.agent = Agent::Busy(Runner::new(
+            Handover::recover(step, has_vmm, failure).carried_by(scenario.carrier),
+            claims,
+        ));
         if takes_pages {
             this.report_if_whole();
         }

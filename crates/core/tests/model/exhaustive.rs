@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use decant_core::Carrier;
 use decant_protocol::handshake::ZeroPages;
 use stateright::Checker;
 
@@ -47,6 +48,11 @@ fn no_postcopy() -> Scenario {
     Scenario { postcopy: false, ..handover() }
 }
 
+/// QEMU's own stream carries the guest, and any three things fail.
+fn stream() -> Scenario {
+    Scenario { carrier: Carrier::Qemu, faults: 3, ..no_postcopy() }
+}
+
 fn mismatch() -> Scenario {
     Scenario { zero_pages: ZeroPages::Literal, ..handover() }
 }
@@ -69,7 +75,8 @@ fn delta_handover() -> Scenario {
 #[test]
 fn the_promises_hold_in_every_state_and_every_rare_branch_is_taken() {
     let mut unreached: BTreeSet<_> = RARE.iter().map(|&(name, _)| name).collect();
-    let whole = [mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults];
+    let whole =
+        [stream, mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults];
     let deltas = [delta_rounds, delta_stragglers, delta_handover];
     for scenario in whole.into_iter().chain([hole, hole_beside_data]).chain(deltas) {
         let promises = PROMISES.map(|(name, _)| name);
@@ -110,6 +117,10 @@ fn each_promise_is_broken_by_some_deliberate_bug() {
         (Bug::GuardIgnoresMarker, handover(), ONE_COPY),
         (Bug::CommitIgnoresMarker, handover(), ONE_COPY),
         (Bug::GuardOutlivesAttempt, handover(), NO_LATE_RESUME),
+        (Bug::StreamOutlivesResume, stream(), SOURCE_RUNS_ON),
+        (Bug::StreamRecordedAsPrecopy, stream(), GUARD_MAY_STEP_IN),
+        (Bug::CommitIgnoresMarker, stream(), ONE_COPY),
+        (Bug::NoGuard, stream(), NEEDS_NO_AGENT),
         (Bug::CompletedBeforeWhole, rounds(), SOURCE_MAY_GO),
         (Bug::RestartRenounces, handover(), NEVER_RAN),
         (Bug::ProofForged, handover(), NEVER_RAN),

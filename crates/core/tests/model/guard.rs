@@ -27,7 +27,7 @@ impl World {
     pub fn guard_works(&mut self, scenario: &Scenario) {
         let is_dead = self.source.agent.is_dead();
         if self.source.guard == Guard::Resuming {
-            self.resume_source();
+            self.resume_source(scenario);
             self.rare = is_dead.then_some(Rare::ResumedWithoutAgent);
         } else if self.guard_may_resume(scenario, Absence::Dead) {
             return self.guard_steps_in();

@@ -3,7 +3,8 @@
 //!
 //! [`source`] and [`destination`] stand for the engine's runners: they carry out a handover's outputs,
 //! one indivisible action at a time, and decide nothing. [`outbox`] and [`dirty_log`] stand for the page
-//! path. Between any two actions the guest may write and one of the [`faults`] may strike; after each,
+//! path, and [`stream`] for QEMU's own in their place.
+//! Between any two actions the guest may write and one of the [`faults`] may strike; after each,
 //! the [`promises`] are checked.
 //! [`exhaustive`] visits every state of small worlds, and [`simulation`] walks through large ones.
 
@@ -20,5 +21,6 @@ mod scenario;
 mod search;
 mod simulation;
 mod source;
+mod stream;
 mod wire;
 mod world;

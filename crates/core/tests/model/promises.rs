@@ -1,6 +1,7 @@
 //! What must hold in every state, and what must happen in some.
 
 use decant_core::recovery::Step::{Destination, Source};
+use decant_core::recovery::{self, Absence};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::ZeroPages;
 
@@ -15,6 +16,8 @@ pub const NO_STALE_PAGE: &str = "2: the guest can see no stale page";
 pub const SOURCE_RUNS_ON: &str = "3: without a commit the guest runs on at the source";
 pub const NEEDS_NO_AGENT: &str =
     "3: without a commit the guest runs again though its agent stays down";
+pub const GUARD_MAY_STEP_IN: &str =
+    "3: the guard may resume any guest that is paused and not committed";
 pub const NO_LATE_RESUME: &str = "no guard is left to resume the guest in a later attempt";
 pub const FAILURE_STOPS: &str = "4: a failed postcopy stops the guest, and is reported";
 pub const MISMATCH_REFUSED: &str = "5: no page moves between mismatched hosts";
@@ -39,7 +42,7 @@ pub enum Excuse {
 
 type Check = fn(&Scenario, &World) -> bool;
 
-pub const PROMISES: [(&str, Check); 15] = [
+pub const PROMISES: [(&str, Check); 16] = [
     (EVERY_PAGE_RIGHT, |_, world| {
         !world.destination.host.says(Destination(destination::Step::Completed))
             || world.destination.host.ram == world.truth
@@ -67,6 +70,11 @@ pub const PROMISES: [(&str, Check); 15] = [
         let is_left_paused = here.agent.is_dead() && here.host.guest == Process::Paused;
         // A later agent resumes the guest as it starts, and has no guard of its own.
         world.committed || world.restarted_early || !is_left_paused || world.guard_has_work()
+    }),
+    (GUARD_MAY_STEP_IN, |_, world| {
+        let here = &world.source.host;
+        let may_resume = |marked| recovery::guard_may_resume(marked, Absence::Silent);
+        world.committed || here.guest != Process::Paused || here.marker().is_some_and(may_resume)
     }),
     (NO_LATE_RESUME, |_, world| {
         !(world.source.agent.is_idle() && world.source.guard == Guard::Resuming)
@@ -145,6 +153,8 @@ rare![
     SourceSalvaged,
     DestinationSalvaged,
     PausedAfterTheEnd,
+    StreamEndedWithoutAgent,
+    StreamEndedAfterTheEnd,
     ResumedWithoutAgent,
     CommitRefused,
     CancelLostToCommit,

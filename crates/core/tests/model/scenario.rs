@@ -1,10 +1,12 @@
 //! The size of a world, and what may go wrong in it.
 
+use decant_core::Carrier;
 use decant_protocol::Page;
 use decant_protocol::handshake::ZeroPages;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    pub carrier: Carrier,
     /// The guest's memory at the start, a byte for each page. Zero is a hole.
     pub ram: Vec<u8>,
     /// The pages that the guest uses.
@@ -56,12 +58,15 @@ pub enum Bug {
     GuardIgnoresMarker,
     CommitIgnoresMarker,
     GuardOutlivesAttempt,
+    StreamOutlivesResume,
+    StreamRecordedAsPrecopy,
 }
 
 impl Scenario {
     /// One page, written once, and no faults.
     pub fn smallest() -> Self {
         Self {
+            carrier: Carrier::Engine,
             ram: vec![1],
             hot: vec![0],
             stride: 1,

@@ -51,6 +51,7 @@ impl Run {
         let mut rng = Rng::seed_from_u64(seed);
         let (pages, holes) = (rng.random_range(2..1500), rng.random_range(0.0..0.5));
         let mut scenario = Scenario {
+            carrier: decant_core::Carrier::Engine,
             ram: (0..pages).map(|_| u8::from(!rng.random_bool(holes))).collect(),
             hot: (0..rng.random_range(1..24)).map(|_| rng.random_range(0..pages)).collect(),
             stride: rng.random_range(pages / 30 + 1..=pages / 2),
@@ -112,7 +113,11 @@ impl Run {
             world.source.step() == Some(Step::Committed) && !world.destination.has_run;
         let weight = |action: &Action| match action {
             Action::Source(Work::Give(Input::Switchover)) => source / 200.0,
-            Action::Source(_) | Action::Outbox(_) | Action::Guard | Action::Release => source,
+            Action::Source(_)
+            | Action::Outbox(_)
+            | Action::Guard
+            | Action::Stream
+            | Action::Release => source,
             Action::Destination(_) => destination,
             Action::Deliver(_) => network / 10.0,
             Action::Guest(_) => guest / hot.len() as f64,

@@ -2,7 +2,7 @@
 
 use decant_core::recovery::{self, Step as Recorded};
 use decant_core::source::{Action, Handover, Input, Output};
-use decant_core::{Cause, LocalState};
+use decant_core::{Carrier, Cause, LocalState};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::{Format, Refusal, ZeroPages};
@@ -15,6 +15,7 @@ use crate::host::{Agent, Host, Process};
 use crate::outbox::{Outbox, holes};
 use crate::promises::{Excuse, Rare};
 use crate::scenario::{Bug, Scenario};
+use crate::stream::Stream;
 use crate::wire::{Packet, Session};
 use crate::world::World;
 
@@ -29,6 +30,7 @@ pub struct Source {
     pub dirty_log: DirtyLog,
     pub agent: Agent<Runner>,
     pub guard: Guard,
+    pub stream: Stream,
     /// Whether the agent's inventory says that a held copy has been resumed.
     is_released: bool,
 }
@@ -64,12 +66,15 @@ pub enum Work {
 impl Source {
     pub fn new(scenario: &Scenario) -> Self {
         let mut host = Host::new(Process::Running, scenario.ram.clone());
-        host.write(Recorded::Source(Step::Precopy));
+        let first = scenario.carrier.first_record();
+        let first = if scenario.has(Bug::StreamRecordedAsPrecopy) { Step::Precopy } else { first };
+        host.write(Recorded::Source(first));
         let handover = Handover::new(scenario.postcopy || scenario.has(Bug::CommitBeforeSettled));
         Self {
             host,
             dirty_log: DirtyLog::new(holes(&scenario.ram)),
-            agent: Agent::Busy(Runner::new(handover, Some(Outbox::new(scenario)))),
+            agent: Agent::Busy(Runner::new(scenario, handover, Some(Outbox::new(scenario)))),
+            stream: Stream::of(scenario),
             guard: if scenario.has(Bug::NoGuard) { Guard::Gone } else { Guard::Watching },
             is_released: false,
         }
@@ -116,7 +121,9 @@ impl Source {
 }
 
 impl Runner {
-    fn new(handover: Handover, outbox: Option<Outbox>) -> Self {
+    fn new(scenario: &Scenario, handover: Handover, outbox: Option<Outbox>) -> Self {
+        let handover = handover.carried_by(scenario.carrier);
+        let outbox = outbox.filter(|_| scenario.carrier == Carrier::Engine);
         Self { handover, output: None, calls: Vec::new(), reports: Vec::new(), outbox }
     }
 
@@ -158,8 +165,14 @@ impl World {
         }
         let inputs = [
             // An operator can force the switchover at any moment, so the policy needs no model.
-            (step == Step::Precopy && session != Session::Down).then_some(Input::Switchover),
+            (step == Step::Precopy
+                && session != Session::Down
+                && self.source.stream == Stream::None)
+                .then_some(Input::Switchover),
             (!host.is_alive()).then_some(Input::Failed(Cause::GuestExited)),
+            // The guard has ended the stream, so no refused commit will show that it has stepped in.
+            (step == Step::Precopy && host.marker() == Some(Recorded::Source(Step::Stayed)))
+                .then_some(Input::Failed(SOME_CAUSE)),
             // The idle timeout is a fault instead, so that it cannot hide a hang.
             Some(Input::DowntimeGoalPassed).filter(|_| step != Step::Precopy),
             Some(Input::ResumeOverdue).filter(|_| step.is_over()),
@@ -182,7 +195,7 @@ impl World {
             Work::Restart => self.restart_source(scenario),
             Work::RestartHeld => {
                 let outbox = Outbox::resumed(&PageSet::empty(scenario.pages()), &source.host.ram);
-                source.agent = Agent::Busy(Runner::new(Handover::held(), Some(outbox)));
+                source.agent = Agent::Busy(Runner::new(scenario, Handover::held(), Some(outbox)));
             }
             Work::CarryOut(output) => {
                 source.runner().output = None;
@@ -190,10 +203,14 @@ impl World {
             }
             Work::Vmm(call) => {
                 source.runner().calls.retain(|it| *it != call);
-                let answer = self.source_vmm_does(call);
+                let answer = self.source_vmm_does(scenario, call);
                 self.source.runner().reports.extend(answer);
             }
             Work::Report(input) => {
+                // QEMU's stream does not wait for a session, and a paused guest does not either.
+                if input == Input::Switchover && self.wire.session == Session::Down {
+                    self.excuse = Excuse::Failure;
+                }
                 source.runner().reports.retain(|it| *it != input);
                 source.handle(input);
             }
@@ -227,17 +244,20 @@ impl World {
     }
 
     /// The controller resumes a held copy.
-    pub fn release(&mut self) {
+    pub fn release(&mut self, scenario: &Scenario) {
         if let Some(runner) = self.source.agent.runner_mut() {
             runner.outbox = None;
             runner.report(Input::Released);
         }
         self.source.is_released = true;
-        self.resume_source();
+        self.resume_source(scenario);
         self.rare = Some(Rare::HeldCopyReleased);
     }
 
-    pub fn resume_source(&mut self) {
+    pub fn resume_source(&mut self, scenario: &Scenario) {
+        if !scenario.has(Bug::StreamOutlivesResume) {
+            self.source.stream.abort();
+        }
         self.resumed |= self.source.host.is_alive();
         self.source.host.set(Process::Running);
     }
@@ -288,7 +308,7 @@ impl World {
         }
     }
 
-    fn source_vmm_does(&mut self, call: Action) -> Option<Input> {
+    fn source_vmm_does(&mut self, scenario: &Scenario, call: Action) -> Option<Input> {
         let result = if self.source.host.is_alive() { Ok(()) } else { Err(Cause::GuestExited) };
         match call {
             Action::PauseGuest => {
@@ -298,7 +318,7 @@ impl World {
                 Some(Input::Paused(result.map(|()| Vec::new())))
             }
             Action::ResumeGuest => {
-                self.resume_source();
+                self.resume_source(scenario);
                 Some(Input::Resumed(result))
             }
             Action::RestoreGuest => {
@@ -317,7 +337,7 @@ impl World {
         let host = &self.source.host;
         let found =
             if scenario.has(Bug::MarkerIgnored) { host.record() } else { host.latest_step() };
-        let Some(Recorded::Source(step)) = found else { return self.salvage_source() };
+        let Some(Recorded::Source(step)) = found else { return self.salvage_source(scenario) };
         let has_guest = host.is_alive() && !scenario.has(Bug::RestartDoesNotResume);
         let outbox = (has_guest && matches!(step, Step::Committed | Step::InDoubt))
             .then(|| Outbox::resumed(&PageSet::empty(scenario.pages()), &host.ram));
@@ -327,14 +347,15 @@ impl World {
             (Step::Committed, Process::Paused) => Some(Rare::SourceRestartedCommitted),
             _ => None,
         };
-        self.source.agent = Agent::Busy(Runner::new(Handover::recover(step, has_guest), outbox));
+        self.source.agent =
+            Agent::Busy(Runner::new(scenario, Handover::recover(step, has_guest), outbox));
     }
 
-    fn salvage_source(&mut self) {
+    fn salvage_source(&mut self, scenario: &Scenario) {
         self.source.agent = Agent::Idle;
         self.rare = self.source.host.is_alive().then_some(Rare::SourceSalvaged);
         match recovery::without_record(self.source.host.marker()) {
-            LocalState::Running => self.resume_source(),
+            LocalState::Running => self.resume_source(scenario),
             LocalState::Held => {}
             _ => self.source.host.set(Process::Killed),
         }

@@ -10,6 +10,7 @@ use crate::outbox;
 use crate::promises::{Excuse, Rare};
 use crate::scenario::Scenario;
 use crate::source::{self, Source};
+use crate::stream::Stream;
 use crate::wire::{Packet, Session, Wire};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +43,8 @@ pub enum Action {
     Source(source::Work),
     Outbox(outbox::Work),
     Guard,
+    /// QEMU's own stream takes its next step.
+    Stream,
     Destination(destination::Work),
     Deliver(Packet),
     Guest(Access),
@@ -84,6 +87,7 @@ impl World {
         (self.source_work().into_iter().map(Action::Source))
             .chain(self.outbox_work(scenario).map(Action::Outbox))
             .chain(self.guard_has_work().then_some(Action::Guard))
+            .chain(self.stream_has_work().then_some(Action::Stream))
             .chain(self.destination_work().into_iter().map(Action::Destination))
             .chain(deliverable.cloned().map(Action::Deliver))
             .collect()
@@ -116,6 +120,7 @@ impl World {
             Action::Source(work) => self.source_does(scenario, work),
             Action::Outbox(work) => self.outbox_does(scenario, work),
             Action::Guard => self.guard_works(scenario),
+            Action::Stream => self.stream_works(),
             Action::Destination(work) => self.destination_does(scenario, work),
             Action::Deliver(packet) => {
                 self.wire.remove(&packet);
@@ -125,7 +130,7 @@ impl World {
                 self.accesses_left -= 1;
                 self.access(access);
             }
-            Action::Release => self.release(),
+            Action::Release => self.release(scenario),
             Action::Fault(fault) => {
                 self.faults_left -= 1;
                 self.suffer(scenario, fault);
@@ -156,6 +161,7 @@ impl World {
         let loads = there.is_loading() && there.waiting.is_none();
         let agent = &self.source.agent;
         let is_closed = agent.is_idle() || agent.runner().is_some_and(|it| it.outbox.is_none());
+        let is_closed = is_closed && self.source.stream != Stream::Running;
         let newer = Access::Write(page, self.truth[page as usize].wrapping_add(1));
         match self.source.host.guest {
             // Nothing is copied any more, so a write would tell nothing.

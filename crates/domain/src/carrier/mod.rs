@@ -4,6 +4,6 @@ pub(crate) mod device_stream;
 pub(crate) mod layout;
 pub(crate) mod nesting;
 pub(crate) mod protection;
-#[allow(dead_code, reason = "the ends of a move are about to use it")]
+#[allow(dead_code, reason = "the destination is about to use the rest")]
 pub(crate) mod qemu;
 pub(crate) mod saver;

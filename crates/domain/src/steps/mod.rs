@@ -16,6 +16,8 @@ pub enum Step {
     RemoveAutostart,
     RaiseBar,
     Suspend,
+    /// Ends QEMU's own stream, if one may still be running.
+    AbortStream,
     LowerBar,
     /// Ends the job too.
     Resume,
@@ -26,9 +28,16 @@ pub enum Step {
 pub const STOP: [Step; 4] =
     [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
 
-/// Undoes any part of [`STOP`], or of itself.
-pub const RUN_AGAIN: [Step; 5] = [
+/// Comes before QEMU's own stream, which pauses the guest whenever it sees fit.
+pub const SEND: [Step; 2] = [Step::Record(Pause::Asked), Step::RaiseBar];
+
+/// Takes the place of [`STOP`] after that stream. A source that loses power before it keeps autostart.
+pub const SENT: [Step; 1] = [Step::RemoveAutostart];
+
+/// Undoes any part of those, or of itself.
+pub const RUN_AGAIN: [Step; 6] = [
     Step::Record(Pause::Asked),
+    Step::AbortStream,
     Step::LowerBar,
     Step::Resume,
     Step::RestoreAutostart,

@@ -1,21 +1,33 @@
 //! Every state that a source's steps reach under the real handover, while its agent and libvirtd die
-//! at any point, and anyone tries to resume the guest whenever no job forbids it.
+//! at any point, and anyone tries to resume the guest whenever no job forbids it. QEMU's own stream goes
+//! on without its caller.
 
 use std::collections::HashSet;
 
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step as Handover};
 
-use super::{Pause, RUN_AGAIN, STOP, Step};
+use super::{Pause, RUN_AGAIN, SEND, SENT, STOP, Step};
 
 #[derive(Clone, Copy)]
 struct Plan<'a> {
+    /// What comes before QEMU's own stream, if that is the carrier.
+    send: Option<&'a [Step]>,
     stop: &'a [Step],
     run_again: &'a [Step],
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stream {
+    Unstarted,
+    Running,
+    /// Or the engine is the carrier.
+    Over,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Source {
+    stream: Stream,
     handover: Handover,
     record: Pause,
     /// How many of the bar's two nodes QEMU has.
@@ -49,6 +61,7 @@ impl Source {
             Step::RaiseBar => next.nodes = (self.nodes + 1).min(2),
             Step::LowerBar => next.nodes = self.nodes.saturating_sub(1),
             Step::Suspend => next.is_running = false,
+            Step::AbortStream => next.stream = Stream::Over,
             Step::Resume => next = Self { has_job: false, ..self.cont() },
         }
         if next.nodes != 1 || !matches!(step, Step::RaiseBar | Step::LowerBar) {
@@ -65,15 +78,23 @@ impl Source {
         let without_job = Self { has_job: false, ..self.clone() };
         let mut all = vec![without_job.on(Event::Restarted { guest: true }, plan)];
         all.extend((!self.has_job).then(|| self.cont()));
+        if self.stream == Stream::Running {
+            all.push(Self { stream: Stream::Over, is_running: false, ..self.clone() });
+        }
         if self.to_do.is_empty() {
-            let events = [Event::Switchover, Event::Ready, Event::Abort, Event::TimedOut];
-            let events = events.into_iter().chain([Event::Heard(Peer::Renounced)]);
+            if (self.handover, self.stream) == (Handover::Precopy, Stream::Unstarted) {
+                all.push(Self { stream: Stream::Running, ..self.clone() });
+            }
+            let events =
+                [Event::Ready, Event::Abort, Event::TimedOut, Event::Heard(Peer::Renounced)];
+            let switchover = (self.stream == Stream::Over).then_some(Event::Switchover);
+            let events = events.into_iter().chain(switchover);
             all.extend(events.map(|event| self.on(event, plan)));
             all.push(without_job);
         } else {
             all.push(self.advance());
             // libvirtd dies. That fails a pause, and a resume is tried again from its start.
-            let is_pausing = self.handover == Handover::Pausing;
+            let is_pausing = !self.handover.is_over();
             let event = if is_pausing { Event::Abort } else { Event::Restarted { guest: true } };
             all.push(without_job.on(event, plan));
         }
@@ -97,13 +118,14 @@ impl Source {
 
 fn check(plan: Plan<'_>) -> HashSet<&'static str> {
     let mut open = vec![Source {
+        stream: if plan.send.is_some() { Stream::Unstarted } else { Stream::Over },
         handover: Handover::Precopy,
         record: Pause::None,
         nodes: 0,
         is_running: true,
         autostarts: true,
         has_job: true,
-        to_do: Vec::new(),
+        to_do: plan.send.unwrap_or_default().to_vec(),
     }];
     let mut seen = HashSet::new();
     while let Some(source) = open.pop() {
@@ -116,13 +138,29 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
 
 #[test]
 fn no_death_lets_a_second_copy_run_or_leaves_the_guest_paused() {
-    assert_eq!(check(Plan { stop: &STOP, run_again: &RUN_AGAIN }), HashSet::new());
+    for (send, stop) in [(None, &STOP[..]), (Some(&SEND[..]), &SENT)] {
+        assert_eq!(check(Plan { send, stop, run_again: &RUN_AGAIN }), HashSet::new());
+    }
+}
+
+#[test]
+fn the_model_catches_a_stream_that_is_unrecorded_unbarred_or_left_running() {
+    let ([record, bar], [asked, _, lower, resume, restore, done]) = (SEND, RUN_AGAIN);
+    let faulty: [(&[Step], &[Step], _); 3] = [
+        (&[bar], &RUN_AGAIN, "the guest is left paused"),
+        (&[record], &RUN_AGAIN, "a second copy runs"),
+        (&SEND, &[asked, lower, resume, restore, done], "the guest is left paused"),
+    ];
+    for (send, run_again, promise) in faulty {
+        let broken = check(Plan { send: Some(send), stop: &SENT, run_again });
+        assert!(broken.contains(promise), "{send:?} {run_again:?}");
+    }
 }
 
 #[test]
 fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
     let [record, autostart, bar, suspend] = STOP;
-    let [asked, lower, resume, restore, done] = RUN_AGAIN;
+    let [asked, _, lower, resume, restore, done] = RUN_AGAIN;
     let faulty: [(&[Step], &[Step], _); 6] = [
         (&[record, autostart, suspend], &RUN_AGAIN, "a second copy runs"),
         (&[record, bar, suspend], &RUN_AGAIN, "a reboot would start a second copy"),
@@ -132,6 +170,9 @@ fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
         (&STOP, &[asked, lower, resume, done, restore], "autostart is lost"),
     ];
     for (stop, run_again, promise) in faulty {
-        assert!(check(Plan { stop, run_again }).contains(promise), "{stop:?} {run_again:?}");
+        assert!(
+            check(Plan { send: None, stop, run_again }).contains(promise),
+            "{stop:?} {run_again:?}"
+        );
     }
 }

@@ -1,14 +1,12 @@
 //! The thread that serves the guest's page faults from its userfaultfd, the background jobs, and the
 //! state that an incoming migration's threads share.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use decant_api::MigrationId;
 use decant_core::destination::{ConnectionId, Input};
 use decant_core::timeout::{self, TICK};
 use decant_protocol::compression::Decompressor;
@@ -45,9 +43,6 @@ enum Job {
 
 /// A queue of jobs, with both its ends.
 type Queue = (Sender<Job>, Receiver<Job>);
-
-/// The incoming migrations that still take connections.
-pub type Arrivals = Arc<Mutex<BTreeMap<MigrationId, Arc<Arrival>>>>;
 
 /// The fault and job threads, before they have work.
 pub struct Threads {

@@ -10,12 +10,15 @@ use decant_core::timeout;
 use decant_protocol::compression::Codec;
 use decant_protocol::delta::Hasher;
 use decant_protocol::frame::{Header, Kind, Malformed};
+use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{Hello, Lane, Refusal};
 use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::Pages;
 use decant_protocol::{BatchId, Round};
+use decant_vmm::Invitation;
 
 use super::arrival::Arrival;
+use super::listener::Expected;
 use super::machine::Machine;
 use super::stage;
 use crate::link::Link;
@@ -31,26 +34,28 @@ pub struct Incoming {
     machine: Arc<Machine>,
     /// Gone once the attempt is over. The connection stays to tell the outcome, without the guest's RAM.
     arrival: Weak<Arrival>,
+    invitation: Option<Invitation>,
     /// For deltas, if the source may send them.
     hasher: Option<Hasher>,
 }
 
 impl Incoming {
     pub fn join(
-        arrival: Arc<Arrival>,
+        Expected { this, machine, arrival, invitation }: Expected,
         link: &Link,
         hello: &Hello,
         sender: &Sender,
     ) -> Result<Self, Refusal> {
-        let id = arrival.machine.join(hello, sender);
-        arrival.machine.record_end_of_silence(&arrival.this);
+        let id = machine.join(hello, sender);
+        machine.record_end_of_silence(&this);
         Ok(Self {
             id: id?,
             lane: hello.lane,
-            this: arrival.this.clone(),
+            this,
             link: link.clone(),
-            machine: arrival.machine.clone(),
-            arrival: Arc::downgrade(&arrival),
+            machine,
+            arrival: arrival.as_ref().map(Arc::downgrade).unwrap_or_default(),
+            invitation,
             hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
         })
     }
@@ -78,6 +83,9 @@ impl Incoming {
         receiver.allow_messages_of(usize::MAX);
         let (greeting, needs_finals) = self.machine.with(|destination| destination.greeting());
         sender.tell(&greeting);
+        if let (ToSource::Step(Step::Receiving, _), Some(it)) = (&greeting, &self.invitation) {
+            sender.tell(&ToSource::Invitation { cookie: it.cookie.clone(), port: it.port });
+        }
         let arrival = self.arrival.upgrade().filter(|_| needs_finals);
         if let Some(finals) = arrival.map(|arrival| arrival.stage.memory().finals.words()) {
             sender.tell(&ToSource::Finals(finals));

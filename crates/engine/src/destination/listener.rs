@@ -1,5 +1,6 @@
 //! Accepts migration connections, authenticates them, and passes each to its migration.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -12,10 +13,12 @@ use decant_core::timeout::{self, TICK};
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::{ToDestination, ToSource};
 use decant_trust::{PendingHandshakes, Principal};
+use decant_vmm::Invitation;
 use parking_lot::Mutex;
 
-use super::arrival::Arrivals;
+use super::arrival::Arrival;
 use super::connection::Incoming;
+use super::machine::Machine;
 use crate::Move;
 use crate::host::Host;
 use crate::net::{self, Connection, Error};
@@ -26,6 +29,20 @@ const MAX_PENDING: usize = 512;
 /// Evicted connections whose threads have yet to end. A flood evicts faster than threads may get
 /// to run, so at this many the listener waits, and new connections stay in the kernel's queue.
 const MAX_EVICTED: usize = 64;
+
+/// The incoming migrations that still take connections.
+pub type Arrivals = Arc<Mutex<BTreeMap<MigrationId, Expected>>>;
+
+/// What a migration's connections deal with.
+#[derive(Clone)]
+pub struct Expected {
+    pub this: Move,
+    pub machine: Arc<Machine>,
+    /// What takes the pages, unless QEMU's own stream carries them.
+    pub arrival: Option<Arc<Arrival>>,
+    /// Where that stream is to go.
+    pub invitation: Option<Invitation>,
+}
 
 /// A connection's slot among the pending handshakes, which dropping this frees.
 struct Slot {

@@ -67,7 +67,7 @@ mod tests {
         // It is never opened, so no timeout runs.
         let engine = Engine::start(settings).unwrap();
         let this = engine.receive(attempt, puppet.guest()).unwrap();
-        let arrival = engine.arrivals.lock()[&this.id()].clone();
+        let arrival = engine.arrivals.lock()[&this.id()].arrival.clone().unwrap();
         let publisher = Arc::downgrade(&arrival);
         *puppet.on_load.lock() = Some(Box::new(move |_| {
             publisher.upgrade().unwrap().fail(decant_memory::Error::Exited);

@@ -28,11 +28,10 @@ use std::time::Instant;
 use decant_api::Milestone;
 use decant_api::agent::Attempt;
 use decant_core::destination::Destination;
-use decant_core::recovery;
+use decant_core::{Carrier, recovery};
 use decant_protocol::handover::destination::Step;
 
-pub use self::arrival::Arrivals;
-pub use self::listener::listen;
+pub use self::listener::{Arrivals, listen};
 use self::machine::Machine;
 use self::memory::GuestMemory;
 use self::runner::{Runner, Threads};
@@ -48,14 +47,21 @@ pub fn start(
     guest: Guest,
 ) -> Result<Move, Error> {
     let threads = Threads::reserve()?;
-    let stage = Stage::fresh(GuestMemory::create(&guest)?);
-    let machine = Arc::new(Machine::new(Destination::new(attempt.parameters, Instant::now())));
-    let record = Record::new(attempt, None, stage.all().bytes().len() as u64);
+    let destination = Destination::new(attempt.parameters, Instant::now());
+    let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
+    let (stage, record) = match guest.vmm.invitation() {
+        Some(_) => (None, Record::of_stream(attempt, None)),
+        None => {
+            let stage = Stage::fresh(GuestMemory::create(&guest)?);
+            let bytes = stage.all().bytes().len() as u64;
+            (Some(stage), Record::new(attempt, None, bytes))
+        }
+    };
     let record = Record { port: Some(host.port()), ..record };
     let step = recovery::Step::Destination(Step::Receiving);
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine))?;
     this.mark(Milestone::Started);
-    Runner::spawn(threads, host, arrivals, this.clone(), machine, Some(guest), Some(stage));
+    Runner::spawn(threads, host, arrivals, this.clone(), machine, Some(guest), stage);
     Ok(this)
 }
 
@@ -67,14 +73,16 @@ pub fn recover(
     step: Step,
     guest: Option<Guest>,
 ) -> Result<(), Error> {
-    let running = guest.as_ref().filter(|_| step == Step::Running);
+    let running =
+        guest.as_ref().filter(|_| step == Step::Running && this.carrier() == Carrier::Engine);
     let (stage, failure) = match running.map(GuestMemory::reopen).transpose() {
         Ok(memory) => (memory.map(Stage::recovered), None),
         Err(error) if error.is_shortage() => return Err(error),
         Err(error) => (None, Some(error.into())),
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
-    let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now);
+    let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now)
+        .carried_by(this.carrier());
     destination.resume_silence(this.silence());
     if destination.is_finished() {
         this.publish(&destination.status());

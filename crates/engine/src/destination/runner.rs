@@ -10,12 +10,13 @@ use decant_api::Phase;
 use decant_core::destination::{Action, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
-use decant_core::{Cause, Status};
+use decant_core::{Carrier, Cause, Status};
 use decant_protocol::handover::destination::Found;
 use decant_protocol::message::ToSource;
 use decant_threads::{NoThread, Queue, Reserved};
 
-use super::arrival::{self, Arrival, Arrivals};
+use super::arrival::{self, Arrival};
+use super::listener::{Arrivals, Expected};
 use super::load::Load;
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};
@@ -72,8 +73,12 @@ impl Runner {
             Arrival::start(reserved.arrival, this.clone(), machine.clone(), guest, stage)
         };
         let (arrival, threads) = stage.zip(guest.clone()).map(start).unzip();
-        if let Some(arrival) = &arrival {
-            arrivals.lock().insert(this.id(), arrival.clone());
+        if arrival.is_some() || this.carrier() == Carrier::Qemu {
+            let invitation = guest.as_ref().and_then(|guest| guest.vmm.invitation());
+            let (machine, arrival) = (machine.clone(), arrival.clone());
+            arrivals
+                .lock()
+                .insert(this.id(), Expected { this: this.clone(), machine, arrival, invitation });
         }
         let runner = Self {
             queue: reserved.queue,
@@ -135,8 +140,8 @@ impl Runner {
                 }))
             }),
             Action::LoadGuest(state) => {
-                self.arrival().on_paused();
-                let progress = self.arrival().load.clone();
+                self.arrival.iter().for_each(|arrival| arrival.on_paused());
+                let progress = self.arrival.as_ref().map(|it| it.load.clone()).unwrap_or_default();
                 *progress.lock() = Load::Pending;
                 let load = self.answering(move |guest| {
                     guest.vmm.load(&state)?;

@@ -6,19 +6,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use decant_core::timeout;
+use decant_core::{Carrier, timeout};
 use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handshake::{Hello, Lane};
 use decant_protocol::message::{self, Reason, ToDestination, ToSource};
+use decant_vmm::Invitation;
 
 use super::deltas::Encoder;
 use crate::host::Host;
 use crate::link::Flow;
 use crate::net::{self, Connection};
 use crate::{Error, Move};
+
+/// libvirt's cookie is a few hundred bytes, and a certificate's name or two.
+const MAX_INVITATION_BYTES: usize = 32 << 10;
 
 pub struct Dialer {
     pub this: Move,
@@ -39,6 +43,8 @@ pub struct Opening {
     pub is_rto_capped: bool,
     pub peer: Peer,
     pub reason: Option<Reason>,
+    /// From a destination that waits for QEMU's own stream.
+    pub invitation: Option<Invitation>,
     /// How long the handshake took.
     pub setup: Duration,
 }
@@ -79,6 +85,14 @@ impl Dialer {
         let ToSource::Step(peer, reason) = control.receiver.message()? else {
             return Err(unexpected().into());
         };
+        let mut invitation = None;
+        if self.this.carrier() == Carrier::Qemu && peer == Peer::Receiving {
+            control.receiver.allow_messages_of(MAX_INVITATION_BYTES);
+            let ToSource::Invitation { cookie, port } = control.receiver.message()? else {
+                return Err(unexpected().into());
+            };
+            invitation = Some(Invitation { cookie, port });
+        }
         control.receiver.allow_messages_of(message::max_finals_bytes(self.this.pages()));
         Ok(Opening {
             session,
@@ -87,6 +101,7 @@ impl Dialer {
             is_rto_capped,
             peer,
             reason,
+            invitation,
             setup: began.elapsed(),
         })
     }

@@ -27,6 +27,7 @@ mod runner;
 mod sampler;
 mod session;
 mod stats;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -38,6 +39,7 @@ use std::time::Instant;
 
 use decant_api::Milestone;
 use decant_api::agent::Outgoing;
+use decant_core::Carrier;
 use decant_core::recovery::{self, Marker};
 use decant_core::source::Source;
 use decant_protocol::handover::destination::Step as Peer;
@@ -79,18 +81,28 @@ pub fn start(
     });
     let guard = guard.transpose().map_err(Error::Guard)?;
     // Before tracking starts, so that a successor undoes it even if there is no record yet.
-    let step = recovery::Step::Source(Step::Precopy);
+    let (carrier, now) = (guest.carrier(), Instant::now());
+    let step = recovery::Step::Source(carrier.first_record());
     marker::write(&guest.ram, Marker { epoch: attempt.epoch, step });
-    let reader = Reader::new(&guest, host.settings.zero_pages)?;
-    let machine = Machine::new(Source::new(attempt.parameters, reader.all().end, Instant::now()))?;
-    let outbox = Outbox::new(reader, DirtyLog::new(&guest, DiskBarrier::new(guest.vmm.clone()))?);
-    let record = Record::new(attempt, Some(address), outbox.all().bytes().len() as u64);
+    let (outbox, record) = match carrier {
+        Carrier::Engine => {
+            let reader = Reader::new(&guest, host.settings.zero_pages)?;
+            let dirty_log = DirtyLog::new(&guest, DiskBarrier::new(guest.vmm.clone()))?;
+            let outbox = Outbox::new(reader, dirty_log);
+            let bytes = outbox.all().bytes().len() as u64;
+            (Some(outbox), Record::new(attempt, Some(address), bytes))
+        }
+        Carrier::Qemu => (None, Record::of_stream(attempt, Some(address))),
+    };
+    let pages = outbox.as_ref().map_or(0, |outbox| outbox.all().end);
+    let source = Source::new(record.migration.parameters, pages, now).carried_by(carrier, now);
+    let machine = Machine::new(source).inspect_err(|_| guest.restore())?;
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine));
     let this = this.inspect_err(|_| guest.restore())?;
     this.set_supervised(manner == Manner::Supervised);
     this.mark(Milestone::Started);
     let dialer = Dialer::new(host.clone(), this.clone());
-    Runner::spawn(threads, machine, dialer, Some(guest), Some(outbox), guard);
+    Runner::spawn(threads, machine, dialer, Some(guest), outbox, guard);
     Ok(this)
 }
 
@@ -155,6 +167,8 @@ fn run(
     guest: Option<Guest>,
     serves_pages: bool,
 ) -> Result<(), Error> {
+    let source = source.carried_by(this.carrier(), Instant::now());
+    let serves_pages = serves_pages && this.carrier() == Carrier::Engine;
     let open = |guest| Reader::of_paused(guest, host.settings.zero_pages, this.attempt().epoch);
     let outbox = match guest.as_ref().filter(|_| serves_pages).map(open).transpose() {
         Ok(reader) => reader.map(Outbox::paused),

@@ -84,13 +84,17 @@ impl Replies {
             }
         };
         match event {
-            Some(PageEvent::Fetch(page)) if page < outbox.all().end => self.fetches.push(page),
+            Some(PageEvent::Fetch(page))
+                if outbox.as_ref().is_some_and(|it| page < it.all().end) =>
+            {
+                self.fetches.push(page)
+            }
             Some(PageEvent::Fetch(_)) => {
                 return Err(Malformed::Invalid("it asks for a page outside the guest").into());
             }
             Some(PageEvent::Ack { batch, refused, bytes }) => {
                 bytes.into_iter().for_each(|bytes| dialer.on_acknowledged(bytes));
-                if outbox.on_ack(batch, &refused) {
+                if outbox.as_ref().is_some_and(|it| it.on_ack(batch, &refused)) {
                     machine.lock().source.handle(Input::Settled, Instant::now());
                     self.has_action = true;
                 }
@@ -102,7 +106,8 @@ impl Replies {
     }
 
     fn answer_fetches(&mut self) {
-        let (Workers { dialer, outbox, .. }, sender) = (&*self.workers, &self.connection.sender);
+        let (dialer, outbox) = (&self.workers.dialer, self.workers.outbox());
+        let sender = &self.connection.sender;
         if sender.unsent_bytes() < MAX_UNSENT_ANSWERS
             && let Some(batch) = outbox.fetch(&self.fetches, self.is_stand_in)
             && self.workers.read_pages(&batch, &mut self.answer).unwrap_or(false)

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use decant_api::{Milestone, Postcopy};
-use decant_core::Cause;
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
+use decant_core::{Carrier, Cause};
 use decant_protocol::handover::source::Step as Source;
 use decant_protocol::handshake::Lane;
 use decant_protocol::{StreamId, delta};
 use decant_threads::{NoThread, Queue, Reserved};
+use decant_vmm::Invitation;
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
@@ -23,6 +24,7 @@ use super::precopy;
 use super::precopy::Suspension;
 use super::session::{Job, Session};
 use super::stats::Publisher;
+use super::stream;
 use super::throttle::Throttle;
 use crate::guard::{Guard, HEARTBEAT_INTERVAL};
 use crate::moves::Cancel;
@@ -39,6 +41,7 @@ enum Event {
     Dialed(StreamId, Lane, Result<Connection, Error>),
     Dequeued,
     Converged,
+    Streamed(Duration),
 }
 
 /// What a move must have before it begins. After its commit it can do without any other thread.
@@ -62,7 +65,7 @@ pub struct Runner {
     machine: Arc<Machine>,
     dialer: Arc<Dialer>,
     guest: Option<Guest>,
-    /// `None` if a recovered attempt has no pages to serve.
+    /// `None` if QEMU's own stream carries the pages, or a recovered attempt has none to serve.
     outbox: Option<Arc<Outbox>>,
     /// `None` in a later agent, whose guest is committed or is resumed at once.
     guard: Option<Guard>,
@@ -75,6 +78,9 @@ pub struct Runner {
     /// The jobs of earlier sessions, which must end before the next session's workers start.
     stopping: Vec<Job>,
     precopy: Option<JoinHandle<()>>,
+    /// For QEMU's own stream: where it is to go, and how it fares.
+    invitation: Option<Invitation>,
+    progress: Arc<stream::Progress>,
     events: (Sender<Event>, Receiver<Event>),
 }
 
@@ -104,6 +110,8 @@ impl Runner {
             session: None,
             stopping: Vec::new(),
             precopy: None,
+            invitation: None,
+            progress: Arc::default(),
             events: crossbeam_channel::unbounded(),
         };
         threads.runner.run(move || runner.run());
@@ -159,7 +167,7 @@ impl Runner {
         let this = &self.dialer.this;
         let is_allowed =
             this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested();
-        if is_allowed && self.outbox().reader.may_be_poisoned() {
+        if is_allowed && self.outbox.as_ref().is_some_and(|it| it.reader.may_be_poisoned()) {
             let message = "the source has just had a memory error, which could lose the VM in \
                            postcopy: try again, or forbid postcopy";
             return Err(Cause::Host(message.into()));
@@ -237,9 +245,10 @@ impl Runner {
             Action::LiftThrottle(is_lifted) => self.throttle.set_lifted(is_lifted),
             Action::EndThrottle => self.throttle.end(),
 
+            Action::StartPrecopy if self.is_streamed() => self.start_stream(),
             Action::StartPrecopy => self.start_precopy(),
-            Action::FreezePages => self.outbox().pause(),
-            Action::PushMissing => self.outbox().push_missing(),
+            Action::FreezePages => self.outbox.iter().for_each(|outbox| outbox.pause()),
+            Action::PushMissing => self.outbox.iter().for_each(|outbox| outbox.push_missing()),
             Action::ClosePages => {
                 self.outbox.iter().for_each(|outbox| outbox.close());
                 flow.set_urgent(false);
@@ -247,6 +256,7 @@ impl Runner {
             Action::SetUrgent(is_urgent) => flow.set_urgent(is_urgent),
 
             Action::OpenSession => self.open_session(),
+            Action::StartWorkers(_) if self.is_streamed() => {}
             Action::StartWorkers(finals) => {
                 let stopping = std::mem::take(&mut self.stopping);
                 let session = self.session.as_mut().expect("the machine has a session");
@@ -268,7 +278,9 @@ impl Runner {
                 _ = decant_threads::spawn("dial", self.reporting(move |_| dialer.knock()));
             }
             Action::Send(id, message) => self.session().send(id, &message),
-            Action::Retransmit(id) => self.outbox().retransmit(|stream| stream == id),
+            Action::Retransmit(id) => {
+                self.outbox.iter().for_each(|outbox| outbox.retransmit(|stream| stream == id))
+            }
             Action::Close(id) => self.session().close(id),
             Action::SendOutcome(outcome) => {
                 let dialer = self.dialer.clone();
@@ -298,11 +310,12 @@ impl Runner {
                 self.machine.lock().source.on_dequeued(now);
             }
             Event::Converged => self.machine.lock().source.on_converged(now),
+            Event::Streamed(paused_for) => self.machine.lock().source.on_streamed(paused_for, now),
         }
     }
 
     fn open_session(&self) {
-        let (dialer, has_pages) = (self.dialer.clone(), self.outbox.is_some());
+        let (dialer, has_pages) = (self.dialer.clone(), !self.lacks_pages());
         let open = move || if has_pages { dialer.open_session() } else { Err(Error::NoPages) };
         self.dial(open, Event::Opened);
     }
@@ -322,7 +335,8 @@ impl Runner {
         }
     }
 
-    fn on_opened(&mut self, opening: Opening) {
+    fn on_opened(&mut self, mut opening: Opening) {
+        self.invitation = opening.invitation.take().or(self.invitation.take());
         let opened = Opened {
             peer: opening.peer,
             reason: opening.reason.clone(),
@@ -333,7 +347,7 @@ impl Runner {
         if let Some(id) = control {
             self.close_session();
             let (machine, dialer) = (self.machine.clone(), self.dialer.clone());
-            self.session = Some(Session::open(machine, dialer, self.outbox().clone(), id, opening));
+            self.session = Some(Session::open(machine, dialer, self.outbox.clone(), id, opening));
         }
     }
 
@@ -385,16 +399,36 @@ impl Runner {
         self.precopy = precopy.ok();
     }
 
+    /// The stream is not the link's to schedule, so it waits for no turn.
+    fn start_stream(&mut self) {
+        let (dialer, guest, progress) = (self.dialer.clone(), self.guest(), self.progress.clone());
+        let address = dialer.this.address().expect("a source has its destination's address").ip();
+        let invitation =
+            self.invitation.take().expect("a destination that is receiving has invited");
+        let stream = self.spawn_or_fail("stream", move |report| {
+            dialer.flow.dequeue();
+            report(Event::Dequeued);
+            report(match stream::run(&dialer.this, &guest, (invitation, address), &progress) {
+                Ok(paused_for) => Event::Streamed(paused_for),
+                Err(error) => Event::Input(Input::Failed(guest.cause_of(error))),
+            });
+        });
+        self.precopy = stream.ok();
+    }
+
     fn pause_guest(&mut self) {
         self.is_before_commit = true;
         let (guest, throttle) = (self.guest(), self.throttle.clone());
-        let (outbox, epoch) = (self.outbox().clone(), self.dialer.this.attempt().epoch);
+        let (outbox, epoch) = (self.outbox.clone(), self.dialer.this.attempt().epoch);
         let pause = self.spawn_or_fail("pause", move |report| {
             priority::raise();
             let paused = guest.vmm.pause();
             throttle.end();
-            let state = (paused.map_err(Error::from))
-                .and_then(|()| outbox.reader.freeze(epoch, || Ok(guest.vmm.save()?)));
+            let save = || Ok(guest.vmm.save()?);
+            let state = paused.map_err(Error::from).and_then(|()| match outbox {
+                Some(outbox) => outbox.reader.freeze(epoch, save),
+                None => save(),
+            });
             report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error)))))
         });
         if let Err(error) = pause {
@@ -424,6 +458,7 @@ impl Runner {
             is_preempted: flow.is_held(),
             min_rtt: flow.min_rtt(),
             disk_wait: outbox.and_then(Outbox::disk_waits).unwrap_or_default().current,
+            stream_idle: self.progress.idle(),
             max_downtime_ms: Some(this.parameters().max_downtime_ms),
             stop_reason: self.guest.as_ref().and_then(|guest| guest.vmm.stop_reason()),
         };
@@ -436,7 +471,7 @@ impl Runner {
             pages_lost.map(|error| Input::PagesLost(error.into())),
             this.is_postcopy_requested().then_some(Input::AllowPostcopy),
             // A held copy has no timeout, and only a new agent tries again to open its RAM.
-            (this.is_released() || self.outbox.is_none()).then_some(Input::Released),
+            (this.is_released() || self.lacks_pages()).then_some(Input::Released),
         ];
         let (mut locked, now) = (self.machine.lock(), Instant::now());
         inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));
@@ -476,12 +511,21 @@ impl Runner {
         }
     }
 
+    fn is_streamed(&self) -> bool {
+        self.dialer.this.carrier() == Carrier::Qemu
+    }
+
+    /// Whether the destination may need pages that this agent cannot serve.
+    fn lacks_pages(&self) -> bool {
+        self.outbox.is_none() && !self.is_streamed()
+    }
+
     fn guest(&self) -> Guest {
         self.guest.clone().expect("the machine asks nothing of a guest that is absent")
     }
 
     fn outbox(&self) -> &Arc<Outbox> {
-        self.outbox.as_ref().expect("no session opens without an outbox")
+        self.outbox.as_ref().expect("the engine's precopy has an outbox")
     }
 
     fn session(&mut self) -> &mut Session {

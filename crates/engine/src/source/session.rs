@@ -69,7 +69,7 @@ impl Session {
     pub fn open(
         machine: Arc<Machine>,
         dialer: Arc<Dialer>,
-        outbox: Arc<Outbox>,
+        outbox: Option<Arc<Outbox>>,
         control: StreamId,
         opening: Opening,
     ) -> Self {
@@ -140,9 +140,9 @@ impl Session {
             priority::reset();
             earlier.into_iter().for_each(Job::wait);
             workers.dialer.flow.on_session_opened();
-            workers.outbox.retransmit(|_| true);
+            workers.outbox().retransmit(|_| true);
             // Finding the holes can take seconds, in which pings and fetches are already answered.
-            finals.iter().for_each(|finals| workers.outbox.resume_from(finals));
+            finals.iter().for_each(|finals| workers.outbox().resume_from(finals));
             thread::scope(|scope| {
                 // One worker is enough, if there are no more threads.
                 let others = (1..*worker::COUNT)

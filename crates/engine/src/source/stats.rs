@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::{BrownoutMiss, Postcopy};
-use decant_core::Status;
+use decant_core::{Carrier, Status};
 use decant_protocol::cast::{floor, micros};
 
 use super::dialer::Dialer;
@@ -45,6 +45,9 @@ impl Publisher {
     /// Reads the statistics again, unless the move is over.
     pub fn update(&mut self, outbox: Option<&Outbox>) {
         let Some(status) = self.published.as_ref().filter(|it| !it.phase.is_over()) else { return };
+        if self.dialer.this.carrier() == Carrier::Qemu {
+            return;
+        }
         let Dialer { this, flow, .. } = &*self.dialer;
         let rate = self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now());
         let path_rate = floor(flow.rate().unwrap_or(0.0));

@@ -49,7 +49,8 @@ const MAX_WAITING_FRAMES: usize = 2;
 pub struct Workers {
     pub machine: Arc<Machine>,
     pub dialer: Arc<Dialer>,
-    pub outbox: Arc<Outbox>,
+    /// `None` if QEMU's own stream carries the pages. No worker then runs.
+    pub outbox: Option<Arc<Outbox>>,
     pub features: BTreeSet<String>,
     codec_choice: Mutex<CodecChoice>,
     /// Of the frames that wait for the destination's cores, as last read.
@@ -74,7 +75,7 @@ impl Workers {
     pub fn new(
         machine: Arc<Machine>,
         dialer: Arc<Dialer>,
-        outbox: Arc<Outbox>,
+        outbox: Option<Arc<Outbox>>,
         features: BTreeSet<String>,
     ) -> Self {
         Self {
@@ -92,18 +93,22 @@ impl Workers {
         }
     }
 
+    pub fn outbox(&self) -> &Outbox {
+        self.outbox.as_ref().expect("no worker runs without an outbox")
+    }
+
     pub fn set_count(&self, count: usize) {
         self.count.store(count, Relaxed);
     }
 
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
-        self.outbox.parking.wake_all();
+        self.outbox.iter().for_each(|it| it.parking.wake_all());
     }
 
     /// A stream has room again. A worker that is running will find it without being told.
     pub fn wake_if_all_parked(&self) {
-        self.outbox.parking.wake_above(self.count.load(Relaxed) - 1);
+        self.outbox.iter().for_each(|it| it.parking.wake_above(self.count.load(Relaxed) - 1));
     }
 
     /// Tells the link what the sockets hold, and works out what the destination holds.
@@ -127,12 +132,12 @@ impl Workers {
     pub fn run(&self) {
         let mut buffers = Buffers::default();
         loop {
-            let epoch = self.outbox.parking.epoch();
+            let epoch = self.outbox().parking.epoch();
             if self.is_stopped.load(Relaxed) {
                 return self.set_sockets_full(false);
             }
             if self.waiting_frames.load(Relaxed) >= MAX_WAITING_FRAMES || !self.work(&mut buffers) {
-                self.outbox.parking.park(epoch);
+                self.outbox().parking.park(epoch);
             }
         }
     }
@@ -141,13 +146,13 @@ impl Workers {
     fn work(&self, buffers: &mut Buffers) -> bool {
         let frame_bytes = self.frame_bytes();
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
-        match self.outbox.next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
-            Some(Task::Scan(chunks)) => self.outbox.scan(&chunks),
-            Some(Task::LastScan(range)) => self.outbox.last_scan(range),
+        match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
+            Some(Task::Scan(chunks)) => self.outbox().scan(&chunks),
+            Some(Task::LastScan(range)) => self.outbox().last_scan(range),
             Some(Task::AwaitDisks(ticket)) => {
                 self.set_sockets_full(false);
                 // The runner ends a move whose disks fail.
-                return self.outbox.dirty_log().disks.wait(ticket, TICK).is_ok();
+                return self.outbox().dirty_log().disks.wait(ticket, TICK).is_ok();
             }
             Some(Task::Send { is_retransmission }) => {
                 return self.lease_and_send(is_retransmission, frame_bytes, buffers);
@@ -177,7 +182,7 @@ impl Workers {
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
-        if let Some((id, batch, has_more)) = self.outbox.take_batch(lease.stream) {
+        if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream) {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
             }
@@ -218,7 +223,7 @@ impl Workers {
             self.waiting_frames.fetch_sub(1, Relaxed);
         }
         if !self.machine.lock().source.on_sent(lease.stream, id, bytes, Instant::now()) {
-            return self.outbox.retransmit(|stream| stream == lease.stream);
+            return self.outbox().retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
         let began = is_candidate.then(thread_cpu_time);
@@ -265,12 +270,16 @@ impl Workers {
         let Dialer { this, deltas, flow, .. } = &*self.dialer;
         let is_encoded = self.features.contains(delta::FEATURE)
             && deltas.is_wanted(batch, || flow.rate().is_some_and(|rate| rate < SLOW_LINK));
-        let read = self.outbox.read(batch, body, is_encoded.then_some(deltas));
+        let read = self.outbox().read(batch, body, is_encoded.then_some(deltas));
         if read.is_ok() {
             this.count_pages(body);
         }
-        let is_over = this.is_released() || self.outbox.is_closed();
-        if is_over || self.outbox.reader.check().is_err() { Ok(false) } else { read.map(|()| true) }
+        let is_over = this.is_released() || self.outbox().is_closed();
+        if is_over || self.outbox().reader.check().is_err() {
+            Ok(false)
+        } else {
+            read.map(|()| true)
+        }
     }
 
     /// Before the commit the runner ends a move whose read has failed. After it that would cost the
@@ -282,7 +291,7 @@ impl Workers {
                 Err(error) => error,
             };
             let timeout = self.dialer.this.parameters().postcopy_timeout_ms;
-            self.outbox.reader.on_failed_read(&error, timeout.map(Duration::from_millis));
+            self.outbox().reader.on_failed_read(&error, timeout.map(Duration::from_millis));
             if self.is_stopped.load(Relaxed) {
                 return false;
             }
@@ -291,7 +300,7 @@ impl Workers {
     }
 
     fn on_encoded(&self, batch: &Batch, bytes: usize) {
-        self.outbox.count_encoded(batch, bytes);
+        self.outbox().count_encoded(batch, bytes);
         if let Some(per_page) = bytes.checked_div(batch.data_pages() as usize) {
             // A race between two workers only loses a sample.
             let smoothed = (7 * self.wire_bytes_per_page.load(Relaxed) + per_page) / 8;
@@ -306,7 +315,7 @@ impl Workers {
     /// Another worker is of no use while a frame waits for the link's scheduler.
     fn wake_another(&self) {
         if self.waiting_frames.load(Relaxed) == 0 {
-            self.outbox.parking.wake_one();
+            self.outbox().parking.wake_one();
         }
     }
 

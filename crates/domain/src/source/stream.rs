@@ -1,0 +1,162 @@
+//! What a source does only if [QEMU's own stream](crate::carrier::qemu) carries the domain.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant, SystemTime};
+
+use decant_api::stream::Stream;
+use decant_libvirt::{JobStats, State, cookie_statistics};
+use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::Departure;
+use crate::carrier::qemu;
+use crate::disks::open_images::ImageWatch;
+use crate::job::{JOB, Job};
+use crate::record::Pause;
+use crate::steps::SEND;
+use crate::workarounds::interrupts;
+
+/// How often libvirt is asked to abort a stream that goes on.
+const ABORT_INTERVAL: Duration = Duration::from_millis(20);
+/// After this long the attempt to resume the guest fails, which shows, and is repeated.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the agent that began a stream knows of it.
+pub(super) struct Sending {
+    options: Stream,
+    /// While Perform runs.
+    images: Mutex<Option<ImageWatch>>,
+    /// Perform's answer, which stands for the device state.
+    cookie: Mutex<Option<String>>,
+}
+
+impl Sending {
+    pub fn new(options: Stream) -> Self {
+        Self { options, images: None.into(), cookie: None.into() }
+    }
+
+    pub fn take_cookie(&self) -> Option<String> {
+        self.cookie.lock().take()
+    }
+}
+
+impl Departure {
+    /// Takes the job from a Perform that this agent is waiting for, by having libvirt abort that.
+    pub(super) fn interrupt_perform(&self) -> Result<MutexGuard<'_, Option<Job>>, Error> {
+        let deadline = Instant::now() + ABORT_TIMEOUT;
+        loop {
+            if let Some(job) = self.job.try_lock_for(ABORT_INTERVAL) {
+                return Ok(job);
+            }
+            if self.copy.is_streamed() && self.pause_reached() == Pause::Asked {
+                self.abort(deadline)?;
+            }
+        }
+    }
+
+    /// Perform outlives its caller, and would pause the guest at any later time.
+    pub(super) fn abort_stream(&self, job: &mut Job) -> Result<(), Error> {
+        // Whoever has the connection that began the job has had Perform's answer.
+        if !self.copy.is_streamed() || job.is_open() {
+            return Ok(());
+        }
+        let (domain, failed) = (&self.copy.domain, |error| self.copy.blame("resume", error));
+        job.confirm(domain, JOB, true).map_err(failed)?;
+        let deadline = Instant::now() + ABORT_TIMEOUT;
+        while job.job(domain, false).map_err(failed)?.is_some_and(|it| it.is_outgoing_migration()) {
+            self.abort(deadline)?;
+            std::thread::sleep(ABORT_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn abort(&self, deadline: Instant) -> Result<(), Error> {
+        if Instant::now() > deadline {
+            return Err(Error::failed("resume", "libvirt has yet to abort its migration"));
+        }
+        self.copy.ask("resume", |connection, domain| match connection.abort_job(domain) {
+            // The job has just ended.
+            Err(decant_libvirt::Error::Refused { .. }) => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    /// A QEMU whose stream fails in the pause resumes by itself, and libvirt does not take back the
+    /// leases that it gave up. Only a resume does, so this pauses the guest for one.
+    pub(super) fn prepare_to_renew_leases(
+        &self,
+        job: &mut Job,
+    ) -> Result<(), decant_libvirt::Error> {
+        let has_leases = self.copy.is_streamed() && self.copy.libvirt.has_lock_manager();
+        match has_leases && job.state(&self.copy.domain)? == State::Running {
+            true => self.copy.watch(job.suspend(&self.copy.domain)),
+            false => Ok(()),
+        }
+    }
+
+    /// Undoes what a stream that failed has done to the guest, which runs again.
+    pub(super) fn recover_from_stream(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        if !self.copy.is_streamed() {
+            return Ok(());
+        }
+        interrupts::repeat(job, &self.copy.domain)?;
+        qemu::reset_throttle_limit(job, &self.copy.domain)
+    }
+
+    fn sending(&self) -> Result<&Sending, Error> {
+        self.sending.as_ref().ok_or_else(|| Error::failed("be sent", "its move has ended"))
+    }
+}
+
+impl StreamSender for Departure {
+    fn send(&self, invitation: &Invitation, address: IpAddr) -> Result<Sent, Error> {
+        const ACTION: &str = "be sent";
+        let (sending, domain) = (self.sending()?, &self.copy.domain);
+        let mut kept = self.job.lock();
+        let job = kept.as_mut().filter(|job| job.is_open());
+        let job = job.ok_or_else(|| self.copy.blame(ACTION, "its job in libvirt has ended"))?;
+        self.take_steps(ACTION, job, &SEND)?;
+        *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
+        let began = Instant::now();
+        let performed = qemu::perform(job, domain, &sending.options, invitation, address);
+        sending.images.lock().take();
+        let cookie = self.copy.watch(performed).map_err(|error| {
+            // libvirt has ended the job, so a cancel could only end someone else's.
+            kept.take().into_iter().for_each(Job::forget);
+            self.copy.blame(ACTION, error)
+        })?;
+        let statistics = cookie_statistics(&cookie);
+        let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));
+        let paused_for = paused_at.elapsed().ok().filter(|it| *it <= began.elapsed());
+        *sending.cookie.lock() = Some(cookie);
+        Ok(Sent {
+            figures: figures(&statistics),
+            // QEMU's own figure will do if the clock has been set, or someone else paused the guest.
+            paused_for: paused_for.unwrap_or(Duration::from_millis(statistics.get("downtime"))),
+        })
+    }
+
+    fn poll(&self) -> Result<Option<StreamFigures>, Error> {
+        if let Some(refusal) = self.sending()?.images.lock().as_ref().and_then(ImageWatch::refusal)
+        {
+            return Err(Error::failed("hand its disks over", refusal));
+        }
+        // A query can fail while QEMU is busy. Perform's own answer says if the stream has.
+        let job = self.with_monitor(|monitor| monitor.job(&self.copy.domain, false));
+        Ok(job.ok().flatten().as_ref().map(figures))
+    }
+}
+
+fn figures(job: &JobStats) -> StreamFigures {
+    let of_both =
+        |name: &str| job.get(&format!("memory_{name}")) + job.get(&format!("disk_{name}"));
+    StreamFigures {
+        sent: of_both("processed"),
+        remaining: of_both("remaining"),
+        total: of_both("total"),
+        zero_pages: job.get("memory_constant"),
+        transfer_rate: of_both("bps"),
+        dirty_rate: job.get("memory_dirty_rate").saturating_mul(job.get("memory_page_size")),
+        throttle_percent: job.get("auto_converge_throttle").min(99) as u8,
+    }
+}

@@ -1,0 +1,110 @@
+//! Precopy by the VMM's own stream. The engine only starts it, shows its figures and sets it limits.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::RecvTimeoutError;
+use decant_api::Stats;
+use decant_vmm::{Invitation, StreamFigures, StreamSender};
+use parking_lot::Mutex;
+
+use crate::{Error, Guest, Move};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A stream that has sent the guest's memory and disks this many times over does not converge.
+const MAX_PASSES: u64 = 20;
+
+/// When a stream last sent anything. `None` unless one runs.
+#[derive(Default)]
+pub struct Progress(Mutex<Option<Instant>>);
+
+impl Progress {
+    pub fn idle(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |at| at.elapsed())
+    }
+}
+
+/// Returns once the VMM has sent everything, with how long the guest has been paused by then.
+/// After an error the stream may go on, until the guest is resumed.
+pub fn run(
+    this: &Move,
+    guest: &Guest,
+    (invitation, address): (Invitation, IpAddr),
+    progress: &Arc<Progress>,
+) -> Result<Duration, Error> {
+    let (done, outcome) = crossbeam_channel::bounded::<()>(0);
+    let (watched, guest_there, shared) = (this.clone(), guest.clone(), progress.clone());
+    *progress.0.lock() = Some(Instant::now());
+    // A query can wait for the VMM, and must not lengthen the pause.
+    decant_threads::spawn("watch-stream", move || {
+        while outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            if let Err(error) = watch(&watched, sender(&guest_there), &shared) {
+                return watched.abandon_for(guest_there.cause_of(error));
+            }
+        }
+    })?;
+    let sent = sender(guest).send(&invitation, address);
+    progress.0.lock().take();
+    drop(done);
+    let sent = sent?;
+    this.stats(|stats| {
+        show(StreamFigures { remaining: 0, ..sent.figures }, stats);
+        stats.switchover_reason = Some("QEMU could send the rest within the downtime limit".into());
+    });
+    Ok(sent.paused_for)
+}
+
+fn watch(this: &Move, sender: &dyn StreamSender, progress: &Progress) -> Result<(), Error> {
+    let Some(figures) = sender.poll()?.filter(|it| it.sent > 0) else { return Ok(()) };
+    let mut sent_at = progress.0.lock();
+    let Some(sent_at) = sent_at.as_mut() else { return Ok(()) };
+    if this.stats(|stats| show(figures, stats)) {
+        *sent_at = Instant::now();
+    }
+    match is_endless(figures) && !this.is_supervised() {
+        true => Err(Error::EndlessStream(MAX_PASSES)),
+        false => Ok(()),
+    }
+}
+
+fn sender(guest: &Guest) -> &dyn StreamSender {
+    guest.vmm.stream_sender().expect("a source whose RAM is streamed has a sender")
+}
+
+/// Says whether anything more has been sent.
+fn show(figures: StreamFigures, stats: &mut Stats) -> bool {
+    let has_sent = figures.sent > stats.sent_bytes;
+    stats.sent_bytes = figures.sent.max(stats.sent_bytes);
+    (stats.remaining_bytes, stats.zero_pages) = (figures.remaining, figures.zero_pages);
+    (stats.transfer_rate, stats.dirty_rate) = (figures.transfer_rate, figures.dirty_rate);
+    stats.throttle_percent = figures.throttle_percent;
+    stats.peak_throttle_percent = stats.peak_throttle_percent.max(figures.throttle_percent);
+    has_sent
+}
+
+fn is_endless(figures: StreamFigures) -> bool {
+    figures.sent / MAX_PASSES > figures.total
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sending_the_guest_20_times_over_ends_a_stream() {
+        let is_over = |sent| is_endless(StreamFigures { sent, total: 128, ..Default::default() });
+        assert_eq!([20 * 128, 20 * 129].map(is_over), [false, true]);
+    }
+
+    #[test]
+    fn only_more_bytes_are_progress_and_the_highest_throttle_is_kept() {
+        let mut stats = Stats::default();
+        let mut note = |sent, throttle_percent| {
+            show(StreamFigures { sent, throttle_percent, ..Default::default() }, &mut stats)
+        };
+        assert_eq!([note(5, 40), note(5, 60), note(6, 0)], [true, false, true]);
+        assert_eq!((stats.sent_bytes, stats.peak_throttle_percent), (6, 60));
+    }
+}
