@@ -81,7 +81,7 @@ impl Agent {
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {
-            strangers: Strangers::new(config.vmm.libvirt.clone(), config.ignored_guests.clone()),
+            strangers: Strangers::new(&config),
             is_stopping: false.into(),
             start_lock: config
                 .vmm

@@ -143,19 +143,11 @@ impl Config {
 
     /// Says which guests of this machine an agent would not list, and what to do about it.
     pub fn check_guests(&self) -> Result<(), String> {
-        let strangers = Strangers::new(self.vmm.libvirt.clone(), self.ignored_guests.clone());
+        let strangers = Strangers::new(self);
         match strangers.doubt(|_| false, Instant::now()) {
             Some(Doubt::Lasting(why)) => Err(why),
             _ => Ok(()),
         }
-    }
-
-    /// Tells this agent from others on the kernel, whatever its directories are. Hosts of one name
-    /// there have each a network namespace, or else a loopback address.
-    pub(crate) fn owner(&self) -> String {
-        let network = std::fs::read_link("/proc/self/ns/net").unwrap_or_default();
-        let address = self.listen.ip().is_loopback().then(|| self.listen.to_string());
-        format!("{} {} {}", self.name, network.display(), address.unwrap_or_default())
     }
 
     fn parse(text: &str) -> Result<Self, String> {

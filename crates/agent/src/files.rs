@@ -20,27 +20,25 @@ use std::time::{Duration, Instant};
 use decant_api::agent::boot_of;
 use decant_domain::BELONGINGS_EXTENSION;
 use decant_vmm::{Process, cgroup, output};
-use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::fs::{XattrFlags, removexattr, setxattr};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Error;
 use crate::epochs::Epochs;
 use crate::inventory::Entry;
+use crate::owner::{LISTED_BY, Owner, attribute};
 
 const RECORDS: [&str; 3] = ["vms", "engine", "fallback"];
 
-/// An extended attribute of each RAM file whose copy has an entry. It names the agent.
-const LISTED_BY: &str = "trusted.decant.listed";
-
-/// An extended attribute of `memory_dir`: a copy of the file `boot`.
-const BOOT: &str = "trusted.decant.boot";
+/// An extended attribute of `memory_dir`: the copy of the file `boot` that 0.1.0 kept.
+const DRAWN_BOOT_ID: &str = "trusted.decant.boot";
 
 #[derive(Debug)]
 pub struct Files {
     state_dir: PathBuf,
     memory_dir: PathBuf,
-    owner: String,
+    owner: Owner,
     pub boot: String,
     _locks: [File; 2],
 }
@@ -55,8 +53,7 @@ pub struct VmDir {
 
 impl Files {
     /// Locks both directories against other agents. Records from before a reboot are dropped.
-    /// `owner` tells this agent from any other on the kernel.
-    pub fn open(state_dir: &Path, memory_dir: &Path, owner: String) -> Result<Self, Error> {
+    pub fn open(state_dir: &Path, memory_dir: &Path, owner: Owner) -> Result<Self, Error> {
         let _locks = [
             lock(state_dir, "state.lock").map_err(unusable(state_dir))?,
             lock(memory_dir, "memory.lock").map_err(unusable(memory_dir))?,
@@ -97,14 +94,8 @@ impl Files {
         Ok(ids.iter().map(|id| self.vm_dir(id)).collect())
     }
 
-    /// Whether a RAM file is this agent's, wherever it is. An earlier release marked none.
-    pub fn owns(&self, ram: &Path) -> bool {
-        let is_deleted_from_here = || match (ram.metadata(), self.memory_dir.metadata()) {
-            (Ok(ram), Ok(tmpfs)) => ram.nlink() == 0 && ram.dev() == tmpfs.dev(),
-            _ => false,
-        };
-        attribute(ram, LISTED_BY)
-            .map_or_else(is_deleted_from_here, |by| by == self.owner.as_bytes())
+    pub fn owner(&self) -> &Owner {
+        &self.owner
     }
 
     /// What is free on the tmpfs now.
@@ -116,7 +107,7 @@ impl Files {
 
     fn vm_dir(&self, id: &str) -> VmDir {
         let path = self.state_dir.join("vms").join(id);
-        VmDir { path, ram: self.memory_dir.join(format!("{id}.ram")), owner: self.owner.clone() }
+        VmDir { path, ram: self.memory_dir.join(format!("{id}.ram")), owner: self.owner.mark() }
     }
 }
 
@@ -246,39 +237,25 @@ fn lock(directory: &Path, name: &str) -> io::Result<File> {
     Ok(file)
 }
 
-/// The boot ID that the agent reports. If the kernel's `boot_id` has changed, the records are
-/// wiped and a new ID is drawn. A lost ID proves no reboot, so it leaves them for recovery to judge.
-/// The new ID then keeps the [first part](boot_of) of its copy.
+/// The boot ID that the agent reports: the kernel's, a `.`, and a name for this set of records. Those of
+/// an earlier boot are wiped. A lost ID proves no reboot, so it leaves them for recovery to judge.
+///
+/// An ID that 0.1.0 drew at random keeps its [first part](boot_of) until the host reboots, since a rollout
+/// would take a change for that reboot.
 fn load_boot_id(state_dir: &Path, memory_dir: &Path) -> io::Result<String> {
     let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let path = state_dir.join("boot");
-    let save = |boot: String| {
-        RECORDS.iter().try_for_each(|name| create_private(&state_dir.join(name)))?;
-        write(&path, &(&kernel, &boot)).map(|()| boot)
-    };
-    let boot = match read_unless_damaged::<(String, String)>(&path)? {
-        Some((by, boot)) if by == kernel => boot,
-        recorded => {
-            if recorded.is_some() {
-                wipe(state_dir)?;
-            }
-            let copy = attribute(memory_dir, BOOT).unwrap_or_default();
-            let copy = serde_json::from_slice::<(String, String)>(&copy).ok();
-            let renew = |(_, old): (_, String)| format!("{}.{}", boot_of(&old), random_name());
-            save(copy.filter(|(by, _)| *by == kernel).map_or_else(random_name, renew))?
-        }
-    };
-    let copy = serde_json::to_vec(&(&kernel, &boot))?;
-    if let Err(error) = setxattr(memory_dir, BOOT, &copy, XattrFlags::empty()) {
-        tracing::warn!(%error, "cannot keep a copy of the boot ID");
+    match read_unless_damaged::<(String, String)>(&path)? {
+        Some((by, boot)) if by == kernel => return Ok(boot),
+        Some(_) => wipe(state_dir)?,
+        None => {}
     }
-    Ok(boot)
-}
-
-fn attribute(file: &Path, name: &str) -> Option<Vec<u8>> {
-    let mut value = [0; 1024];
-    let length = getxattr(file, name, &mut value).ok()?;
-    Some(value[..length].into())
+    let drawn = attribute(memory_dir, DRAWN_BOOT_ID).unwrap_or_default();
+    let drawn = serde_json::from_slice::<(String, String)>(&drawn).ok();
+    let drawn = drawn.filter(|(by, _)| *by == kernel).map(|(_, id)| id);
+    let boot = format!("{}.{}", boot_of(drawn.as_deref().unwrap_or(kernel.trim())), random_name());
+    RECORDS.iter().try_for_each(|name| create_private(&state_dir.join(name)))?;
+    write(&path, &(&kernel, &boot)).map(|()| boot)
 }
 
 fn wipe(state_dir: &Path) -> io::Result<()> {

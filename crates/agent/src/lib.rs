@@ -17,7 +17,9 @@ mod host;
 mod inventory;
 mod metrics;
 mod moving;
+mod owner;
 mod peers;
+mod processes;
 mod proxy_socket;
 mod recovery;
 mod routes;
@@ -153,7 +155,7 @@ pub async fn run(
              give the agent CAP_IPC_LOCK"
         );
     }
-    let files = Files::open(&config.state_dir, &config.memory_dir, config.owner())?;
+    let files = Files::open(&config.state_dir, &config.memory_dir, owner::Owner::new(&config))?;
     let listener = TcpListener::bind(config.listen)
         .await
         .map_err(|cause| Error::Listen { address: config.listen, cause })?;

@@ -22,6 +22,7 @@ use crate::files::{Files, VmDir, names_ram_file, unusable};
 use crate::host::{HostState, exited};
 use crate::inventory::{CopyState, Entry, Inventory};
 use crate::moving::Moving;
+use crate::processes::{Image, Mapping, descriptors};
 
 const RECORD_LOST: &str = "the record of its move was lost";
 
@@ -244,8 +245,8 @@ fn check_accounted_for(
     if has_vmm && !vm_dir.has_lost_entry() {
         return Ok(());
     }
-    match ram_mappings(Path::new("/proc"), |_| true).find(|mapping| mapping.is_of(&vm_dir.ram)) {
-        Some(Mapping { pid, .. }) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
+    match ram_mappings(Path::new("/proc"), |_| true).find(|(_, it)| it.is_of(&vm_dir.ram)) {
+        Some((pid, _)) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
         None => Ok(()),
     }
 }
@@ -254,10 +255,10 @@ fn check_accounted_for(
 fn check_none_is_forgotten(files: &Files, accounted_for: &[PathBuf]) -> Result<(), Error> {
     // A VMM leads a session.
     let mappings = ram_mappings(Path::new("/proc"), leads_session);
-    let unknown = mappings.filter(|it| !accounted_for.iter().any(|ram| it.is_of(ram)));
-    for Mapping { pid, link, ram } in unknown {
+    let unknown = mappings.filter(|(_, it)| !accounted_for.iter().any(|ram| it.is_of(ram)));
+    for (pid, Mapping { link, ram }) in unknown {
         let deadline = Instant::now() + EXIT_TIMEOUT;
-        while files.owns(&link) {
+        while files.owner().owns(&link) {
             if Instant::now() > deadline {
                 return Err(Error::Unrecorded { pid, ram: ram.into() });
             }
@@ -274,44 +275,27 @@ fn leads_session(process: &Path) -> bool {
     session.is_some_and(|session| process.ends_with(session))
 }
 
-/// Whether a process holds a userfaultfd, as every VMM does, or a RAM file. Unlike a read of its map,
-/// this takes no mmap lock, which any process can hold for as long as its storage hangs.
-fn may_be_vmm(process: &Path) -> bool {
-    let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-    descriptors
-        .filter_map(|it| fs::read_link(it.path()).ok())
-        .any(|to| to == *"anon_inode:[userfaultfd]" || names_ram_file(&to.to_string_lossy()))
-}
-
-/// A process's mapping of a RAM file that some agent made.
-struct Mapping {
-    pid: String,
-    /// Leads to the file while it is mapped, even if it is deleted or in another mount namespace.
-    link: PathBuf,
-    /// The file, as the process's map shows it.
-    ram: String,
-}
-
-impl Mapping {
-    fn is_of(&self, ram: &Path) -> bool {
-        ram.file_name().is_some_and(|name| self.ram.contains(&*name.to_string_lossy()))
-    }
-}
-
-fn ram_mappings(proc: &Path, is_wanted: fn(&Path) -> bool) -> impl Iterator<Item = Mapping> {
+/// The RAM files that processes map, each with the pid. Only one that holds a userfaultfd, as every VMM
+/// does, or a RAM file is asked. For one that is stuck its descriptors must do.
+fn ram_mappings(
+    proc: &Path,
+    is_wanted: fn(&Path) -> bool,
+) -> impl Iterator<Item = (String, Mapping)> {
     let processes = fs::read_dir(proc).into_iter().flatten().flatten();
-    processes.filter(move |it| is_wanted(&it.path()) && may_be_vmm(&it.path())).flat_map(
-        |process| {
-            let mapping = |line: &str| {
-                let link = process.path().join("map_files").join(line.split(' ').next()?);
-                let pid = process.file_name().to_string_lossy().into();
-                Some(Mapping { pid, link, ram: line[line.find('/')?..].into() })
-            };
-            let maps = fs::read(process.path().join("maps")).unwrap_or_default();
-            let maps = String::from_utf8_lossy(&maps);
-            maps.lines().filter(|line| names_ram_file(line)).filter_map(mapping).collect::<Vec<_>>()
-        },
-    )
+    processes.filter(move |it| is_wanted(&it.path())).flat_map(|process| {
+        let (pid, process) = (process.file_name().to_string_lossy().into_owned(), process.path());
+        let may_be_vmm = descriptors(&process)
+            .any(|(_, to)| to == "anon_inode:[userfaultfd]" || names_ram_file(&to));
+        let mappings = match may_be_vmm.then(|| Image::of(&process)) {
+            None => Vec::new(),
+            Some(Some(image)) => image.ram_mappings(&process),
+            Some(None) => {
+                let open = descriptors(&process).filter(|(_, to)| names_ram_file(to));
+                open.map(|(link, ram)| Mapping { link, ram }).collect()
+            }
+        };
+        mappings.into_iter().map(move |mapping| (pid.clone(), mapping))
+    })
 }
 
 #[cfg(test)]
@@ -327,7 +311,7 @@ mod tests {
             std::os::unix::fs::symlink(held, process.join("fd/3")).unwrap();
             fs::write(process.join("maps"), format!("7f00-7f80 rw-s 0 0:9 5 {ram}")).unwrap();
         }
-        let read: BTreeSet<_> = ram_mappings(proc.path(), |_| true).map(|it| it.pid).collect();
+        let read: BTreeSet<_> = ram_mappings(proc.path(), |_| true).map(|it| it.0).collect();
         assert_eq!(read, ["7", "8"].map(String::from).into());
     }
 }

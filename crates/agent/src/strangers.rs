@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 use decant_domain::{Libvirt, STATUS_DIR};
 use parking_lot::Mutex;
 
+use crate::config::Config;
+use crate::owner::Owner;
+use crate::processes::{Image, descriptors};
+
 /// How often libvirtd is asked whether it is there.
 pub const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,6 +39,9 @@ pub struct Strangers {
     ignored: Vec<String>,
     status_dir: PathBuf,
     proc: PathBuf,
+    owner: Owner,
+    /// Has a directory for each copy of a VM.
+    vms_dir: PathBuf,
     /// When the last question was put that libvirtd has answered.
     answered: Mutex<Instant>,
     processes: Mutex<Processes>,
@@ -51,16 +58,23 @@ struct Processes {
 }
 
 impl Strangers {
-    pub fn new(libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
-        Self::under(Path::new("/"), libvirt, ignored)
+    pub fn new(config: &Config) -> Self {
+        let (libvirt, ignored) = (config.vmm.libvirt.clone(), config.ignored_guests.clone());
+        Self::of(Path::new("/"), libvirt, ignored, Owner::new(config), config.state_dir.join("vms"))
     }
 
-    fn under(root: &Path, libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
+    fn of(
+        root: &Path,
+        libvirt: Option<Libvirt>,
+        ignored: Vec<String>,
+        owner: Owner,
+        vms_dir: PathBuf,
+    ) -> Self {
         let (status_dir, proc) = (root.join(STATUS_DIR.trim_start_matches('/')), root.join("proc"));
         let (at, (found, names)) = (Instant::now(), Default::default());
         let (answered, processes) =
             (at.into(), Processes { at, found, has_new: false, names }.into());
-        let this = Self { libvirt, ignored, status_dir, proc, answered, processes };
+        let this = Self { libvirt, ignored, status_dir, proc, owner, vms_dir, answered, processes };
         // The first report must not miss a guest.
         this.look_at_processes();
         this.look_at_processes();
@@ -136,7 +150,7 @@ impl Strangers {
         *last = Processes { at: Instant::now(), has_new: found != last.found, found, names };
     }
 
-    /// The pid and the name of each process that runs a guest, but for libvirt's and decant's.
+    /// The pid and the name of each process that runs a guest, but for libvirt's and those with a record.
     ///
     /// An agent that is not in the first process's network namespace is one of several hosts on one
     /// kernel, and looks only in its own.
@@ -149,34 +163,39 @@ impl Strangers {
             if !has_kernel_alone && network(&process) != own || !runs_guest(&process) {
                 return None;
             }
-            // A process that is exiting maps nothing.
-            let maps = fs::read(process.join("maps")).ok().filter(|maps| !maps.is_empty())?;
-            // A QEMU that is starting has only named its RAM file.
-            let words = [maps, fs::read(process.join("cmdline")).unwrap_or_default()].concat();
-            let words = String::from_utf8_lossy(&words);
-            let is_ours = words.split(['\n', '\0']).any(crate::files::names_ram_file);
-            let is_libvirts = self.domains().iter().any(|(_, its)| pid == **its);
+            if self.domains().iter().any(|(_, its)| pid == **its) {
+                return None;
+            }
             let name = fs::read_to_string(process.join("comm")).ok()?.trim_end().to_owned();
-            (!is_ours && !is_libvirts && !self.ignored.contains(&name)).then_some((pid, name))
+            let is_stranger = !self.ignored.contains(&name)
+                && Image::of(&process).is_none_or(|image| self.is_unlisted(&process, &image));
+            is_stranger.then_some((pid, name))
         };
         fs::read_dir(&self.proc).into_iter().flatten().flatten().filter_map(stranger).collect()
+    }
+
+    /// Whether a VMM runs a guest that no agent has a record of.
+    fn is_unlisted(&self, process: &Path, image: &Image) -> bool {
+        // libvirt starts a QEMU with no machine to ask what it can do.
+        if image.maps.is_empty() || image.arguments.contains("\0-machine\0none") {
+            return false;
+        }
+        match &image.ram_mappings(process)[..] {
+            // A QEMU that is starting has only named its RAM file.
+            [] => !image.arguments.split('\0').any(crate::files::names_ram_file),
+            mappings => (mappings.iter())
+                .any(|it| !self.vms_dir.join(it.copy_id()).exists() && self.owner.owns(&it.link)),
+        }
     }
 }
 
 /// Whether a process has a KVM VM open, or is a QEMU that emulates one.
 fn runs_guest(process: &Path) -> bool {
-    let arguments = || fs::read(process.join("cmdline")).unwrap_or_default();
-    // libvirt starts a QEMU with no machine to ask what it can do.
-    let is_probe = || String::from_utf8_lossy(&arguments()).contains("\0-machine\0none");
     let is_qemu = fs::read_link(process.join("exe")).is_ok_and(|program| {
         let name = program.file_name().unwrap_or_default().to_string_lossy();
         name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
     });
-    let has_vm = || {
-        let mut descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-        descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|to| to == *"anon_inode:kvm-vm"))
-    };
-    (is_qemu || has_vm()) && !is_probe()
+    is_qemu || descriptors(process).any(|(_, to)| to == "anon_inode:kvm-vm")
 }
 
 fn quoted(names: &[String]) -> String {
@@ -188,6 +207,12 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    impl Strangers {
+        fn under(root: &Path, libvirt: Option<Libvirt>, ignored: Vec<String>) -> Self {
+            Self::of(root, libvirt, ignored, Owner::of_real_host(), root.join("vms"))
+        }
+    }
 
     /// A root whose `/proc` has the process 7, with that memory map and a KVM VM.
     fn root_with_guest(maps: &str) -> tempfile::TempDir {
@@ -226,10 +251,17 @@ mod tests {
         assert_lasting(doubt(&process, "other"), "`vmm`");
         assert_lasting(doubt(&domain, "other"), "runs `web` there");
         assert_eq!([doubt(&process, "vmm"), doubt(&domain, "web")], [None, None]);
-        for maps in ["", "7f00-7f80 rw-s 0 0:9 5 /run/decant/memory/0123456789abcdef.ram (deleted)"]
-        {
-            assert_eq!(doubt(&root_with_guest(maps), "other"), None);
-        }
+        assert_eq!(doubt(&root_with_guest(""), "other"), None);
+    }
+
+    #[test]
+    fn a_vmm_of_decants_counts_unless_its_copy_has_a_record() {
+        let root = root_with_guest("7f00-7f80 rw-s 0 0:9 5 /memory/0123456789abcdef.ram (deleted)");
+        fs::create_dir(root.path().join("proc/7/map_files")).unwrap();
+        fs::write(root.path().join("proc/7/map_files/7f00-7f80"), "").unwrap();
+        assert!(is_seen(&root));
+        fs::create_dir_all(root.path().join("vms/0123456789abcdef")).unwrap();
+        assert!(!is_seen(&root));
     }
 
     fn is_seen(root: &tempfile::TempDir) -> bool {
@@ -265,20 +297,13 @@ mod tests {
         }
     }
 
-    /// Its `cmdline` takes the mmap lock. A pipe stands in for that, and opens once a reader waits.
+    /// Reading its `cmdline` takes the mmap lock. A pipe that nobody writes to stands in for that.
     #[test]
-    #[should_panic(expected = "the start waits for the guest's process")]
-    fn known_issue_h15_a_guest_that_holds_its_mmap_lock_does_not_hold_up_the_start() {
-        use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat, open};
-        let root = root_with_guest("[heap]");
-        let (pipe, path) = (root.path().join("proc/7/cmdline"), root.path().to_owned());
-        mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
-        let start = std::thread::spawn(move || drop(Strangers::under(&path, None, Vec::new())));
-        while !start.is_finished() {
-            let writer = open(&pipe, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
-            assert!(writer.is_err(), "the start waits for the guest's process");
-            std::thread::sleep(Duration::from_millis(1));
-        }
+    fn a_guest_that_holds_its_mmap_lock_counts_and_does_not_hold_up_the_start() {
+        use rustix::fs::{CWD, FileType, Mode, mknodat};
+        let root = root_with_guest("");
+        mknodat(CWD, root.path().join("proc/7/cmdline"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+        assert!(is_seen(&root));
     }
 
     /// Nothing tells it from any other process.

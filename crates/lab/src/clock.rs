@@ -9,6 +9,9 @@ use rustix::time::{ClockId, clock_gettime};
 /// A moment on the monotonic clock, or a span of it.
 pub type Seconds = f64;
 
+/// The variable that has the kernel's own boot ID, where a faked reboot hides that.
+const REAL_BOOT_ID: &str = "DECANT_LAB_REAL_BOOT_ID";
+
 /// The present moment.
 pub fn now() -> Seconds {
     let time = clock_gettime(ClockId::Monotonic);
@@ -17,7 +20,8 @@ pub fn now() -> Seconds {
 
 /// Tells this clock from other machines', and from this one's before it last booted.
 pub fn name() -> std::io::Result<u64> {
-    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let kernel = |_| std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    let boot = std::env::var(REAL_BOOT_ID).or_else(kernel)?.trim().to_owned();
     let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     Ok(xxhash_rust::xxh3::xxh3_64((boot + &offsets).as_bytes()))
 }

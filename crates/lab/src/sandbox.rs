@@ -116,6 +116,8 @@ pub fn init(caller: u32, command: &[OsString]) -> Result<ExitStatus> {
     fs::create_dir_all(DIRECTORY)?;
     // Large ledgers get huge pages, and small files do not.
     mount("lab", DIRECTORY, "tmpfs", MountFlags::empty(), c"huge=within_size,mode=0711")?;
+    // What is mounted there later, such as a disk, then reaches the hosts that have mounts of their own.
+    mount_change(DIRECTORY, MountPropagationFlags::SHARED)?;
     // The lab holds a socket for every guest.
     let files = process::getrlimit(Resource::Nofile);
     process::setrlimit(Resource::Nofile, process::Rlimit { current: files.maximum, ..files })?;

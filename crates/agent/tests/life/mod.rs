@@ -7,7 +7,7 @@ use std::process::Command;
 
 use decant_api::agent::boot_of;
 use decant_api::{Migration, Milestone, Phase, Postcopy, VmState};
-use rustix::fs::{fgetxattr, listxattr, removexattr};
+use rustix::fs::{XattrFlags, fgetxattr, getxattr, listxattr, removexattr, setxattr};
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 
@@ -249,7 +249,7 @@ async fn known_issue_h13_an_agent_starts_though_its_state_dir_is_from_before_a_v
     assert!(!has_refused, "a VM with no entry stops the whole agent");
 }
 
-/// As if an earlier release had made the file.
+/// As on a tmpfs that has no extended attributes.
 fn remove_attributes(file: &Path) {
     let mut names = [0; 1024];
     let length = listxattr(file, &mut names).unwrap();
@@ -282,9 +282,9 @@ async fn refuses_after(harm: impl Fn(&Host, &Path, &Path)) -> bool {
 
 #[tokio::test]
 async fn h15_a_host_whose_directories_were_both_emptied_does_not_pass_for_empty() {
-    for (is_of_earlier_release, is_home_left) in [(false, false), (true, false), (false, true)] {
+    for (is_unmarked, is_home_left) in [(false, false), (true, false), (false, true)] {
         let empty = |_: &Host, home: &Path, ram: &Path| {
-            if is_of_earlier_release {
+            if is_unmarked {
                 remove_attributes(ram);
             }
             fs::remove_dir_all(home).and_then(|()| fs::remove_file(ram)).unwrap();
@@ -293,7 +293,7 @@ async fn h15_a_host_whose_directories_were_both_emptied_does_not_pass_for_empty(
                 fs::create_dir(home).unwrap();
             }
         };
-        assert!(refuses_after(empty).await, "{is_of_earlier_release}, {is_home_left}");
+        assert!(refuses_after(empty).await, "{is_unmarked}, {is_home_left}");
     }
 }
 
@@ -312,15 +312,16 @@ async fn h15_another_agents_vm_does_not_keep_an_agent_from_starting() {
     assert!(!host.refuses_to_start("Unrecorded").await);
 }
 
-/// Nothing tells that VM from one of another agent, which is down.
 #[tokio::test]
-#[should_panic(expected = "the host passes for empty")]
-async fn known_issue_h15_an_earlier_releases_vm_is_found_though_both_directories_were_changed() {
-    let upgrade = |host: &Host, _: &Path, ram: &Path| {
-        remove_attributes(ram);
+async fn a_host_whose_name_was_changed_with_both_directories_does_not_pass_for_empty() {
+    let rename = |host: &Host, _: &Path, ram: &Path| {
+        let mut mark = [0; 1024];
+        let length = getxattr(ram, "trusted.decant.listed", &mut mark).unwrap();
+        let mark = [b"former-", &mark[..length]].concat();
+        setxattr(ram, "trusted.decant.listed", &mark, XattrFlags::empty()).unwrap();
         change_directories(host);
     };
-    assert!(refuses_after(upgrade).await, "the host passes for empty");
+    assert!(refuses_after(rename).await, "the host passes for empty");
 }
 
 #[tokio::test]
@@ -378,23 +379,29 @@ async fn h17_the_loss_of_the_hosts_records_is_told_and_does_not_pass_for_a_reboo
 }
 
 #[tokio::test]
-#[should_panic(expected = "it passes for a reboot")]
-async fn known_issue_h17_a_change_of_both_directories_does_not_pass_for_a_reboot() {
+async fn a_change_of_both_directories_does_not_pass_for_a_reboot() {
     let ([mut host], _certs) = hosts(["a"]).await;
     let before = host.api.report().await.unwrap().boot_id;
     change_directories(&host);
-    assert_eq!(boot_of(&host.restart().await.boot_id), before, "it passes for a reboot");
+    assert_eq!(boot_of(&host.restart().await.boot_id), boot_of(&before), "it passes for a reboot");
 }
 
 #[tokio::test]
-#[should_panic(expected = "it passes for a reboot")]
-async fn known_issue_h17_the_loss_of_an_earlier_releases_records_does_not_pass_for_a_reboot() {
+async fn a_boot_id_that_was_drawn_at_random_lasts_until_the_host_reboots() {
     let ([mut host], _certs) = hosts(["a"]).await;
-    let before = host.api.report().await.unwrap().boot_id;
-    host.kill_agent();
-    remove_attributes(&host.path("memory"));
-    fs::remove_dir_all(host.path("state")).unwrap();
-    assert_eq!(boot_of(&host.restart().await.boot_id), before, "it passes for a reboot");
+    let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    assert_eq!(boot_of(&host.api.report().await.unwrap().boot_id), kernel.trim());
+    let store = |host: &Host, kernel: &str| {
+        let record = serde_json::to_vec(&(kernel, "0123456789abcdef")).unwrap();
+        setxattr(host.path("memory"), "trusted.decant.boot", &record, XattrFlags::empty()).unwrap();
+        fs::write(host.path("state/boot"), record).unwrap();
+    };
+    store(&host, &kernel);
+    assert_eq!(host.restart().await.boot_id, "0123456789abcdef");
+    fs::remove_file(host.path("state/boot")).unwrap();
+    assert_eq!(boot_of(&host.restart().await.boot_id), "0123456789abcdef");
+    store(&host, "an earlier kernel");
+    assert_eq!(boot_of(&host.restart().await.boot_id), kernel.trim());
 }
 
 #[tokio::test]

@@ -199,7 +199,7 @@ impl Hosts {
 
     pub fn wipe(&mut self, host: &str) {
         let report = self.edit(host);
-        report.boot_id.push('+');
+        report.boot_id.insert(0, '+');
         report.migrations.clear();
         report.vms.clear();
         report.memory_stats.clear();

@@ -44,8 +44,6 @@ pub struct Debian {
 
 impl Debian {
     pub(super) fn new(host: &str, suite: &str, disk: &Path, options: &Options) -> Result<Self> {
-        // What the lab mounts later, such as a disk, then reaches the host.
-        mount_change(DIRECTORY, MountPropagationFlags::SHARED)?;
         // The guests' images are in `target` too.
         let programs = [&options.decant, &options.lab].into_iter();
         let programs = programs.filter_map(|it| it.ancestors().nth(2));

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use nix::sched::{CloneFlags, unshare};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::cores::Pinning;
@@ -221,6 +222,7 @@ impl Host {
         }
         unmount(&self.memory_dir, UnmountFlags::DETACH)?;
         self.mount()?;
+        fs::write(self.boot_id_file(), fs::read("/proc/sys/kernel/random/uuid")?)?;
         self.boot()?;
         for home in fs::read_dir(self.state_dir.join("vms")).into_iter().flatten() {
             decant_vmm::output::release(&home?.path());
@@ -337,7 +339,7 @@ impl Host {
     /// Gives it a fresh `/run`, if it has a system of its own.
     fn boot(&self) -> Result<()> {
         self.link.netns.enter(|| {
-            self.debian.iter().try_for_each(Debian::boot)?;
+            self.debian.iter().try_for_each(|it| it.boot().and_then(|()| self.show_boot_id()))?;
             self.libvirtd.iter().try_for_each(|_| Libvirtd::mount_memory())
         })
     }
@@ -348,7 +350,26 @@ impl Host {
     }
 
     pub(super) fn start_agent(&self) -> Result<()> {
-        self.enter_pinned(|| self.agent.start())
+        self.enter_pinned(|| {
+            if self.debian.is_none() && self.boot_id_file().exists() {
+                unshare(CloneFlags::CLONE_NEWNS)?;
+                self.show_boot_id()?;
+            }
+            self.agent.start()
+        })
+    }
+
+    /// Holds the kernel's boot ID as this host sees it, from its first reboot on.
+    fn boot_id_file(&self) -> PathBuf {
+        self.state_dir.with_file_name("boot_id")
+    }
+
+    /// Gives this thread's mount namespace the host's boot ID.
+    fn show_boot_id(&self) -> Result<()> {
+        if self.boot_id_file().exists() {
+            mount_bind(self.boot_id_file(), "/proc/sys/kernel/random/boot_id")?;
+        }
+        Ok(())
     }
 
     /// Twice, for a process that was being started the first time.

@@ -21,8 +21,10 @@ use crate::testbed::is_transient;
 
 /// How often the controller is polled.
 const INTERVAL: Seconds = 1.0;
-const BOOT: &str =
-    r#"mkdir "$1" && mount -t tmpfs -o huge=always memory "$1" && exec "$2" agent --config "$3""#;
+const BOOT: &str = r#"mkdir "$1" && mount -t tmpfs -o huge=always memory "$1" &&
+    export DECANT_LAB_REAL_BOOT_ID=$(cat /proc/sys/kernel/random/boot_id) &&
+    cat /proc/sys/kernel/random/uuid >"$1.boot" && mount --bind "$1.boot" /proc/sys/kernel/random/boot_id &&
+    exec "$2" agent --config "$3""#;
 
 /// The flags of `soak host`.
 #[derive(clap::Args)]
