@@ -105,12 +105,6 @@ pub enum VirshError {
     Failed(String),
 }
 
-impl From<VirshError> for String {
-    fn from(error: VirshError) -> Self {
-        error.to_string()
-    }
-}
-
 impl Virsh {
     /// It waits no longer for a host than a move does.
     pub fn new(move_timeout: Duration) -> Self {

@@ -6,7 +6,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Escorted, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
 use decant_api::{
     Failure, Migration, MigrationId, Milestone, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
 };
@@ -17,14 +17,11 @@ use serde::Serialize;
 use crate::Error;
 use crate::commands::{Agent, StartError};
 use crate::config::Config;
-use crate::domains::Escorts;
+use crate::domains::passthrough::Passages;
 use crate::files::unusable;
 use crate::peers::Peers;
 
 const STAYED: &str = "the guest has stayed on the source";
-
-const OLD_PROXY: &str = "this host's proxy is of an earlier release, and would leave the move to \
-                         libvirt with its disks unproven; run `systemctl restart decant-proxy`";
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -44,13 +41,13 @@ pub fn serve(
     listener: UnixListener,
     agent: &Arc<Agent>,
     identity: Option<Identity>,
-) -> Arc<Escorts> {
+) -> Arc<Passages> {
     let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
-    let escorts = Escorts::recover(libvirt, peers.clone(), &agent.config.state_dir);
+    let passages = Passages::recover(libvirt, peers.clone(), &agent.config.state_dir);
     let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
-    let served = escorts.clone();
+    let served = passages.clone();
     BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
             let Some(agent) = agent.upgrade() else { return };
@@ -58,22 +55,22 @@ pub fn serve(
                 std::thread::sleep(UPDATE_INTERVAL);
                 continue;
             };
-            let (peers, escorts) = (peers.clone(), served.clone());
+            let (peers, passages) = (peers.clone(), served.clone());
             // The proxy takes a dropped connection for a dead agent, and this may follow a committed move.
             BACKGROUND.run("proxy", move || {
                 let _in_runtime = peers.runtime.enter();
-                if let Err(error) = answer(&agent, &escorts, &peers, &socket) {
+                if let Err(error) = answer(&agent, &passages, &peers, &socket) {
                     tracing::warn!(%error, "the connection from the proxy failed");
                 }
             });
         }
     });
-    escorts
+    passages
 }
 
 fn answer(
     agent: &Agent,
-    escorts: &Arc<Escorts>,
+    passages: &Arc<Passages>,
     peers: &Peers,
     mut socket: &UnixStream,
 ) -> io::Result<()> {
@@ -81,8 +78,8 @@ fn answer(
     BufReader::new(socket).read_line(&mut line)?;
     let id = match serde_json::from_str(&line)? {
         // Only the outcome says whether that came in time.
-        Request::Steer(id, Steer::Cancel) if let Some(escort) = escorts.find(id) => {
-            escorts.abort(&escort);
+        Request::Steer(id, Steer::Cancel) if let Some(passage) = passages.find(id) => {
+            passages.abort(&passage);
             return send(socket, &Err::<(), _>("libvirt may have completed the migration"));
         }
         Request::Steer(id, steer) => {
@@ -92,7 +89,7 @@ fn answer(
             return send(socket, &agent.abort_proxied(&uuid).map_err(|it| it.message));
         }
         Request::Resolve { vm, resume } => {
-            let outcome = match escorts.resolve(&vm, resume) {
+            let outcome = match passages.resolve(&vm, resume) {
                 Some(outcome) => outcome.map_err(|why| Problem::new(ProblemKind::Conflict, why)),
                 None => agent.resolve_proxied(&vm, resume),
             };
@@ -100,33 +97,33 @@ fn answer(
             tracing::info!(target: decant_http::AUDIT, vm, resume, refusal, "root asked to resolve");
             return send(socket, &outcome);
         }
-        Request::Escort(id, call) => {
-            let is_open = agent.check_not_stopping().map_err(|it| it.message.into());
-            let escort = match is_open.and_then(|()| escorts.begin(id, &call)) {
-                Ok(escort) => escort,
+        Request::PassOn(id, call) => {
+            let begin = |()| passages.begin(id, &call).map_err(|it| it.to_string());
+            let passage = match agent.check_not_stopping().map_err(|it| it.message).and_then(begin)
+            {
+                Ok(passage) => passage,
                 Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
             };
-            let arrives_paused = escort.arrives_paused();
-            let sent = send(socket, &Ok::<_, ()>(Escorted { arrives_paused }));
+            let sent = send(socket, &Ok::<_, ()>(passage.consent()));
             _ = socket.read_to_end(&mut Vec::new());
-            escort.on_hang_up();
+            passage.on_hang_up();
             return sent;
         }
         Request::Conclude(id, has_succeeded) => {
-            return send(socket, &escorts.conclude(id, has_succeeded));
+            return send(socket, &passages.conclude(id, has_succeeded));
         }
         Request::StandBy => {
             let own = socket.local_addr()?.as_pathname().ok_or(io::ErrorKind::NotFound)?.into();
             return decant_proxy::stand_by(socket, own);
         }
-        Request::Follow(id) if escorts.has_completed(id) => {
+        Request::Follow(id) if passages.has_completed(id) => {
             return send(socket, &Update::Ended(Outcome::Completed));
         }
-        Request::Follow(id) if let Some(escort) = escorts.find(id) => {
-            return send(socket, &Update::Ended(escorts.await_outcome(&escort)));
+        Request::Follow(id) if let Some(passage) = passages.find(id) => {
+            return send(socket, &Update::Ended(passages.await_outcome(&passage)));
         }
         Request::Follow(id) => id,
-        Request::Start(_, order) if escorts.is_undecided(&order.uuid) => {
+        Request::Start(_, order) if passages.is_undecided(&order.uuid) => {
             let why = "another migration of the domain has not ended".into();
             return send(socket, &Update::Ended(Outcome::Failed(why)));
         }
@@ -134,9 +131,6 @@ fn answer(
             Ok(()) => id,
             Err(error) => {
                 let outcome = match error {
-                    StartError::Declined(problem) if !order.asks_for_escort => {
-                        Outcome::Failed(format!("{problem}; {OLD_PROXY}; {STAYED}"))
-                    }
                     StartError::Declined(problem) => Outcome::Declined(problem.message),
                     StartError::Failed(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
                 };

@@ -392,6 +392,9 @@ pub struct GrantedDisks {
     /// Has the destination watch this migration, so that it can say if the guest never ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub watch: Option<MigrationId>,
+    /// Whether no [`GrantedArrival`] will follow, so that the destination's agent may stop sooner.
+    #[serde(default)]
+    pub needs_no_hand_over: bool,
     /// See [`FallbackOffer::overwritten_files`]. If another domain has one, that is the only finding.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]

@@ -20,9 +20,10 @@ pub enum Request {
     /// Cancels any move of the domain with this UUID, which an earlier proxy may have begun. Is answered
     /// by one `Result<(), String>`.
     Abort(String),
-    /// Asks whether libvirt may make a migration. Is answered by one `Result<Escorted, String>`, and
+    /// Asks whether libvirt may make a migration. Is answered by one `Result<Consent, String>`, and
     /// the proxy then keeps the connection until libvirtd has replied.
-    Escort(MigrationId, Unserved),
+    #[serde(rename = "escort")]
+    PassOn(MigrationId, Unserved),
     /// Says whether that reply is a success. Is answered by one [`Ending`].
     Conclude(MigrationId, bool),
     /// Has the agent take a caller over when this connection ends. Is answered by one byte, after which
@@ -62,10 +63,6 @@ pub struct Order {
     pub needs_tls: bool,
     /// A limit in bytes a second.
     pub bandwidth: Option<u64>,
-    /// Whether the proxy follows [`Outcome::Declined`] with [`Request::Escort`]. That of an earlier
-    /// release passes the call straight to libvirt.
-    #[serde(default)]
-    pub asks_for_escort: bool,
 }
 
 /// A migration that the engine does not serve.
@@ -113,7 +110,7 @@ pub enum Copies {
 /// The agent's consent to an [`Unserved`] migration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Escorted {
+pub struct Consent {
     /// Whether libvirt must leave the guest paused, for the destination's agent to resume.
     pub arrives_paused: bool,
 }

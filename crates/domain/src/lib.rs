@@ -20,6 +20,7 @@ mod disks;
 mod job;
 mod metadata;
 mod offer;
+pub mod passthrough;
 mod record;
 pub mod resume_blocker;
 mod source;

@@ -114,6 +114,11 @@ impl Connection {
         &self.history
     }
 
+    /// Gives the [history](Self::history), and begins it anew.
+    pub fn take_history(&mut self) -> Vec<Lifecycle> {
+        std::mem::take(&mut self.history)
+    }
+
     /// Makes a call, and returns the body of its reply.
     pub fn call(&mut self, procedure: Procedure, arguments: Encoder) -> Result<Vec<u8>, Error> {
         self.call_with(procedure, arguments, &[])

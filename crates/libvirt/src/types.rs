@@ -81,7 +81,9 @@ pub enum Lifecycle {
     Started,
     /// Its guest has begun to run.
     Resumed,
-    /// It was paused, saved or sent on, or anything else that needs a whole guest.
+    /// A migration has ended its QEMU.
+    Left,
+    /// It was paused or saved, or anything else that needs a whole guest.
     Used,
     /// Its QEMU has ended, and the guest with it.
     Ended,
@@ -97,6 +99,7 @@ impl Lifecycle {
             (4, _) => Self::Resumed,
             // It was shut down or destroyed, or has crashed or failed.
             (5, 0 | 1 | 2 | 5) => Self::Ended,
+            (5, 3) => Self::Left,
             _ => Self::Used,
         }
     }

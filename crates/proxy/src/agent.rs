@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use decant_api::proxy::{Ending, Escorted, Request, Steer, Unserved};
+use decant_api::proxy::{Consent, Ending, Request, Steer, Unserved};
 use decant_api::{MigrationId, Problem};
 use decant_libvirt::Uuid;
 use serde::de::DeserializeOwned;
@@ -19,10 +19,6 @@ use crate::channel::Channel;
 const STEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
-
-/// The first byte from one who stands by, and will not serve a caller that another serves. An earlier
-/// agent sends 0.
-pub const TAKES_TURNS: u8 = 1;
 
 /// This host's agent, which may come and go.
 #[derive(Clone)]
@@ -62,9 +58,13 @@ impl Agent {
     }
 
     /// Asks whether libvirt may make a migration. Keep the connection until libvirtd has replied.
-    pub fn escort(&self, id: MigrationId, call: Unserved) -> Result<(Escorted, Answers), String> {
+    pub fn ask_consent(
+        &self,
+        id: MigrationId,
+        call: Unserved,
+    ) -> Result<(Consent, Answers), String> {
         let ask = || {
-            let mut answers = self.ask(&Request::Escort(id, call))?;
+            let mut answers = self.ask(&Request::PassOn(id, call))?;
             io::Result::Ok(answers.read::<Result<_, String>>()?.map(|it| (it, answers)))
         };
         ask().unwrap_or_else(|error| {
@@ -76,11 +76,11 @@ impl Agent {
     }
 
     /// Waits for an agent if the guest may be paused until there is one.
-    pub fn conclude(&self, id: MigrationId, has_succeeded: bool, escorted: Escorted) -> Ending {
+    pub fn conclude(&self, id: MigrationId, has_succeeded: bool, consent: Consent) -> Ending {
         loop {
             match self.ask(&Request::Conclude(id, has_succeeded)).and_then(|mut it| it.read()) {
                 Ok(ending) => return ending,
-                Err(_) if has_succeeded && !escorted.arrives_paused => return Ending::AsReplied,
+                Err(_) if has_succeeded && !consent.arrives_paused => return Ending::AsReplied,
                 Err(_) => std::thread::sleep(RECONNECT_INTERVAL),
             }
         }
@@ -97,9 +97,6 @@ impl Agent {
         let stand_by = || {
             let (mut socket, mut byte) = (self.ask(&Request::StandBy)?.0.into_inner(), [0]);
             socket.read_exact(&mut byte)?;
-            if child.is_some() && byte != [TAKES_TURNS] {
-                return Err(io::ErrorKind::Unsupported.into());
-            }
             let channel = Channel::new(socket.try_clone()?);
             descriptors.iter().try_for_each(|it| channel.send_descriptor(it))?;
             socket.set_read_timeout(Some(INTERVAL))?;

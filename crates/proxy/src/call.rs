@@ -187,7 +187,6 @@ fn order(
         allows_postcopy: has(flags::POSTCOPY),
         allows_throttling: has(flags::AUTO_CONVERGE),
         needs_tls: has(ENCRYPTION_FLAGS),
-        asks_for_escort: true,
         ..Order::default()
     };
     for (name, value) in parameters {

@@ -35,12 +35,15 @@ use std::time::Duration;
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::agent::Agent;
 pub use crate::agent::resolve;
-use crate::agent::{Agent, TAKES_TURNS};
 use crate::channel::Channel;
 use crate::job::Jobs;
 use crate::limits::Callers;
 use crate::session::Session;
+
+/// The first byte from one who stands by.
+const READY: u8 = 1;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -108,7 +111,7 @@ pub fn program_behind(socket: &Path) -> io::Result<PathBuf> {
 /// when the caller has gone, or has outlived the proxy and heard how its moves ended.
 pub fn stand_by(mut proxy: &UnixStream, agent: PathBuf) -> io::Result<()> {
     // The proxy may have died since it sent its child the descriptors.
-    _ = proxy.write_all(&[TAKES_TURNS]);
+    _ = proxy.write_all(&[READY]);
     let channel = Channel::new(proxy.try_clone()?);
     let (caller, notes) = (channel.receive_descriptor()?, channel.receive_descriptor()?);
     _ = proxy.read_to_end(&mut Vec::new());

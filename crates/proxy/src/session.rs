@@ -439,10 +439,11 @@ impl Session {
             true => self.cancel_and_refuse(handle, call, why),
             false => self.refuse(&call, Refusal::Failed, &why),
         };
-        let consent = self.jobs.agent.escort(id, unserved).and_then(|(escorted, connection)| {
-            let paused = escorted.arrives_paused.then(|| call::leave_paused(&mut call));
-            paused.transpose().map(|_| (escorted, connection)).map_err(|it| it.to_string())
-        });
+        let consent =
+            self.jobs.agent.ask_consent(id, unserved).and_then(|(escorted, connection)| {
+                let paused = escorted.arrives_paused.then(|| call::leave_paused(&mut call));
+                paused.transpose().map(|_| (escorted, connection)).map_err(|it| it.to_string())
+            });
         let (escorted, connection) = match consent {
             Ok(consent) => consent,
             Err(why) => {

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Ending, Escorted, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Consent, Ending, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, Uuid, flags};
@@ -140,7 +140,7 @@ impl Rig {
     fn leave_to_libvirt(&self, statuses: &[u32]) {
         tell(&self.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
         let (_, escort) = self.request();
-        tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+        tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
         let perform = Message::read(&self.libvirtd).unwrap();
         for status in statuses {
             assert_eq!(self.poll(1, Some(*status)).is_ok(), *status == 0);
@@ -254,7 +254,7 @@ fn x6_a_caller_that_calls_finish_waits_for_libvirtd_only_if_it_allows_postcopy()
         call(PERFORM, body).write(&rig.caller).unwrap();
         rig.answer(PROBE, 0, Encoder::default().u64(0));
         let (_, escort) = rig.request();
-        tell(&escort, &Ok::<_, ()>(Escorted { arrives_paused: false }));
+        tell(&escort, &Ok::<_, ()>(Consent { arrives_paused: false }));
         Message::read(&rig.libvirtd).unwrap();
         rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
         if postcopy == 0 {
@@ -291,8 +291,8 @@ fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     let rig = Rig::new();
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
     let (request, escort) = rig.request();
-    assert!(matches!(request, Request::Escort(..)), "{request:?}");
-    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+    assert!(matches!(request, Request::PassOn(..)), "{request:?}");
+    tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
     assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PERFORM);
     assert_eq!(rig.poll(1, Some(0)), Ok(0));
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
@@ -313,7 +313,7 @@ fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply()
     let rig = Rig::new();
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
     let (_, escort) = rig.request();
-    tell(&escort, &Ok::<_, String>(Escorted { arrives_paused: false }));
+    tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
     rig.answer(PERFORM, 0, Encoder::default().bytes([]));
     let (request, conclusion) = rig.request();
     assert!(matches!(request, Request::Conclude(_, true)), "{request:?}");

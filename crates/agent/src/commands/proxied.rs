@@ -26,12 +26,13 @@ use decant_trust::{Identity, Principal};
 
 use super::Agent;
 use super::disks::refusal;
-use crate::domains::{escort, handle_of, leftover, witness};
+use crate::domains::passthrough::arrivals::{self, Announced};
+use crate::domains::{handle_of, leftover};
 use crate::epochs::now_ms;
 use crate::grant::{self, Virsh, VirshError};
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::{from_engine, internal};
-use crate::peers::{self, Peers};
+use crate::peers::Peers;
 
 /// How long the inventory may lag behind a domain that has just started, or whose move has just ended.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -144,8 +145,7 @@ impl Agent {
             }
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
             let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms));
-            let address = check_release(peers, &order.host, &incoming)
-                .and_then(|()| prepare_destination(addresses, &incoming, identity, patience))
+            let address = prepare_destination(addresses, &incoming, identity, patience)
                 .inspect_err(|_| peers.virsh.withdraw(&order.uri, &grant))?;
             let asked = leftover::Asked {
                 destination: attempt.destination.clone(),
@@ -237,23 +237,43 @@ impl Agent {
                         }]);
                     }
                 };
-            witness::watch(libvirt, (id, uuid), arriving.is_some(), reservation)
-                .map_err(internal)?;
+            let is_prepared = arriving.is_some();
+            let awaits_hand_over = !is_prepared && !request.needs_no_hand_over;
+            let announced = Announced { id, uuid, is_prepared, awaits_hand_over, reservation };
+            arrivals::follow(libvirt, &self.config.state_dir, announced).map_err(internal)?;
+            // Afterwards, so that a stop either waits for the arrival or is seen here.
+            if awaits_hand_over {
+                self.check_not_stopping().inspect_err(|_| arrivals::on_hand_over(uuid))?;
+            }
         }
         libvirt.examine_disks(&request.images, arriving.as_ref()).map_err(internal)
     }
 
     /// Finishes the arrival of that domain. It may be repeated.
     pub fn granted_arrival(&self, request: &GrantedArrival) -> Result<(), Problem> {
+        let uuid = request.uuid.parse().map_err(invalid)?;
         let mut connection = self.proxied_libvirt()?.connect().map_err(internal)?;
         take_grant(&mut connection, &request.ticket)?;
-        let Some(domain) = find_active(&mut connection, &request.uuid)? else { return Ok(()) };
+        if let Some(domain) = find_active(&mut connection, &request.uuid)? {
+            self.finish_arrival(connection, domain, request)?;
+        }
+        arrivals::on_hand_over(uuid);
+        Ok(())
+    }
+
+    fn finish_arrival(
+        &self,
+        mut connection: Connection,
+        domain: Domain,
+        request: &GrantedArrival,
+    ) -> Result<(), Problem> {
         let _vm_lock = self.vm_locks.lock(&domain.name);
         let is_waiting = request.arrives_paused
             && connection.state(&domain).map_err(internal)? == State::Paused(PauseReason::User);
         if request.discards {
             return if is_waiting {
-                escort::discard(self.libvirt()?, domain.clone(), request.unlocked_files.clone())
+                self.libvirt()?
+                    .end_paused_copy(&mut connection, &domain, &request.unlocked_files, false)
                     .map_err(internal)
             } else {
                 Ok(())
@@ -269,7 +289,7 @@ impl Agent {
             .map_err(internal)
     }
 
-    /// For a source that has no URI by which to ask this host's libvirtd, or needs a [witness].
+    /// For a source that has no URI by which to ask this host's libvirtd, or needs its agent's word.
     pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
         let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?;
         let (libvirt, peers) = self.peers(None)?;
@@ -278,12 +298,15 @@ impl Agent {
         let has_no_qemu = state.as_ref().is_none_or(|it| it.starts_with("shut off"));
         Ok(DomainState {
             state,
-            never_ran: has_no_qemu.then(|| witness::never_ran(uuid)).flatten(),
+            never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
         })
     }
 
     /// What became of a move on this host. Only its other host is told.
     pub fn arrival(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
+        if arrivals::has_ended_unused(&self.config.state_dir, id) {
+            return Arrival::NeverRan;
+        }
         let migration = self.find(id).map(|it| it.migration());
         let is_sent = |it: &&Migration| it.source == self.config.name && is_caller(&it.destination);
         if let Some(sent) = migration.as_ref().filter(is_sent) {
@@ -450,20 +473,6 @@ fn amend(
     let definition = order.persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&xml);
     let definition = DomainXml::parse(definition)?.without_preload(ALIGN_LIBRARY);
     Ok(Offer { xml, definition: order.persists.then_some(definition), autostart: false, ..offer })
-}
-
-/// An earlier release would ignore the disks' proof and the checkpoints, and say nothing.
-fn check_release(peers: &Peers, host: &str, incoming: &IncomingDomain) -> Result<(), StartError> {
-    let IncomingDomain { attempt: Attempt { id, destination, .. }, offer, images } = incoming;
-    let at_stake = match (offer.checkpoints.is_empty(), images.is_empty()) {
-        (true, true) => return Ok(()),
-        (false, _) => "its checkpoints would be lost",
-        (true, false) => "its disks would go unproven",
-    };
-    peers.arrival(destination, host, *id).map(drop).map_err(|error| {
-        let problem = invalid(format!("{at_stake}: {}", peers::explain(destination, &error)));
-        if peers::is_too_old(&error) { StartError::Failed(problem) } else { problem.into() }
-    })
 }
 
 /// Asks the agent at each address in turn until one answers. Gives the address for the streams.

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 use decant_api::{Migration, Problem, ProblemKind};
 
 use super::Agent;
-use crate::domains::escort::Escorts;
-use crate::domains::{handle_of, witness};
-use crate::inventory::CopyState;
+use crate::domains::passthrough::{Passages, arrivals};
 
 const STOPPING: &str = "the host's agent is stopping";
 
@@ -18,30 +16,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long the copies of moves that have ended are given to settle. libvirtd may be away.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Time for a source to finish an arrival by libvirt, as by having the guest resumed. Only it knows
-/// whether it will.
-const ARRIVAL_GRACE: Duration = Duration::from_secs(30);
-
 /// Time for the other host, the proxy and the controller to hear of the last outcome.
 const LINGER: Duration = Duration::from_millis(250);
 
 impl Agent {
     /// Takes no more moves, ends those that are not committed, and waits for the rest to end.
-    pub async fn wind_down(&self, escorts: Option<Arc<Escorts>>) {
+    pub async fn wind_down(&self, passages: Option<Arc<Passages>>) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        escorts.iter().for_each(Escorts::keep_aborting);
-        let began = Instant::now();
-        let (mut needed, mut arriving) = (began, None);
+        passages.iter().for_each(Passages::keep_aborting);
+        let mut needed = Instant::now();
         loop {
             // Again and again, since a command may have been starting one.
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
             self.fallbacks.iter().for_each(|it| it.abandon_outgoing(STOPPING));
-            arriving = self.has_escorted_arrival().then(Instant::now).or(arriving);
             let is_stuck =
                 |id| self.fallbacks.as_ref().is_some_and(|it| it.is_stuck_in_precopy(id));
             if self.moves().iter().any(|it| needs_agent(&it.migration()) && !is_stuck(it.id()))
-                || escorts.as_ref().is_some_and(|it| it.needs_agent(began.elapsed()))
-                || arriving.is_some_and(|it| it.elapsed() < ARRIVAL_GRACE)
+                || passages.as_ref().is_some_and(|it| it.needs_agent())
+                || arrivals::needs_agent()
             {
                 needed = Instant::now();
             }
@@ -52,15 +44,6 @@ impl Agent {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// Whether libvirt is bringing a domain here for a caller of its source's proxy.
-    fn has_escorted_arrival(&self) -> bool {
-        let host = self.fresh_host();
-        let entries = host.inventory.entries.values();
-        let incoming =
-            entries.filter(|it| matches!(it.state, CopyState::Booting | CopyState::Incoming));
-        incoming.filter_map(|it| handle_of(&it.spec).ok()).any(|it| witness::is_receiving(it.uuid))
     }
 
     pub fn check_not_stopping(&self) -> Result<(), Problem> {

@@ -8,6 +8,7 @@ mod domain_move;
 mod engines;
 mod fallback;
 pub mod leftover;
+pub mod passthrough;
 mod start_lock;
 
 use decant_api::{Problem, ProblemKind, VmSpec};
@@ -16,8 +17,6 @@ use decant_libvirt::Domain;
 pub use self::domain_move::DomainMove;
 pub use self::engines::Engines;
 pub use self::fallback::Fallbacks;
-pub use self::fallback::escort::{self, Escorts};
-pub use self::fallback::witness;
 pub use self::start_lock::StartLock;
 
 /// libvirt's handle on a VM that is a domain.

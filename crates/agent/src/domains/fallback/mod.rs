@@ -4,7 +4,6 @@
 //! watches its own libvirtd, and [`handover`] decides which copy may run.
 
 mod domain_log;
-pub mod escort;
 mod handover;
 mod perform;
 mod progress;
@@ -12,7 +11,6 @@ mod receiver;
 mod sender;
 mod status;
 mod watcher;
-pub mod witness;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

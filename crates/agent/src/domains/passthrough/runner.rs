@@ -1,0 +1,273 @@
+//! Carries out one [`Passage`]'s decisions, on a thread of its own.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Arrival, GrantedArrival};
+use decant_domain::passthrough::{Action, Answer, Error, Here, Passage, Record, SourceCopy, There};
+use decant_http::AgentClient;
+
+use super::{CALL_DELAY, HELD, OpenPassage, POLL_INTERVAL, Passages};
+use crate::grant;
+use crate::peers::PeerError;
+
+/// The interval while a copy is held, or its destination is away.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+
+const STALE: &str = "the destination's copy stays paused, since the guest may have run on here after \
+                     it was sent; `virsh destroy` it there, or `virsh resume` it if you know better";
+const NO_AUTOSTART: &str = "the domain has ended here, and may run elsewhere, so its autostart stays \
+                            off; if it does not, `virsh autostart --disable` it, and then enable that";
+
+#[derive(Debug, thiserror::Error)]
+enum StepError {
+    #[error(transparent)]
+    Source(#[from] Error),
+    #[error(transparent)]
+    Destination(#[from] PeerError),
+}
+
+struct Runner {
+    passages: Arc<Passages>,
+    open: Arc<OpenPassage>,
+    copy: Option<SourceCopy>,
+    began: Instant,
+    /// The last warning, which is not repeated.
+    warned: String,
+}
+
+/// `copy` has followed the domain's events since before the call. A later agent has none.
+pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<SourceCopy>) {
+    let (passages, began) = (passages.clone(), Instant::now());
+    let mut runner = Runner { passages, open, copy, began, warned: String::new() };
+    decant_threads::BACKGROUND.run("passage", move || runner.run());
+}
+
+impl Runner {
+    fn run(&mut self) {
+        self.await_reply();
+        let open = self.open.clone();
+        loop {
+            let outcome = self.with_copy(Self::step);
+            if let Err(error) = &outcome {
+                self.warn(&format!("libvirt's migration waits: {error}"));
+            }
+            let mut status = open.status.lock();
+            status.stuck_since =
+                outcome.is_err().then(|| status.stuck_since.unwrap_or_else(Instant::now));
+            if status.stuck_since.is_some_and(|it| it.elapsed() > Passage::PATIENCE) {
+                status.passage.on_stuck();
+            }
+            open.changed.notify_all();
+            let interval = match outcome {
+                _ if status.passage.is_over() => return,
+                Ok(Action::End) => continue,
+                _ if status.passage.needs_agent() => POLL_INTERVAL,
+                _ => IDLE_INTERVAL,
+            };
+            open.changed.wait_for(&mut status, interval);
+        }
+    }
+
+    /// Meanwhile it notes that the job has opened, so that a lost reply leaves no call to be waited for.
+    fn await_reply(&mut self) {
+        let open = self.open.clone();
+        let mut status = open.status.lock();
+        while status.is_call_open && status.passage.may_be_queued() {
+            drop(status);
+            let has_job = self.with_copy(|_, copy| Ok(copy.is_migrating()?));
+            status = open.status.lock();
+            if matches!(has_job, Ok(true)) {
+                status.passage.on_look(Here::Migrating, self.began.elapsed());
+            }
+            open.changed.wait_while_for(&mut status, |it| it.is_call_open, POLL_INTERVAL);
+        }
+        open.changed.wait_while(&mut status, |it| it.is_call_open);
+        open.changed.wait_while_for(&mut status, |it| it.passage.reply().is_none(), CALL_DELAY);
+    }
+
+    /// Connects again if need be, and tells the passage of any gap in its events.
+    fn with_copy<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self, &mut SourceCopy) -> Result<T, StepError>,
+    ) -> Result<T, StepError> {
+        let connect = || SourceCopy::open(&self.passages.libvirt, &self.open.record);
+        let outcome =
+            self.copy.take().map_or_else(connect, Ok).map_err(Into::into).and_then(|mut copy| {
+                let outcome = work(self, &mut copy);
+                self.take_events(&mut copy);
+                self.copy = Some(copy).filter(|it| outcome.is_ok() || !it.is_closed());
+                outcome
+            });
+        if self.copy.is_none() {
+            let has_exited =
+                matches!(&outcome, Err(StepError::Source(it)) if it.has_libvirtd_exited());
+            self.open.status.lock().passage.on_gap(has_exited);
+        }
+        outcome
+    }
+
+    fn take_events(&self, copy: &mut SourceCopy) {
+        let mut status = self.open.status.lock();
+        copy.take_events().into_iter().for_each(|event| status.passage.on_event(event));
+    }
+
+    fn step(&mut self, copy: &mut SourceCopy) -> Result<Action, StepError> {
+        let open = self.open.clone();
+        let record = &open.record;
+        let (mut here, mut there) = (self.look(copy)?, There::Silent);
+        if open.passage().must_ask(here) {
+            // Asking may take long.
+            there = self.ask_destination();
+            here = self.look(copy)?;
+        }
+        let decision = open.status.lock().passage.decide(here, there, self.began.elapsed());
+        if there == There::Waits && matches!(decision.0, Action::Wait | Action::Hold) {
+            self.warn(STALE);
+        }
+        match decision.0 {
+            Action::Wait => {}
+            Action::Hold => self.hold(there)?,
+            Action::End => copy.end(matches!(there, There::Runs | There::Waits))?,
+            Action::Keep => {
+                copy.keep(here)?;
+                self.release_destination(here);
+            }
+            Action::HandOver => {
+                self.hand_over(false)?;
+                copy.retire_definition()?;
+            }
+            Action::Forget if here == Here::Ended && record.autostart => self.warn(NO_AUTOSTART),
+            Action::Forget => {}
+        }
+        if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
+            if record.uri.is_some() && decision.1 == Some(Answer::Moved) {
+                self.passages.completed.set(record.id, true);
+            }
+            self.if_latest(Record::remove);
+        }
+        open.status.lock().passage.on_done(decision);
+        Ok(decision.0)
+    }
+
+    fn look(&self, copy: &mut SourceCopy) -> Result<Here, Error> {
+        let here = copy.look()?;
+        if matches!(here, Here::Ended | Here::Migrated) && self.open.passage().awaits_exit() {
+            copy.await_exit()?;
+            self.take_events(copy);
+            self.open.status.lock().passage.on_gap(false);
+        }
+        self.take_events(copy);
+        Ok(self.if_latest(|_| here).unwrap_or(Here::Replaced))
+    }
+
+    /// Does `work` unless a later passage has the domain, and keeps one from beginning meanwhile.
+    fn if_latest<T>(&self, work: impl FnOnce(&Record) -> T) -> Option<T> {
+        let (all, record) = (self.passages.all.lock(), &self.open.record);
+        Arc::ptr_eq(&all[&record.name], &self.open).then(|| work(record))
+    }
+
+    fn hold(&mut self, there: There) -> Result<(), Error> {
+        if self.open.passage().answer() != Some(Answer::Held) {
+            self.if_latest(|it| Record { was_never_held: false, ..it.clone() }.save())
+                .transpose()?;
+            let Record { name: vm, destination, .. } = &self.open.record;
+            tracing::warn!(vm, destination, ?there, "{HELD}");
+        }
+        Ok(())
+    }
+
+    fn ask_destination(&self) -> There {
+        let Record { id, uuid, uri, host, destination, .. } = &self.open.record;
+        let peers = &self.passages.peers;
+        let ask_agent =
+            || peers.ask(destination, host, None, async |peer| peer.domain_state(uuid).await);
+        let state = match uri {
+            Some(uri) => peers.virsh.state(uri, uuid).ok(),
+            None => ask_agent().ok().map(|it| it.state),
+        };
+        match state.map_or(There::Silent, |it| read_state(it.as_deref())) {
+            without_qemu @ (There::Absent | There::Stopped) => match ask_agent() {
+                Ok(word) if word.never_ran == Some(*id) => There::NeverRan,
+                Ok(_) if matches!(peers.arrival(destination, host, *id), Ok(Arrival::NeverRan)) => {
+                    There::EndedUnused
+                }
+                _ => without_qemu,
+            },
+            there => there,
+        }
+    }
+
+    /// Has the destination stop waiting for a guest that has stayed, and discard any paused copy.
+    fn release_destination(&mut self, here: Here) {
+        if matches!(here, Here::Intact | Here::Interrupted | Here::Sent)
+            && let Err(error) = self.hand_over(true)
+        {
+            self.warn(&format!(
+                "a paused copy may be left on the destination; destroy it: {error}"
+            ));
+        }
+    }
+
+    /// Gives the destination what libvirt does not, or tells it that its copy has lost.
+    fn hand_over(&self, discards: bool) -> Result<(), PeerError> {
+        let record = &self.open.record;
+        if !record.needs_hand_over() {
+            return Ok(());
+        }
+        let Record { uuid, checkpoints, unlocked_files, arrives_paused, .. } = record.clone();
+        let request = GrantedArrival {
+            ticket: grant::new_ticket(),
+            uuid,
+            checkpoints,
+            arrives_paused,
+            resumes: arrives_paused && record.was_running && !record.stays_paused,
+            discards,
+            unlocked_files,
+        };
+        let ask = async |peer: AgentClient| peer.granted_arrival(&request).await;
+        let grant = record.uri.as_deref().zip(Some(request.ticket.as_str()));
+        self.passages.peers.ask(&record.destination, &record.host, grant, ask)
+    }
+
+    fn warn(&mut self, warning: &str) {
+        if self.warned != warning {
+            tracing::warn!(vm = self.open.record.name, "{warning}");
+            self.warned = warning.into();
+        }
+    }
+}
+
+/// Reads what `virsh domstate --reason` says on the destination.
+fn read_state(state: Option<&str>) -> There {
+    match state {
+        None | Some("shut off (failed)") => There::Absent,
+        Some(state) if state.starts_with("shut off") => There::Stopped,
+        Some(state) if state.contains("post-copy") => There::Arriving,
+        Some("paused (user)") => There::Waits,
+        Some(state) if state.starts_with("running") || state == "paused (I/O error)" => There::Runs,
+        Some(_) => There::Arriving,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_guest_with_all_its_pages_has_arrived() {
+        for (state, there) in [
+            (None, There::Absent),
+            (Some("shut off (failed)"), There::Absent),
+            (Some("shut off (shutdown)"), There::Stopped),
+            (Some("running (migrated)"), There::Runs),
+            (Some("paused (I/O error)"), There::Runs),
+            (Some("paused (user)"), There::Waits),
+            (Some("paused (migrating)"), There::Arriving),
+            (Some("running (post-copy)"), There::Arriving),
+            (Some("running (post-copy failed)"), There::Arriving),
+        ] {
+            assert_eq!(read_state(state), there, "{state:?}");
+        }
+    }
+}

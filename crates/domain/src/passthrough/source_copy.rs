@@ -1,0 +1,197 @@
+//! The calls that a passage makes on its source's libvirtd.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use decant_libvirt::PauseReason::{ApiError, Migration, Other};
+use decant_libvirt::{Connection, Domain, JobStats, Lifecycle, State, flags};
+use serde_json::json;
+
+use super::{Error, Here, Record};
+use crate::definition::{self, Stamp};
+use crate::workarounds::tpm_placeholder;
+use crate::{DomainQemu, Libvirt, resume_blocker};
+
+/// How long an event may come after the state that it announces.
+const EVENT_DELAY: Duration = Duration::from_secs(5);
+
+/// Two of `virDomainPausedReason`.
+const IN_POSTCOPY: i32 = 12;
+const POSTCOPY_FAILED: i32 = 13;
+
+/// A connection that follows the events of one passage's domain.
+pub struct SourceCopy {
+    libvirt: Libvirt,
+    connection: Connection,
+    domain: Domain,
+    record: Record,
+}
+
+impl SourceCopy {
+    /// Changes nothing.
+    pub fn open(libvirt: &Libvirt, record: &Record) -> Result<Self, Error> {
+        let (mut connection, domain) = (libvirt.connect()?, record.domain()?);
+        connection.follow(domain.uuid);
+        connection.subscribe()?;
+        let (libvirt, record) = (libvirt.clone(), record.clone());
+        Ok(Self { libvirt, connection, domain, record })
+    }
+
+    /// Whether events are lost from here on.
+    pub fn is_closed(&self) -> bool {
+        self.connection.is_closed()
+    }
+
+    /// The events that have come since the last call.
+    pub fn take_events(&mut self) -> Vec<Lifecycle> {
+        self.connection.take_history()
+    }
+
+    /// Waits a little for the event that says how QEMU has ended.
+    pub fn await_exit(&mut self) -> Result<(), Error> {
+        let deadline = Instant::now() + EVENT_DELAY;
+        let is_exit = |it: &Lifecycle| matches!(it, Lifecycle::Ended | Lifecycle::Left);
+        while !self.connection.history().iter().any(is_exit) && Instant::now() < deadline {
+            self.connection.wait_for_event(EVENT_DELAY / 50)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps a reboot of this host, and libvirt itself, from running a second copy.
+    pub fn guard(&mut self) -> Result<(), Error> {
+        definition::put_aside_autostart_once(&self.domain)?;
+        if self.record.autostart {
+            definition::remove_autostart_link(&self.domain)?;
+        }
+        if self.record.is_blocked {
+            resume_blocker::raise(&mut self.connection, &self.domain)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the domain's job is an outgoing migration. It waits for no job.
+    pub fn is_migrating(&mut self) -> Result<bool, Error> {
+        let job = self.connection.job(&self.domain, false)?;
+        Ok(job.as_ref().is_some_and(JobStats::is_outgoing_migration))
+    }
+
+    /// What libvirt and QEMU say of the copy.
+    pub fn look(&mut self) -> Result<Here, Error> {
+        let state = match self.connection.state(&self.domain) {
+            Err(error) if error.is_no_domain() => None,
+            state => Some(state?),
+        };
+        let later = DomainQemu::find(&self.domain)?.filter(|it| it.identity != self.record.qemu);
+        Ok(match (state, later) {
+            (_, Some(later)) if later.is_incoming => Here::Replaced,
+            (_, Some(_)) => Here::Restarted,
+            // Confirm has removed the definition.
+            (None, _) if self.record.undefines && self.record.stamp != Stamp::Absent => {
+                Here::Migrated
+            }
+            (Some(State::ShutOff { has_migrated: true }), _) => Here::Migrated,
+            (None | Some(State::ShutOff { .. }), _) => Here::Ended,
+            (Some(State::Paused(Other(IN_POSTCOPY))), _) => Here::Postcopy,
+            (Some(State::Paused(Other(POSTCOPY_FAILED))), _) => Here::PostcopyPaused,
+            _ if self.is_migrating()? => Here::Migrating,
+            _ if self.is_sent()? => Here::Sent,
+            (Some(State::Paused(Migration | ApiError)), _) => Here::Interrupted,
+            _ => Here::Intact,
+        })
+    }
+
+    fn is_sent(&mut self) -> Result<bool, Error> {
+        let mut status = |command| {
+            let reply = self.connection.qmp(&self.domain, command, json!({}))?;
+            Ok::<_, Error>(reply["status"].as_str().unwrap_or_default().to_owned())
+        };
+        match &*status("query-status")? {
+            "finish-migrate" => Err(Error::StillSending),
+            "postmigrate" => Ok(true),
+            // A reset turns `postmigrate` into this, but a domain that was started paused has it too.
+            "prelaunch" => Ok(status("query-migrate")? == "completed"),
+            _ => Ok(false),
+        }
+    }
+
+    /// Undoes [`Self::guard`], and resumes a guest that the migration has paused.
+    pub fn keep(&mut self, here: Here) -> Result<(), Error> {
+        let Self { connection, domain, record, .. } = self;
+        definition::put_back_autostart_once(domain)?;
+        if record.autostart {
+            definition::set_autostart(connection, domain, true)?;
+        }
+        if !matches!(here, Here::Intact | Here::Interrupted | Here::Sent) {
+            return Ok(());
+        }
+        if record.is_blocked {
+            resume_blocker::lower(connection, domain)?;
+        }
+        let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
+        if matches!(connection.state(domain)?, State::Paused(why) if is_ours(why) && record.was_running)
+        {
+            connection.resume(domain)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the sent copy. Its definition goes too if the caller asked, and the guest `is_elsewhere`.
+    pub fn end(&mut self, is_elsewhere: bool) -> Result<(), Error> {
+        let Self { libvirt, connection, domain, record, .. } = self;
+        let undefines = is_elsewhere
+            && record.undefines
+            && definition::lock_unchanged(domain, Some(record.stamp))?;
+        let ended = libvirt.end_paused_copy(connection, domain, &record.unlocked_files, undefines);
+        definition::unlock(domain)?;
+        ended
+    }
+
+    /// Leaves the definition as the caller asked, once the destination has the guest.
+    pub fn retire_definition(&mut self) -> Result<(), Error> {
+        let Self { connection, domain, record, .. } = self;
+        if record.autostart && definition::is_unchanged(domain, Some(record.stamp))? {
+            definition::set_autostart(connection, domain, false)?;
+        }
+        if record.undefines {
+            definition::undefine_inactive(connection, domain, Some(record.stamp))?;
+        }
+        Ok(())
+    }
+}
+
+impl Libvirt {
+    /// Ends a paused copy as a migration does: the shared disks keep their owner, and a TPM its state.
+    /// The definition goes within the job, so that no start that waits for the job finds it.
+    pub fn end_paused_copy(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        unlocked_files: &[PathBuf],
+        undefines: bool,
+    ) -> Result<(), Error> {
+        let would_write = match self.stores_unlocked_bitmaps(connection, domain, unlocked_files) {
+            // QEMU has such a disk, and cannot read it.
+            Err(decant_libvirt::Error::Monitor(_)) => true,
+            answer => answer?,
+        };
+        if would_write {
+            tpm_placeholder::prepare(connection, domain, Vec::new())?;
+            DomainQemu::find(domain)?.iter().for_each(DomainQemu::kill);
+            return Ok(());
+        }
+        let job = flags::CHANGE_PROTECTION | flags::UNSAFE;
+        match connection.begin(domain, job) {
+            // The domain has been made unmigratable since.
+            Err(decant_libvirt::Error::Refused { .. }) => {
+                tpm_placeholder::prepare(connection, domain, Vec::new())?;
+                connection.destroy(domain)?;
+                tpm_placeholder::finish(connection, domain);
+            }
+            begun => {
+                let undefine = if undefines { flags::UNDEFINE_SOURCE } else { 0 };
+                begun.and_then(|_| connection.confirm(domain, job | undefine, false))?;
+            }
+        }
+        Ok(())
+    }
+}
