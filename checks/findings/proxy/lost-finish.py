@@ -1,16 +1,16 @@
 #!/usr/bin/env -S python3 -B
 """lost-finish.py CASE: in a move that the proxy leaves to libvirt, the connection breaks at Finish. No lock guards the disk.
 
-`reply` loses Finish's reply, and `call` the call. `cut` loses the call, and b stays out of reach. `agent` is `reply` with a's agent dead.
-`direct` is `reply` for a caller that is not peer to peer. `old` is `reply` where a's agent is told that QEMU is too old for the bar.
-`stale` is `old` and `agent`, and the resumed source is destroyed before its agent is back. In `restart`, an `old` a's libvirtd dies at the call.
-`answer` is `direct`, and asks that the caller be told the truth. `postcopy` is `reply` after libvirt's own postcopy.
-In `late` the reply is held up for 41 s before it is lost, and meanwhile the guest runs on b, and is deleted. `soon` loses it right after that.
-In `onward` the guest is moved on to c instead. `refused` has b fail Finish, for a move that leaves no definition, and `refused-direct` is that with no `--p2p`.
-`frozen` is `stale` with the proxy dead, and an agent that only stands still. In `orphan` an `old` a's proxy dies, and the reply is not lost.
-`elsewhere` is `stale`, but the resumed source is sent to c by libvirtd's own socket, and keeps its definition.
-`defined` is `call` where b has a definition of its own. `unannounced` is `refused` where b's agent gets no event for the end of a QEMU.
-In `belated` it gets that event only during its next call. `dumped` is `stale`, but the resumed source is paused and dumped, and so looks sent."""
+  reply, call     Finish's reply is lost, or the call. In `cut` b then stays out of reach, and in `defined` it has a definition of its own
+  agent           as `reply`, and a's agent dies. `frozen` has a's proxy die, and its agent stand still
+  direct          as `reply`, for a caller that is not peer to peer
+  postcopy        as `reply`, after QEMU's postcopy
+  soon, late      the guest runs on b and is deleted, and the reply is lost at once, or 41 s later. In `onward` the guest moves on to c
+  orphan          a's proxy dies, and the reply is not lost
+  restart         a's libvirtd dies at the call
+  refused         b fails Finish, for a move that leaves no definition. `refused-direct` has no `--p2p`
+  unannounced     as `refused`, and b's agent gets no event for the end of a QEMU. In `belated` it gets that only during its next call
+  forgotten       as `refused`, and a's agent is down until libvirt has replied"""
 from rig import *
 
 FINISH, LIFECYCLE, STOPPED = 306, 318, 5
@@ -34,10 +34,11 @@ def relay(listener):
                             broken.append(sink.sendall(message))
                             continue
                         hosts["a"].signal("agent", signal.SIGSTOP)
-                    part = {"agent": "agent", "stale": "agent", "elsewhere": "agent", "dumped": "agent", "restart": "libvirtd"}.get(CASE)
+                    part = {"agent": "agent", "restart": "libvirtd"}.get(CASE)
                     broken.append(part and hosts["a"].kill(part))
                     break
                 if procedure == FINISH and not is_reply and IS_REFUSED:
+                    CASE == "forgotten" and hosts["a"].kill("agent")
                     broken.append(os.kill(hosts["b"].qemu(), signal.SIGKILL))
                 sink.sendall(message)
             [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
@@ -51,9 +52,6 @@ def relay(listener):
         server = socket.create_connection((hosts["b"].ip, 16509))
         for ends in (client, server, False), (server, client, True):
             threading.Thread(target=pump, args=ends, daemon=True).start()
-
-def age_qemu(message, _):
-    return message.replace(b'"major":10', b'"major": 9')
 
 def hide_end(message, hidden):
     if message[12:16] == struct.pack(">I", LIFECYCLE) and message[-8:-4] == struct.pack(">I", STOPPED):
@@ -80,19 +78,18 @@ def rewrite(listener, upstream, change):
 
 def test():
     a, b, said = Host("a", agent=False), Host("b", agent=False), []
-    if CASE in ("old", "stale", "elsewhere", "dumped", "restart", "frozen", "orphan", "unannounced", "belated"):
-        host, change = (b, hide_end) if IS_REFUSED else (a, age_qemu)
-        open(f"{host.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
-        ends = socket.create_server(f"{host.dir}/run/relay", family=socket.AF_UNIX), f"{host.dir}/run/libvirt/libvirt-sock"
-        threading.Thread(target=rewrite, args=(*ends, change), daemon=True).start()
+    if CASE in ("unannounced", "belated"):
+        open(f"{b.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+        ends = socket.create_server(f"{b.dir}/run/relay", family=socket.AF_UNIX), f"{b.dir}/run/libvirt/libvirt-sock"
+        threading.Thread(target=rewrite, args=(*ends, hide_end), daemon=True).start()
     a.start("agent"), b.start("agent")
     CASE == "defined" and b.define(mib=32)
-    CASE in ("onward", "elsewhere") and Host("c")
+    CASE == "onward" and Host("c")
     threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
-    manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, "--p2p")
+    manner = {"direct": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, f"--p2p {PASSED_ON}")
     command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":
@@ -106,42 +103,26 @@ def test():
         if wait(lambda: runs(a) and runs(b), 2):
             return ["two copies run"]
         a.start("agent")
-    if CASE in ("stale", "frozen", "elsewhere"):
-        wait(lambda: runs(a), 60, "libvirt to resume the source")
-        a.virsh("migrate --live --p2p web qemu+tcp://c/system" if CASE == "elsewhere" else "destroy web")
-        a.signal("agent", signal.SIGCONT) if CASE == "frozen" else a.start("agent")
-    if CASE == "dumped":
-        wait(lambda: runs(a), 60, "libvirt to resume the source")
-        a.virsh("'suspend web; dump web /run/web.dump'")
-        assert "postmigrate" in a.virsh("qemu-monitor-command web query-status")
+    if CASE == "frozen":
+        if wait(lambda: runs(a) and runs(b), 2):
+            return ["two copies run"]
+        a.signal("agent", signal.SIGCONT)
+    if CASE == "forgotten":
+        wait(lambda: "None" in a.virsh("domjobinfo web", check=False), 60, "libvirt's reply")
         a.start("agent")
     CASE == "restart" and a.start("libvirtd")
     wait(lambda: said, 100, "the answer")
     say(said[0] or "success", "| on a:", a.state(), "| on b:", b.state())
     if runs(a) and runs(b):
         return ["two copies run"]
-    if CASE in ("stale", "frozen", "elsewhere"):
-        return ["b runs a copy that is older than its disk"] * runs(b)
-    if CASE == "dumped":
-        if runs(b) or not a.qemu():
-            return ["the newer copy has given way to one that is older than its disk"]
-        a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
-        return [] if runs(a) and wait(lambda: not b.qemu(), 60) else ["the source does not have the only copy"]
     if CASE in ("late", "soon", "onward"):
         return ["a runs a copy that is older than its disk"] * runs(a)
-    if CASE == "orphan":
+    if CASE in ("orphan", "frozen"):
         # The agent fails virsh's Close, as it does any call that needs libvirtd.
         said[0] = said[0].replace("error: One or more references were leaked after disconnect from the hypervisor", "")
     if CASE == "restart":
         runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
         return [] if runs(a) else ["the only copy is left paused"]
-    if CASE == "answer":
-        return ["the guest has moved, and its caller hears of a failure"] * bool(said[0] and runs(b))
-    if CASE == "old":
-        if not runs(a) or b.qemu():
-            return ["the source does not have the only copy"]
-        a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True)
-        return [] if runs(b) and not Mailbox(b).wrong_pages() else ["the next move does not end with the guest running"]
     if CASE == "direct":
         # Its own Finish has failed, so no answer of the proxy's can tell it better.
         return [] if runs(b) and wait(lambda: a.state() == "undefined", 30) else ["the source keeps its copy"]
@@ -156,5 +137,5 @@ def test():
     return [] if not said[0] and runs(b) and a.state() == "undefined" else ["the guest has moved, and the answer or the source says otherwise"]
 
 CASE, broken = sys.argv[1], []
-IS_REFUSED = CASE in ("refused", "refused-direct", "unannounced", "belated")
+IS_REFUSED = CASE in ("refused", "refused-direct", "unannounced", "belated", "forgotten")
 main(test)

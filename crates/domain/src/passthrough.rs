@@ -35,9 +35,6 @@ pub enum Error {
     /// A record or a process could not be read or written.
     #[error(transparent)]
     Io(#[from] std::io::Error),
-    /// The TPM's state could not be protected from the copy's end.
-    #[error(transparent)]
-    Tpm(#[from] Box<dyn std::error::Error + Send + Sync>),
     /// libvirt's job is over, and QEMU still sends.
     #[error("QEMU has yet to find that its migration has ended")]
     StillSending,

@@ -272,9 +272,7 @@ impl Agent {
             && connection.state(&domain).map_err(internal)? == State::Paused(PauseReason::User);
         if request.discards {
             return if is_waiting {
-                self.libvirt()?
-                    .end_paused_copy(&mut connection, &domain, &request.unlocked_files, false)
-                    .map_err(internal)
+                decant_domain::end_old_copy(self.libvirt()?, &domain).map_err(internal)
             } else {
                 Ok(())
             };

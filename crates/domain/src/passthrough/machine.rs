@@ -15,7 +15,8 @@ const JOB_WAIT: Duration = Duration::from_secs(32);
 pub struct Terms {
     /// Otherwise the caller calls Finish and Confirm itself, after Perform's reply.
     pub is_peer_to_peer: bool,
-    /// Whether the resume blocker is up. Otherwise the guest arrives paused.
+    /// Whether the resume blocker is up. Release 0.1 had none for a QEMU before 10.0, and its records
+    /// may still be open. The guest then arrives paused.
     pub is_blocked: bool,
 }
 

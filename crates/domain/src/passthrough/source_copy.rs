@@ -1,6 +1,5 @@
 //! The calls that a passage makes on its source's libvirtd.
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
@@ -9,7 +8,7 @@ use serde_json::json;
 
 use super::{Error, Here, Record};
 use crate::definition::{self, Stamp};
-use crate::workarounds::tpm_placeholder;
+use crate::job::{JOB, Job};
 use crate::{DomainQemu, Libvirt, resume_blocker};
 
 /// How long an event may come after the state that it announces.
@@ -63,10 +62,7 @@ impl SourceCopy {
         if self.record.autostart {
             definition::remove_autostart_link(&self.domain)?;
         }
-        if self.record.is_blocked {
-            resume_blocker::raise(&mut self.connection, &self.domain)?;
-        }
-        Ok(())
+        Ok(resume_blocker::raise(&mut self.connection, &self.domain)?)
     }
 
     /// Whether the domain's job is an outgoing migration. It waits for no job.
@@ -124,9 +120,7 @@ impl SourceCopy {
         if !matches!(here, Here::Intact | Here::Interrupted | Here::Sent) {
             return Ok(());
         }
-        if record.is_blocked {
-            resume_blocker::lower(connection, domain)?;
-        }
+        resume_blocker::lower(connection, domain)?;
         let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
         if matches!(connection.state(domain)?, State::Paused(why) if is_ours(why) && record.was_running)
         {
@@ -137,13 +131,15 @@ impl SourceCopy {
 
     /// Ends the sent copy. Its definition goes too if the caller asked, and the guest `is_elsewhere`.
     pub fn end(&mut self, is_elsewhere: bool) -> Result<(), Error> {
-        let Self { libvirt, connection, domain, record, .. } = self;
+        let Self { libvirt, domain, record, .. } = self;
         let undefines = is_elsewhere
             && record.undefines
             && definition::lock_unchanged(domain, Some(record.stamp))?;
-        let ended = libvirt.end_paused_copy(connection, domain, &record.unlocked_files, undefines);
+        let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
+        let ended =
+            Job::begin_again(libvirt, domain).and_then(|mut it| it.confirm(domain, flags, false));
         definition::unlock(domain)?;
-        ended
+        Ok(ended?)
     }
 
     /// Leaves the definition as the caller asked, once the destination has the guest.
@@ -154,43 +150,6 @@ impl SourceCopy {
         }
         if record.undefines {
             definition::undefine_inactive(connection, domain, Some(record.stamp))?;
-        }
-        Ok(())
-    }
-}
-
-impl Libvirt {
-    /// Ends a paused copy as a migration does: the shared disks keep their owner, and a TPM its state.
-    /// The definition goes within the job, so that no start that waits for the job finds it.
-    pub fn end_paused_copy(
-        &self,
-        connection: &mut Connection,
-        domain: &Domain,
-        unlocked_files: &[PathBuf],
-        undefines: bool,
-    ) -> Result<(), Error> {
-        let would_write = match self.stores_unlocked_bitmaps(connection, domain, unlocked_files) {
-            // QEMU has such a disk, and cannot read it.
-            Err(decant_libvirt::Error::Monitor(_)) => true,
-            answer => answer?,
-        };
-        if would_write {
-            tpm_placeholder::prepare(connection, domain, Vec::new())?;
-            DomainQemu::find(domain)?.iter().for_each(DomainQemu::kill);
-            return Ok(());
-        }
-        let job = flags::CHANGE_PROTECTION | flags::UNSAFE;
-        match connection.begin(domain, job) {
-            // The domain has been made unmigratable since.
-            Err(decant_libvirt::Error::Refused { .. }) => {
-                tpm_placeholder::prepare(connection, domain, Vec::new())?;
-                connection.destroy(domain)?;
-                tpm_placeholder::finish(connection, domain);
-            }
-            begun => {
-                let undefine = if undefines { flags::UNDEFINE_SOURCE } else { 0 };
-                begun.and_then(|_| connection.confirm(domain, job | undefine, false))?;
-            }
         }
         Ok(())
     }

@@ -89,22 +89,6 @@ pub fn spawn(
 }
 
 impl Local {
-    pub fn open(
-        libvirt: &Libvirt,
-        domain: Domain,
-        unlocked_files: Vec<PathBuf>,
-    ) -> Result<Self, Error> {
-        let connection = libvirt.connect()?;
-        Ok(Self {
-            connection,
-            domain,
-            libvirt: libvirt.clone(),
-            unlocked_files,
-            was_interrupted: false,
-            has_missed_events: false,
-        })
-    }
-
     /// `None` if libvirt knows no such domain.
     pub fn state(&mut self) -> Result<Option<State>, Error> {
         match self.connection.state(&self.domain) {

@@ -8,7 +8,7 @@ use decant_api::disks::{Finding, Image, REFUSAL};
 use decant_api::proxy::Unserved;
 use decant_domain::definition::Stamp;
 use decant_domain::passthrough::{self, Passage, Record};
-use decant_domain::{Definition, DomainQemu, resume_blocker};
+use decant_domain::{Definition, DomainQemu};
 use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
 
@@ -17,7 +17,6 @@ use crate::grant::{self, VirshError};
 use crate::peers::PeerError;
 
 const GROWTH: &str = "the destination could miss the growth of a qcow2 image on FUSE";
-const TWO_COPIES: &str = "under a QEMU before 10.0, it could end up running twice";
 const CHECKPOINTS: &str = "its checkpoints would be lost";
 
 /// Why libvirt may not make a migration. The domain is as it was.
@@ -120,14 +119,8 @@ impl Admission<'_> {
         let (Self { call, domain, .. }, libvirt) = (self, &self.passages.libvirt);
         let checkpoints = connection.checkpoints(domain)?;
         let (may_miss_growth, unlocked_files) = self.prove_disks()?;
-        let is_blocked = resume_blocker::why_not(connection, domain)?.is_none();
-        let risks = [
-            (may_miss_growth, GROWTH),
-            (!is_blocked, TWO_COPIES),
-            (!checkpoints.is_empty(), CHECKPOINTS),
-        ];
         // Only the destination's agent can avert these.
-        let risk = risks.into_iter().find_map(|(is_there, risk)| is_there.then_some(risk));
+        let risk = may_miss_growth.then_some(GROWTH).or(checkpoints.first().map(|_| CHECKPOINTS));
         match (&call.uri, risk) {
             // This caller calls Finish itself, and gives no URI for a grant.
             (None, Some(risk)) => return Err(Refusal::NotPeerToPeer(risk)),
@@ -151,13 +144,13 @@ impl Admission<'_> {
             uri: call.uri.clone(),
             host: self.host.into(),
             destination: self.destination.clone(),
-            is_blocked,
+            is_blocked: true,
             undefines: call.undefines_source,
             stamp: Stamp::of(domain)?,
             autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
             checkpoints,
             unlocked_files,
-            arrives_paused: may_miss_growth || !is_blocked,
+            arrives_paused: may_miss_growth,
             was_running: connection.state(domain)? == State::Running,
             stays_paused: call.stays_paused,
             was_never_held: true,
