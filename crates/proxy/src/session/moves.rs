@@ -1,0 +1,96 @@
+//! Serves a Perform call with a move that the agent makes.
+
+use std::sync::Arc;
+
+use decant_api::proxy::{Order, Outcome, Progress, Steer, Unserved};
+use decant_libvirt::message::Message;
+use decant_libvirt::xdr::Encoder;
+
+use super::{BUSY, Session};
+use crate::call::Handle;
+use crate::job::Job;
+use crate::replies::{Event, Refusal};
+
+impl Session {
+    pub(super) fn perform(
+        self: &Arc<Self>,
+        handle: &Handle,
+        order: Order,
+        unserved: Option<Box<Unserved>>,
+        call: &Message,
+    ) {
+        let (uuid, vm) = (handle.domain.uuid, &handle.domain.name);
+        let Some(job) = self.jobs.open(uuid, order.allows_postcopy) else {
+            return self.refuse(call, Refusal::Invalid, BUSY);
+        };
+        if self.own_jobs.lock().as_mut().map(|own| own.insert(uuid, job.clone())).is_none() {
+            return self.jobs.close(uuid);
+        }
+        // libvirtd may have gone since the probe, and this job was then not among those abandoned.
+        if self.awaited.lock().is_none() {
+            job.abandon();
+        }
+        self.insure(uuid, job.id, call);
+        let mut told = Progress::default();
+        let outcome = job.run(order, |progress| self.announce(handle, &mut told, progress));
+        self.jobs.close(uuid);
+        let mut spare = None;
+        if outcome == Outcome::Completed && !job.is_polled() {
+            // It may have fitted between two polls.
+            spare = self.await_last_poll(uuid, job.id);
+            if spare.is_none() {
+                self.forget(uuid, &job);
+            }
+        } else if job.status().is_none() {
+            self.forget(uuid, &job);
+        }
+        match &outcome {
+            Outcome::Declined(why) => self.decline(handle, why, unserved, call),
+            outcome => {
+                self.answer(outcome, call);
+                tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
+            }
+        }
+        spare.iter().chain([&job]).for_each(|it| it.on_answered());
+    }
+
+    pub(super) fn answer(&self, outcome: &Outcome, call: &Message) {
+        match outcome {
+            // The reply is a cookie, which a caller that migrates peer to peer ignores.
+            Outcome::Completed => self.reply(call, 0, Encoder::default().bytes([])),
+            Outcome::Performed(cookie) => self.reply(call, 0, Encoder::default().bytes(cookie)),
+            Outcome::Cancelled => {
+                self.refuse(call, Refusal::Aborted, "migration out: canceled by client")
+            }
+            Outcome::Failed(why) | Outcome::Declined(why) => {
+                self.refuse(call, Refusal::Failed, why)
+            }
+        }
+    }
+
+    pub(super) fn steer(&self, job: &Job, steer: Steer, call: &Message) {
+        match (job.steer(steer), steer) {
+            (Err(why), Steer::Cancel | Steer::StartPostcopy) => {
+                self.refuse(call, Refusal::Invalid, &why)
+            }
+            (Err(why), _) => self.refuse(call, Refusal::Failed, &why),
+            (Ok(()), _) => self.reply(call, 0, Encoder::default()),
+        }
+    }
+
+    /// Sends the events for what has happened since the caller was `told`.
+    fn announce(&self, handle: &Handle, told: &mut Progress, now: &Progress) {
+        let rounds = (told.round + 1..=now.round).map(Event::Iteration);
+        let postcopy = (now.is_postcopy && !told.is_postcopy).then_some(Event::Postcopy);
+        told.round = told.round.max(now.round);
+        told.is_postcopy |= now.is_postcopy;
+        for event in rounds.chain(postcopy) {
+            let callbacks = self.callbacks.lock().clone();
+            for (callback, (id, domain)) in callbacks {
+                if id == event.id() && domain.is_none_or(|it| it == handle.domain.uuid) {
+                    self.caller.send(&event.encode(callback, handle), &[]);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Passes a Perform call on to libvirtd, with the agent's consent, and has the agent judge the reply.
+
+use std::sync::Arc;
+
+use decant_api::MigrationId;
+use decant_api::proxy::{Ending, Unserved};
+use decant_libvirt::message::{Message, Procedure};
+use decant_libvirt::xdr::Encoder;
+use decant_threads::Reserved;
+
+use super::Session;
+use crate::call::{self, Handle};
+use crate::replies::Refusal;
+
+/// `MigrateConfirm3Params`.
+const CONFIRM: Procedure = Procedure::remote(307);
+
+impl Session {
+    pub(super) fn decline(
+        self: &Arc<Self>,
+        handle: &Handle,
+        why: &str,
+        unserved: Option<Box<Unserved>>,
+        call: &Message,
+    ) {
+        tracing::warn!(vm = handle.domain.name, why, "leaving a migration to libvirt");
+        // Polls are of this migration from now on, and not of an earlier one.
+        self.own_job(handle.domain.uuid).iter().for_each(|it| self.forget(handle.domain.uuid, it));
+        match unserved {
+            Some(unserved) => self.leave_to_libvirt(handle, *unserved, call.clone()),
+            None => self.pass_on(call, &[]),
+        }
+    }
+
+    /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
+    fn leave_to_libvirt(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
+        let id = MigrationId(rand::random());
+        // Any other move commits only in the caller's own Finish, so it may fail with libvirtd.
+        let is_peer_to_peer = unserved.uri.is_some();
+        let is_followed = is_peer_to_peer || unserved.allows_postcopy;
+        // Only a caller that is not peer to peer has a cookie from its destination.
+        let has_begun = unserved.destination.is_some();
+        let refuse = |call: Message, why: String| match has_begun {
+            true => self.cancel_and_refuse(handle, call, why),
+            false => self.refuse(&call, Refusal::Failed, &why),
+        };
+        let consent = self.jobs.agent.ask_consent(id, unserved).and_then(|(terms, connection)| {
+            let paused = terms.arrives_paused.then(|| call::leave_paused(&mut call));
+            paused.transpose().map(|_| (terms, connection)).map_err(|it| it.to_string())
+        });
+        let (terms, connection) = match consent {
+            Ok(consent) => consent,
+            Err(why) => {
+                tracing::warn!(vm = handle.domain.name, why, "refusing a migration");
+                return refuse(call, why);
+            }
+        };
+        let Ok(thread) = Reserved::new("passage") else {
+            return refuse(call, "decant's proxy cannot start a thread".into());
+        };
+        let domain = handle.domain.uuid;
+        self.insure(domain, id, &call);
+        if is_followed {
+            let header = Message { body: Vec::new(), ..call };
+            self.passed_on.lock().insert(id, (domain, id, Some(header)));
+        }
+        self.ask(call, move |this, reply| {
+            if is_followed && !this.passed_on.lock().contains_key(&id) {
+                return;
+            }
+            this.run_on(thread, move |this| {
+                let has_succeeded = reply.status == 0;
+                let ending = this.jobs.agent.conclude(id, has_succeeded, terms);
+                let mut open = this.passed_on.lock();
+                // libvirtd has died meanwhile, so the adopted job answers.
+                if is_followed && open.remove(&id).is_none() {
+                    return;
+                }
+                let has_moved =
+                    ending == Ending::Moved || ending == Ending::AsReplied && has_succeeded;
+                let spare = if has_moved && is_peer_to_peer {
+                    this.await_last_poll(domain, id)
+                } else {
+                    None
+                };
+                drop(open);
+                match ending {
+                    Ending::Moved if !has_succeeded => {
+                        this.reply(&reply, 0, Encoder::default().bytes([]))
+                    }
+                    Ending::Moved | Ending::AsReplied => this.caller.send(&reply, &[]),
+                    Ending::Failed(why) => this.refuse(&reply, Refusal::Failed, &why),
+                }
+                match spare {
+                    Some(spare) => spare.on_answered(),
+                    None => this.caller.forget_move(id),
+                }
+                drop(connection);
+            })
+        });
+    }
+
+    /// Ends the job that the caller's Begin has opened. A failed Perform does, so no Confirm will come.
+    fn cancel_and_refuse(self: &Arc<Self>, handle: &Handle, call: Message, why: String) {
+        // No parameters, cookie or flags, and cancelled.
+        let body = handle.domain.encode().u32(0).bytes([]).u32(0).u32(1).finish();
+        let confirm =
+            Message { procedure: CONFIRM, kind: Message::CALL, serial: 0, status: 0, body };
+        self.ask(confirm, move |this, _| this.refuse(&call, Refusal::Failed, &why));
+    }
+}
