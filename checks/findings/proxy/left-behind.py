@@ -5,7 +5,8 @@
 `restarted`: the domain is destroyed and started in libvirt's precopy. It must keep its autostart.
 `onward`: a's proxy dies, and its agent stands still while the guest goes to b, and on to c. a must not get autostart back.
 `copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop.
-`ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too."""
+`ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too.
+In `doubted` both agents are down, so that autostart must wait until the domain is started again."""
 from rig import *
 
 def migrate(host, words):
@@ -48,20 +49,27 @@ def test():
             wait(lambda: a.state() == "shut off (migrated)", 60, "the guest to leave")
             b.virsh("migrate --live --p2p web qemu+tcp://c/system")
         a.signal("agent", signal.SIGCONT)
-        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the escort's end")
+        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the passage's end")
         has_autostart = os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml")
         if CASE == "restarted":
             return ["the domain has lost its autostart"] * (not has_autostart)
         return ["a's next boot would start a second copy"] * has_autostart
-    if CASE in ("ended", "unvouched"):
+    if CASE in ("ended", "unvouched", "doubted"):
         migrate(a, "--p2p --listen-address 0.0.0.0 web qemu+tcp://b/system")
         a.kill("agent")
+        CASE == "doubted" and b.kill("agent")
         a.virsh("destroy web")
         a.slow(None)
         wait(lambda: b.state() == "undefined", 60, "b's copy to end")
         CASE == "unvouched" and (b.kill("agent"), b.start("agent"))
+        CASE == "doubted" and b.start("agent")
         a.start("agent")
-        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the escort's end")
+        if CASE == "doubted":
+            wait(lambda: "its autostart is off" in a.log("agent"), 60, "the warning")
+            if os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml"):
+                return ["a's next boot could start a second copy"]
+            a.virsh("start web")
+        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 60, "the passage's end")
         return ["the domain has lost its autostart"] * (not os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml"))
     if CASE == "copied":
         b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")

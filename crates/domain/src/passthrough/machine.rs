@@ -18,6 +18,8 @@ pub struct Terms {
     /// Whether the resume blocker is up. Release 0.1 had none for a QEMU before 10.0, and its records
     /// may still be open. The guest then arrives paused.
     pub is_blocked: bool,
+    /// Whether the domain started with this host, until the passage took that away.
+    pub has_autostart: bool,
 }
 
 /// The source's copy.
@@ -169,9 +171,11 @@ impl Passage {
         (self.reply, self.may_be_queued) = (Some(has_succeeded), false);
     }
 
-    /// Takes an operator's word, and says whether a held copy awaited it.
+    /// Takes an operator's word, and says whether a held copy, or its autostart, awaited it.
     pub fn on_verdict(&mut self, verdict: Verdict) -> bool {
-        let is_awaited = self.answer == Some(Answer::Held) && !self.is_over;
+        let is_in_doubt =
+            self.answer.is_some() && matches!(self.seen, Some(Here::Sent | Here::Ended));
+        let is_awaited = is_in_doubt && !self.is_over;
         self.verdict = is_awaited.then_some(verdict).or(self.verdict);
         is_awaited
     }
@@ -316,10 +320,14 @@ impl Passage {
                 Action::Wait
             }
             // The guest may have moved on. Autostart would then boot a second copy.
-            _ if self.has_left(here) => Action::Forget,
+            _ if self.has_left(here) || here == Here::Migrated => Action::Forget,
             There::NeverRan | There::EndedUnused => Action::Keep,
             There::Absent if self.is_prompt => Action::Keep,
-            _ => Action::Forget,
+            _ => match self.verdict {
+                Some(Verdict::Resume) => Action::Keep,
+                None if self.terms.has_autostart => Action::Wait,
+                _ => Action::Forget,
+            },
         }
     }
 
@@ -343,8 +351,10 @@ impl Passage {
         }
     }
 
+    /// Whoever has booted the domain here wants it here, unless the guest is known to have left.
     fn has_stayed(&self, there: There) -> bool {
-        let is_unused = matches!(there, There::NeverRan | There::EndedUnused);
+        let is_unused =
+            !matches!(there, There::Runs | There::Waits | There::Arriving | There::Silent);
         !self.is_confirmed()
             && !self.has_left(Here::Restarted)
             && (self.reply == Some(false) || self.exit == Exit::Died || is_unused)

@@ -94,7 +94,11 @@ impl Record {
 
     /// What the decisions depend on.
     pub fn terms(&self) -> Terms {
-        Terms { is_peer_to_peer: self.uri.is_some(), is_blocked: self.is_blocked }
+        Terms {
+            is_peer_to_peer: self.uri.is_some(),
+            is_blocked: self.is_blocked,
+            has_autostart: self.autostart,
+        }
     }
 
     /// Whether the destination's agent has work left once libvirt has brought the domain.

@@ -16,8 +16,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 
 const STALE: &str = "the destination's copy stays paused, since the guest may have run on here after \
                      it was sent; `virsh destroy` it there, or `virsh resume` it if you know better";
-const NO_AUTOSTART: &str = "the domain has ended here, and may run elsewhere, so its autostart stays \
-                            off; if it does not, `virsh autostart --disable` it, and then enable that";
+const NO_AUTOSTART: &str = "the domain has ended here, and may run elsewhere, so its autostart is off \
+                            until it is started here, or until `decant vm resolve --resume --local`";
 
 #[derive(Debug, thiserror::Error)]
 enum StepError {
@@ -126,7 +126,12 @@ impl Runner {
             self.warn(STALE);
         }
         match decision.0 {
-            Action::Wait => {}
+            Action::Wait
+                if here == Here::Ended && matches!(there, There::Absent | There::Stopped) =>
+            {
+                self.warn(NO_AUTOSTART)
+            }
+            Action::Wait | Action::Forget => {}
             Action::Hold => self.hold(there)?,
             Action::End => copy.end(matches!(there, There::Runs | There::Waits))?,
             Action::Keep => {
@@ -137,8 +142,6 @@ impl Runner {
                 self.hand_over(false)?;
                 copy.retire_definition()?;
             }
-            Action::Forget if here == Here::Ended && record.autostart => self.warn(NO_AUTOSTART),
-            Action::Forget => {}
         }
         if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
             if record.uri.is_some() && decision.1 == Some(Answer::Moved) {

@@ -16,7 +16,7 @@ const HERE: [Here; 10] = [
     Replaced,
 ];
 const THERE: [There; 8] = [Runs, Waits, Arriving, Stopped, Absent, EndedUnused, NeverRan, Silent];
-const BLOCKED: Terms = Terms { is_peer_to_peer: true, is_blocked: true };
+const BLOCKED: Terms = Terms { is_peer_to_peer: true, is_blocked: true, has_autostart: true };
 const UNBLOCKED: Terms = Terms { is_blocked: false, ..BLOCKED };
 const NOW: Duration = Duration::ZERO;
 const LATE: Duration = Duration::from_secs(41);
@@ -35,10 +35,10 @@ struct Case {
 /// Every state, reachable or not, with every look, early and late.
 fn every_case() -> Vec<Case> {
     let mut passages = Vec::new();
-    for bits in 0..32 {
-        let [is_peer_to_peer, is_blocked, may_be_queued, is_prompt, is_held] =
-            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
-        let new = Passage::new(Terms { is_peer_to_peer, is_blocked });
+    for bits in 0..64 {
+        let [is_peer_to_peer, is_blocked, has_autostart, may_be_queued, is_prompt, is_held] =
+            [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
+        let new = Passage::new(Terms { is_peer_to_peer, is_blocked, has_autostart });
         let new = Passage { may_be_queued, is_prompt, is_held, idle_since: Some(NOW), ..new };
         for reply in [None, Some(false), Some(true)] {
             for verdict in [None, Some(Verdict::Resume), Some(Verdict::Discard)] {
@@ -133,8 +133,25 @@ fn autostart_does_not_come_back_for_a_guest_that_has_left() {
     );
     check(
         |it| matches!(it.here, Ended | Migrated) && it.action == Keep,
-        |it| matches!(it.there, NeverRan | EndedUnused) || (it.there, it.now) == (Absent, NOW),
+        |it| {
+            let is_unused =
+                matches!(it.there, NeverRan | EndedUnused) || (it.there, it.now) == (Absent, NOW);
+            it.here == Ended && (is_unused || it.passage.verdict == Some(Verdict::Resume))
+        },
     );
+}
+
+#[test]
+fn autostart_is_given_up_only_for_a_guest_that_has_left_or_on_an_operators_word() {
+    check(
+        |it| (it.here, it.action, it.passage.terms.has_autostart) == (Ended, Forget, true),
+        |it| it.passage.has_left(Ended) || it.passage.verdict == Some(Verdict::Discard),
+    );
+    let mut passage = Passage::recovered(BLOCKED, false);
+    assert_eq!(step(&mut passage, Ended, Absent, NOW), (Wait, Some(Answer::AsReplied)));
+    assert_eq!({ passage }.decide(Restarted, Absent, LATE).0, Keep);
+    assert!(passage.on_verdict(Verdict::Resume));
+    assert_eq!(step(&mut passage, Ended, Absent, LATE).0, Keep);
 }
 
 #[test]
