@@ -5,27 +5,10 @@ This is `fallback-fails.py` without the luck: a relay between the agent and libv
 """
 from rig import *
 
-def relay(listener, upstream):
-    def pump(source, sink):
-        try:
-            while data := source.recv(1 << 16):
-                sink.sendall(data)
-        except OSError:
-            pass
-    while True:
-        client, server = listener.accept()[0], socket.socket(socket.AF_UNIX)
-        server.connect(upstream)
-        kept.append(server)
-        for ends in (client, server), (server, client):
-            threading.Thread(target=pump, args=ends, daemon=True).start()
-
 def test():
     a = Host("a", agent=False, proxy=False, libvirtd_conf="auth_unix_rw = 'none'\nkeepalive_interval = -1\n")
     b, wrong = Host("b", agent=False, proxy=False), []
-    listener = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX)
-    threading.Thread(target=relay, args=(listener, f"{a.dir}/run/libvirt/libvirt-sock"), daemon=True).start()
-    with open(f"{a.dir}/agent.toml", "a") as config:
-        config.write("socket = '/run/relay'\n")
+    a.relay(lambda _, send, ends: send(), passes_hang_ups=False)
     a.start("agent")
     a.start("proxy")
     # Only an agent can prove the disks. This one refuses the engine.
@@ -43,5 +26,4 @@ def test():
     assert a.log("proxy").count("leaving a migration to libvirt") == 2, "decant did not decline both"
     return wrong
 
-kept = []
 main(test)

@@ -13,84 +13,48 @@
   forgotten       as `refused`, and a's agent is down until libvirt has replied"""
 from rig import *
 
-FINISH, LIFECYCLE, STOPPED = 306, 318, 5
+STOPPED = 5
 
-def relay(listener):
-    def pump(source, sink, is_reply):
-        try:
-            while len(header := source.recv(16, socket.MSG_WAITALL)) == 16:
-                length, _, _, procedure = struct.unpack(">4I", header)
-                message = header + source.recv(length - 16, socket.MSG_WAITALL)
-                if procedure == FINISH and not IS_REFUSED and is_reply == (CASE not in ("call", "defined", "cut", "restart")):
-                    if CASE in ("late", "soon", "onward"):
-                        onward = "migrate --live --p2p --persistent --undefinesource web qemu+tcp://c/system"
-                        broken.append(hosts["b"].virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
-                        threading.Timer(41 * (CASE == "late"), lambda: [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]).start()
-                        continue
-                    if CASE in ("frozen", "orphan"):
-                        hosts["a"].kill("proxy")
-                        time.sleep(3)  # The agent waits a second for the proxy's word.
-                        if CASE == "orphan":
-                            broken.append(sink.sendall(message))
-                            continue
-                        hosts["a"].signal("agent", signal.SIGSTOP)
-                    part = {"agent": "agent", "restart": "libvirtd"}.get(CASE)
-                    broken.append(part and hosts["a"].kill(part))
-                    break
-                if procedure == FINISH and not is_reply and IS_REFUSED:
-                    CASE == "forgotten" and hosts["a"].kill("agent")
-                    broken.append(os.kill(hosts["b"].qemu(), signal.SIGKILL))
-                sink.sendall(message)
-            [it.shutdown(socket.SHUT_RDWR) for it in (source, sink)]
-        except OSError:
-            pass
-    while True:
-        client = listener.accept()[0]
-        if broken and CASE == "cut":
-            client.close()
-            continue
-        server = socket.create_connection((hosts["b"].ip, 16509))
-        for ends in (client, server, False), (server, client, True):
-            threading.Thread(target=pump, args=ends, daemon=True).start()
+def break_finish(message, send, ends):
+    a, b = hosts["a"], hosts["b"]
+    if broken and CASE == "cut":
+        return hang_up(*ends)
+    is_at_call = IS_REFUSED or CASE in ("call", "defined", "cut", "restart")
+    if (message.procedure, message.kind) != (FINISH, CALL if is_at_call else REPLY):
+        return send()
+    if CASE in ("late", "soon", "onward"):
+        onward = "migrate --live --p2p --persistent --undefinesource web qemu+tcp://c/system"
+        broken.append(b.virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
+        return threading.Timer(41 * (CASE == "late"), hang_up, ends).start()
+    if CASE in ("frozen", "orphan"):
+        a.kill("proxy")
+        time.sleep(3)  # The agent waits a second for the proxy's word.
+        CASE == "frozen" and a.signal("agent", signal.SIGSTOP)
+    part = {"agent": "agent", "forgotten": "agent", "restart": "libvirtd"}.get(CASE)
+    part and a.kill(part)
+    IS_REFUSED and os.kill(b.qemu(), signal.SIGKILL)
+    broken.append(True)
+    send() if IS_REFUSED or CASE == "orphan" else hang_up(*ends)
 
-def hide_end(message, hidden):
-    if message[12:16] == struct.pack(">I", LIFECYCLE) and message[-8:-4] == struct.pack(">I", STOPPED):
-        hidden.append(message)
-        return b""
-    return hidden.pop() + message if hidden and CASE == "belated" else message
-
-def rewrite(listener, upstream, change):
-    def pump(source, sink):
-        try:
-            hidden = []
-            while len(length := source.recv(4, socket.MSG_WAITALL)) == 4:
-                sink.sendall(change(length + source.recv(int.from_bytes(length, "big") - 4, socket.MSG_WAITALL), hidden))
-            sink.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-    while True:
-        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
-        if ends[1].connect_ex(upstream):
-            ends[0].close()
-            continue
-        for it in ends, ends[::-1]:
-            threading.Thread(target=pump, args=it, daemon=True).start()
+def hide_end(message, send, ends):
+    if message.procedure == LIFECYCLE and message[-8:-4] == struct.pack(">I", STOPPED):
+        hidden[ends] = send
+        return
+    CASE == "belated" and ends in hidden and hidden.pop(ends)()
+    send()
 
 def test():
     a, b, said = Host("a", agent=False), Host("b", agent=False), []
-    if CASE in ("unannounced", "belated"):
-        open(f"{b.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
-        ends = socket.create_server(f"{b.dir}/run/relay", family=socket.AF_UNIX), f"{b.dir}/run/libvirt/libvirt-sock"
-        threading.Thread(target=rewrite, args=(*ends, hide_end), daemon=True).start()
+    CASE in ("unannounced", "belated") and b.relay(hide_end)
     a.start("agent"), b.start("agent")
     CASE == "defined" and b.define(mib=32)
     CASE == "onward" and Host("c")
-    threading.Thread(target=relay, args=(socket.create_server(("10.9.0.254", 16509)),), daemon=True).start()
+    b.relay_peers(break_finish)
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
     manner = {"direct": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, f"--p2p {PASSED_ON}")
-    command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://10.9.0.254/system"
+    command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://{RELAY}/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":
         wait(lambda: '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
@@ -136,6 +100,6 @@ def test():
         return [] if is_as_before and not a.virsh("suspend web") + a.virsh("resume web", check=False) else ["the guest is not back as it was"]
     return [] if not said[0] and runs(b) and a.state() == "undefined" else ["the guest has moved, and the answer or the source says otherwise"]
 
-CASE, broken = sys.argv[1], []
+CASE, broken, hidden = sys.argv[1], [], {}
 IS_REFUSED = CASE in ("refused", "refused-direct", "unannounced", "belated", "forgotten")
 main(test)

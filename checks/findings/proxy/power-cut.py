@@ -5,43 +5,24 @@ With `libvirt`, the domain is one that the proxy leaves to libvirt. With `kept`,
 With `destination`, that host loses power when it has defined the domain, and the source's copy is resumed."""
 from rig import *
 
-CONFIRM, FINISH, RESUME = 307, 306, 28
-
-def relay(listener, connect, is_last):
-    """Drops the message that `is_last`, and all that follow it."""
-    def pump(source, sink):
-        try:
-            while len(header := source.recv(20, socket.MSG_WAITALL)) == 20:
-                length, _, _, procedure, kind = struct.unpack(">5I", header)
-                message = header + source.recv(length - 20, socket.MSG_WAITALL)
-                if is_last(procedure, kind):
-                    return reached.append(True)
-                sink.sendall(message)
-            sink.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-    while True:
-        ends = listener.accept()[0], connect()
-        for it in ends, ends[::-1]:
-            threading.Thread(target=pump, args=it, daemon=True).start()
+def drop_from(*last):
+    """Drops the message of that procedure and kind, and all that follow it on its connection."""
+    def on_message(message, send, _):
+        if (message.procedure, message.kind) == last:
+            reached.append(True)
+            threading.Event().wait()
+        send()
+    return on_message
 
 def test():
     by_libvirt, is_kept = "libvirt" in sys.argv, "kept" in sys.argv
     a, b = Host("a", agent=False), Host("b")
     config = open(f"{a.dir}/agent.toml").read()
-    if by_libvirt:
-        how = socket.create_server(("10.9.0.254", 16509)), lambda: socket.create_connection((b.ip, 16509)), lambda *it: it == (FINISH, 1)
-    else:
-        open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
-        def connect():
-            server = socket.socket(socket.AF_UNIX)
-            return server.connect(f"{a.dir}/run/libvirt/libvirt-sock") or server
-        how = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), connect, lambda *it: it == (CONFIRM, 0)
-    threading.Thread(target=relay, args=how, daemon=True).start()
+    b.relay_peers(drop_from(FINISH, REPLY)) if by_libvirt else a.relay(drop_from(CONFIRM, CALL))
     a.start("agent")
     a.boot_guest(mib=32, disk_more="<shareable/>" * by_libvirt)
     a.virsh("autostart web")
-    nova = Nova(a.connect().domain(), "10.9.0.254" if by_libvirt else "b", NOVA & ~(UNDEFINE * is_kept), migrate_uri="tcp://b")
+    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", NOVA & ~(UNDEFINE * is_kept), migrate_uri="tcp://b", **(PASSING_ON if by_libvirt else {}))
     wait(lambda: reached or nova.said, 60, "the last step")
     assert reached and ("leaving a migration" in a.log("proxy")) == by_libvirt, nova
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
@@ -56,12 +37,7 @@ def test():
 def test_destination():
     a, b = Host("a"), Host("b", agent=False)
     config = open(f"{b.dir}/agent.toml").read()
-    open(f"{b.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
-    def connect():
-        server = socket.socket(socket.AF_UNIX)
-        return server.connect(f"{b.dir}/run/libvirt/libvirt-sock") or server
-    how = socket.create_server(f"{b.dir}/run/relay", family=socket.AF_UNIX), connect, lambda *it: it == (RESUME, 0)
-    threading.Thread(target=relay, args=how, daemon=True).start()
+    b.relay(drop_from(RESUME, CALL))
     b.start("agent")
     a.boot_guest(mib=32)
     nova = Nova(a.connect().domain(), "b")

@@ -3,32 +3,12 @@
 
 In `proxy` Perform waits behind a backup, and in `agent` it is held up on its way. The bar must stay.
 In `lost` it dies with the proxy, and the bar must go. Until then no other move may begin.
-Nor may one in `renamed`, where the domain has had an escort under another name."""
+Nor may one in `renamed`, where the domain has been passed on under another name."""
 from rig import *
-
-PERFORM = 305
-
-def relay(listener, upstream, at_perform):
-    def pump(source, sink):
-        try:
-            while len(header := source.recv(28, socket.MSG_WAITALL)) == 28:
-                length, _, _, procedure, kind, _, _ = struct.unpack(">7I", header)
-                message = header + (source.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b"")
-                at_perform(lambda call=message: sink.sendall(call)) if (procedure, kind) == (PERFORM, 0) else sink.sendall(message)
-            sink.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-    while True:
-        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
-        ends[1].connect(upstream)
-        for it in ends, ends[::-1]:
-            threading.Thread(target=pump, args=it, daemon=True).start()
 
 def test():
     a, b, calls, said = Host("a", proxy=False), Host("b"), [], []
-    ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
-    threading.Thread(target=relay, args=(*ends, calls.append), daemon=True).start()
-    open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+    a.relay(lambda message, send, _: calls.append(send) if (message.procedure, message.kind) == (PERFORM, CALL) else send())
     a.start("proxy")
     a.boot_guest("old" if CASE == "renamed" else "web", mib=32)
     if CASE == "renamed":
@@ -47,7 +27,7 @@ def test():
         a.kill("proxy")
         a.start("proxy")
         if not a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False):
-            return ["the engine has moved a domain that is still escorted"]
+            return ["the engine has moved a domain that libvirt may yet move"]
         if CASE == "renamed":
             return []
         return [] if wait(lambda: said, 100) and said[0] and not any(guards()) else ["the domain is not back as it was"]

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""escorted.py CASE: less usual moves that the proxy leaves to libvirt.
+"""passed-on.py CASE: less usual moves that the proxy leaves to libvirt.
 
 `itself` sends a domain that was started paused to its own host. `paused` cancels a move of that domain, and then moves it.
 `postcopy` uses libvirt's own. `direct` does too, for a caller that is not peer to peer, and kills the proxy meanwhile.
@@ -12,33 +12,10 @@ def migrate(host, words):
     threading.Thread(target=lambda: said.append(host.virsh(f"migrate --live {words} || echo FAILED", proxied=True, check=False)), daemon=True).start()
     return said
 
-def drop_performs_reply(listener, upstream):
-    def pump(source, sink):
-        try:
-            while len(header := source.recv(28, socket.MSG_WAITALL)) == 28:
-                length, _, _, procedure, kind, _, _ = struct.unpack(">7I", header)
-                body = source.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b""
-                (procedure, kind) == (305, 1) or sink.sendall(header + body)
-        except OSError:
-            pass
-        try:
-            sink.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-    while True:
-        ends = listener.accept()[0], socket.socket(socket.AF_UNIX)
-        if ends[1].connect_ex(upstream):
-            ends[0].close()
-            continue
-        for it in ends, ends[::-1]:
-            threading.Thread(target=pump, args=it, daemon=True).start()
-
 def test():
     a, b = Host("a", proxy=CASE != "libvirtd"), Host("b")
     if CASE == "libvirtd":
-        ends = socket.create_server(f"{a.dir}/run/relay", family=socket.AF_UNIX), f"{a.dir}/run/libvirt/libvirt-sock"
-        threading.Thread(target=drop_performs_reply, args=ends, daemon=True).start()
-        open(f"{a.dir}/agent.toml", "a").write("socket = '/run/relay'\n")
+        a.relay(lambda message, send, _: (message.procedure, message.kind) == (PERFORM, REPLY) or send())
         a.start("proxy")
     def kill():
         a.kill(part := "libvirtd" if CASE.startswith("libvirtd") else "proxy")
@@ -47,7 +24,7 @@ def test():
         a.define(mib=2048)
         a.virsh("start --paused web")
     if CASE == "itself":
-        said = a.virsh("migrate --live --p2p --persistent --undefinesource web qemu+tcp://a/system", proxied=True, check=False)
+        said = a.virsh(f"migrate --live --p2p {PASSED_ON} --persistent --undefinesource web qemu+tcp://a/system", proxied=True, check=False)
         say(said or "success", "| on a:", a.state())
         return [] if said and not a.virsh("resume web", check=False) else ["the only copy is gone, or cannot run"]
     if CASE == "paused":
