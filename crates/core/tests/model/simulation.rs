@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use decant_core::Carrier;
 use decant_core::source::Input;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::ZeroPages;
@@ -20,13 +21,16 @@ use crate::scenario::{Bug, Scenario};
 use crate::source::Work;
 use crate::world::{Action, World};
 
-const SEEDS: Range<u64> = 0..4800;
+const SEEDS: Range<u64> = 0..5400;
 
 /// From this seed on, the hosts have agreed on deltas.
 const FIRST_WITH_DELTAS: u64 = 3000;
 
 /// From this seed on, about half the chunks are holes.
 const FIRST_WITH_EMPTY_CHUNKS: u64 = 4500;
+
+/// From this seed on, QEMU's own stream is the carrier.
+const FIRST_STREAMED: u64 = 4800;
 
 /// Faults stop after this many actions, if they have not run out.
 const STORM: usize = 5_000;
@@ -51,7 +55,7 @@ impl Run {
         let mut rng = Rng::seed_from_u64(seed);
         let (pages, holes) = (rng.random_range(2..1500), rng.random_range(0.0..0.5));
         let mut scenario = Scenario {
-            carrier: decant_core::Carrier::Engine,
+            carrier: if seed >= FIRST_STREAMED { Carrier::Qemu } else { Carrier::Engine },
             ram: (0..pages).map(|_| u8::from(!rng.random_bool(holes))).collect(),
             hot: (0..rng.random_range(1..24)).map(|_| rng.random_range(0..pages)).collect(),
             stride: rng.random_range(pages / 30 + 1..=pages / 2),
