@@ -40,6 +40,8 @@ One file for each key decision: the problem, the options with their numbers, the
 
 ## The fleet
 
+- [When a patched host returns](when-a-host-returns.md): a reboot proves nothing without the hook's end.
+- [Events from stored outcomes](events-from-outcomes.md).
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host is its kernel](host-identity.md); [an order to resume counts once](a-resume-counts-once.md).

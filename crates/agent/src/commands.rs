@@ -185,6 +185,8 @@ impl Agent {
             can_fall_back,
             engine_refusals,
             refuses_starts,
+            is_shutdown_scheduled: crate::shutdown::is_scheduled(),
+            cloud: None,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -24,6 +24,7 @@ mod proxy_socket;
 mod recovery;
 mod routes;
 mod sampler;
+mod shutdown;
 mod strangers;
 mod vm_locks;
 

@@ -82,6 +82,12 @@ pub struct Report {
     /// Whether libvirt refuses to start domains here. Absent if the agent cannot make it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refuses_starts: Option<bool>,
+    /// Whether `shutdown` has been told to reboot the host, or to switch it off, at some later time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shutdown_scheduled: bool,
+    /// The cloud that places VMs on this host, and how that is known. A controller puts none here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cloud: Option<String>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -138,6 +144,7 @@ impl Delta {
             boot_id: new.boot_id.clone(),
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),
+            cloud: new.cloud.clone(),
             vmms: new.vmms.clone(),
             vms,
             unlisted: new.unlisted.clone(),

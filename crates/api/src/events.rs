@@ -34,7 +34,7 @@ pub enum EventKind {
     Host(HostSummary),
     /// A VM became `held`, `failed` or `unknown`, or recovered.
     Vm(VmSummary),
-    /// A migration reached a phase. Its end always gives exactly one event.
+    /// A migration reached a phase. Its end gives at least one event; tell a repeat by its ID and outcome.
     Migration(MigrationSummary),
     /// The rollout's state changed.
     Rollout(State),

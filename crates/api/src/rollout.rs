@@ -123,6 +123,9 @@ pub struct Member {
     /// How far the host has come.
     #[serde(flatten)]
     pub stage: Stage,
+    /// What a host that is out waits for, unless that is only for its VMs to move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<String>,
 }
 
 /// How far a host has come in a rollout.

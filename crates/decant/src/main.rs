@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
-use decant_fleet::controller::{Config, Controller};
+use decant_fleet::controller::{Config, Controller, post_hook_ends};
 
 use commands::{certs, events, host, migration, rollout, vm};
 use error::Error;
@@ -100,6 +100,14 @@ enum Command {
     /// Resume a guest whose agent fails in the pause. The agent runs it for each move
     #[command(hide = true)]
     Guard,
+    /// Tell the leader how this machine's patch hooks ended. A hook runs it if its controller has died
+    #[command(hide = true)]
+    PostHookEnds {
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long)]
+        hook_dir: PathBuf,
+    },
     /// Serve a caller whose proxy dies. The proxy runs it for each caller that migrates
     #[command(hide = true)]
     StandBy { agent: PathBuf },
@@ -166,6 +174,9 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Proxy { config } => {
             let _log = logs::start()?;
             match decant_proxy::run(proxy_settings(&config)?)? {}
+        }
+        Command::PostHookEnds { config, hook_dir } => {
+            Ok(post_hook_ends(Config { hook_dir, ..Config::load(&config)? }).await?)
         }
         Command::Controller { config, hook_dir } => {
             let _log = logs::start()?;

@@ -22,6 +22,7 @@ export function showRollout({ rollout, now_ms }) {
     window_ms
       ? meter("window", [[elapsed > window_ms ? "late" : "elapsed", elapsed / window_ms]], `${time(elapsed)} of ${time(window_ms)}`)
       : faint(`${time(elapsed)} since its start. It was given no --window.`),
+    ...hosts.filter((host) => host.waits_for).map((host) => make("div", {}, `${host.name} is ${host.stage}: ${host.waits_for}`)),
   );
 }
 

@@ -13,7 +13,7 @@ pub enum Command {
     /// Drain, patch and bring back hosts, as many at once as there is room for
     #[command(after_help = "\
 The controller's `patch_hook` patches and reboots each drained host. Without one, do that yourself
-when a host is handed over, and then say `decant rollout done HOST`.
+when a host is handed over. Once it has rebooted, say `decant rollout done HOST`.
 
 Example:
   decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run")]
@@ -67,7 +67,7 @@ pub struct Start {
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long)]
     no_reboot: bool,
-    /// Show the plan and how long it should take, and change nothing
+    /// Show the plan and how long it should take, and change nothing; exit code 3 if a host would be blocked
     // Forecasts the night; the gain was not measured. Off because it patches nothing. Use it to
     // choose the limits beforehand. No journal entry is about the flag;
     // journal/planning-the-night.md has the planner that it runs.
@@ -94,7 +94,9 @@ impl Command {
             Self::Abort => output.result(&controller.abort_rollout().await?, headline),
             Self::Done { host } => {
                 controller.patch_done(&host).await?;
-                output.done(format!("unless it has failed, host {host} returns to service once it has rebooted, or with --no-reboot once its agent answers"));
+                let rollout = controller.rollout().await?;
+                let member = rollout.hosts.iter().find(|it| it.name == host);
+                output.done(format!("{host}: {}", member.map_or("noted".into(), stage)));
             }
         }
         Ok(())
@@ -107,8 +109,12 @@ impl Start {
         let rollout = StartRollout { policy: self.policy(), hosts: self.hosts };
         if self.dry_run {
             let request = DryRun { rollout, link_rate: self.link, patch_ms: self.patch_time };
-            output.result(&controller.dry_run(&request).await?, |it| forecast(it, &request));
-            return Ok(());
+            let plan = controller.dry_run(&request).await?;
+            output.result(&plan, |it| forecast(it, &request));
+            return match plan.blocked.len() {
+                0 => Ok(()),
+                count => Err(Error::Blocked(format!("{count} of the hosts would not be patched"))),
+            };
         }
         let started = controller.start_rollout(&rollout).await?;
         if self.wait.no_wait {
@@ -148,7 +154,7 @@ async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> 
         // A watch ends with its controller's lead, and the next one finds the new leader.
         while let Ok(rollout) = watch.next().await {
             for host in &rollout.hosts {
-                let now = stage(&host.stage);
+                let now = stage(host);
                 let before = shown.entry(host.name.clone()).or_insert_with(|| "waiting".to_owned());
                 if *before != now {
                     crate::show::note(format!("{}: {now}", host.name));

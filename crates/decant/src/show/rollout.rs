@@ -36,8 +36,8 @@ pub fn status(rollout: &Rollout) -> String {
     headline(rollout) + &members(notable)
 }
 
-pub fn stage(stage: &Stage) -> String {
-    match stage {
+pub fn stage(Member { stage, waits_for, .. }: &Member) -> String {
+    let stage = match stage {
         Stage::Waiting { blockers: none } if none.is_empty() => "waiting".into(),
         Stage::Waiting { blockers: some } => format!("blocked: {}", blockers(some, "\n    ")),
         Stage::Draining => "draining".into(),
@@ -45,6 +45,10 @@ pub fn stage(stage: &Stage) -> String {
         Stage::Returning => "awaited back from its patching".into(),
         Stage::Patched => "back in service".into(),
         Stage::Failed { reason } => format!("failed, and left cordoned: {reason}"),
+    };
+    match waits_for {
+        Some(why) => format!("{stage}: {why}"),
+        None => stage,
     }
 }
 
@@ -73,5 +77,5 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
 }
 
 fn members<'a>(hosts: impl Iterator<Item = &'a Member>) -> String {
-    hosts.map(|host| format!("\n{}: {}", host.name, stage(&host.stage))).collect()
+    hosts.map(|host| format!("\n{}: {}", host.name, stage(host))).collect()
 }

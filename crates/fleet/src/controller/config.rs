@@ -32,6 +32,10 @@ pub struct Config {
     /// refuse that after a rollback.
     #[serde(skip)]
     pub hook_dir: PathBuf,
+    /// The `decant` program and this file. With them, a hook whose controller has died tells the next
+    /// leader of its end, by [`post_hook_ends`](super::post_hook_ends).
+    #[serde(skip)]
+    pub courier: Option<[PathBuf; 2]>,
     /// A certificate directory for the controller.
     pub certs: Option<PathBuf>,
     /// Does without TLS, so that whoever reaches the API may do anything.
@@ -48,7 +52,8 @@ impl Config {
         let bad = |cause: String| Error::Config(format!("{}: {cause}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
         let config = toml::from_str(&text).map_err(|error| bad(error.to_string()))?;
-        Ok(Self { hook_dir: path.with_extension("hooks"), ..config })
+        let courier = std::env::current_exe().ok().map(|program| [program, path.into()]);
+        Ok(Self { hook_dir: path.with_extension("hooks"), courier, ..config })
     }
 
     pub(super) fn store(&self) -> Result<Store, Error> {

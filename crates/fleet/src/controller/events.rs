@@ -79,7 +79,12 @@ impl Leader {
         while let Ok(batch) = self.until(POLL_INTERVAL, poll).await
             && let Ok(batch) = self.once_durable(batch).await
         {
-            batch.into_iter().for_each(|kind| events.publish(kind));
+            for kind in batch {
+                events.publish(kind.clone());
+                if let EventKind::Migration(migration) = kind {
+                    self.update(|fleet| fleet.handle_told(&migration));
+                }
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

@@ -29,10 +29,15 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// timeout(1) kills the hook's process group at the limit, even if this controller has died. Left
 /// alive, the hook might reboot the host at any later time.
-const SCRIPT: &str = r#"run=$1; shift
+///
+/// A controller takes an end within moments. One that is left has lost its controller.
+const SCRIPT: &str = r#"run=$1 program=$2 config=$3; shift 3
 mv "$run.due" "$run.started" || exit
 timeout -s KILL "$@"
-mv "$run.started" "$run.$?""#;
+end=$run.$?
+mv "$run.started" "$end"
+[ -n "$program" ] && sleep 2 && [ -e "$end" ] &&
+    exec "$program" post-hook-ends --config "$config" --hook-dir "${run%/*}""#;
 
 /// The status that a shell gives a command which it cannot run.
 const CANNOT_RUN: &str = "126";
@@ -43,6 +48,8 @@ pub(super) struct Hook {
     command: Vec<String>,
     directory: PathBuf,
     kernel_boot: String,
+    /// See [`Config::courier`](super::Config::courier).
+    pub courier: Option<[PathBuf; 2]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +59,8 @@ struct Record {
 }
 
 impl Hook {
-    /// Earlier releases needed no directory, so an old unit or command line may give none that can
-    /// be written. Then the records are kept where no later controller will find them.
+    /// The default directory is beside the configuration, where this user may be unable to write.
+    /// Then the records are kept where no later controller will find them.
     pub fn new(command: Vec<String>, directory: PathBuf) -> io::Result<Self> {
         Self::open(command.clone(), directory.clone()).or_else(|error| {
             let scratch = format!("/dev/shm/decant-hooks-{:016x}", rand::random::<u64>());
@@ -74,7 +81,8 @@ impl Hook {
         DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         rustix::fs::access(&directory, rustix::fs::Access::WRITE_OK)?;
         let kernel_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        let hook = Self { command, directory: std::path::absolute(directory)?, kernel_boot };
+        let directory = std::path::absolute(directory)?;
+        let hook = Self { command, directory, kernel_boot, courier: None };
         // Nothing is synced, so after a loss of power a run that has started may look due.
         for (file, record) in hook.records() {
             if record.is_none_or(|it| it.kernel_boot != hook.kernel_boot) {
@@ -97,7 +105,8 @@ impl Hook {
         // A limit of 0 would be none.
         let limit = format!("{:.3}", limit.as_secs_f64().max(0.001));
         let mut command = Command::new("sh");
-        command.args(["-c", SCRIPT, "patch-hook"]).arg(self.file(id, "")).arg(limit);
+        command.args(["-c", SCRIPT, "patch-hook"]).arg(self.file(id, ""));
+        command.args(self.courier.clone().unwrap_or_default()).arg(limit);
         command.args(&self.command).stdin(Stdio::null()).process_group(0);
         command.env("DECANT_HOST", host).env("DECANT_HOST_IP", ip.to_string());
         let (child, this) = (command.spawn(), self.clone());
@@ -225,14 +234,17 @@ mod tests {
         hook(directory.path(), "").withdraw_all();
         // The shell that the first controller had already forked.
         let mut late = std::process::Command::new("sh");
-        late.args(["-c", SCRIPT, "late"]).arg(first.file(1, "")).arg("9").args(&first.command);
+        late.args(["-c", SCRIPT, "late"])
+            .arg(first.file(1, ""))
+            .args(["", "", "9"])
+            .args(&first.command);
         assert!(!late.output().unwrap().status.success());
         assert!(!directory.path().join("began").exists());
         assert_eq!(ends(&first), [(1, HookEnd::Withdrawn)]);
     }
 
     #[test]
-    fn m15_a_run_withdraws_the_unstarted_ones_of_its_own_host() {
+    fn a_run_withdraws_the_unstarted_ones_of_its_own_host() {
         let directory = tempfile::tempdir().unwrap();
         let hook = hook(directory.path(), "");
         for run in [run(1), HookRun { host: "b".into(), ..run(2) }, run(3)] {

@@ -61,7 +61,7 @@ impl Leader {
         let hosts = intent.hosts.clone();
         let mut fleet = Fleet::new(intent, rand::make_rng());
         if setup.hook.is_some() {
-            fleet.adopt_hooks();
+            fleet.use_hook();
         }
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),

@@ -16,6 +16,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use decant_trust::Identity;
 use tokio::net::TcpListener;
@@ -77,9 +78,12 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        let Config { patch_hook, hook_dir, .. } = config;
+        let Config { patch_hook, hook_dir, courier, etcd, .. } = config;
         let hook = (!patch_hook.is_empty()).then(|| Hook::new(patch_hook, hook_dir.clone()));
-        let hook = hook.transpose().map_err(|cause| Error::HookDir(hook_dir, cause))?;
+        let mut hook = hook.transpose().map_err(|cause| Error::HookDir(hook_dir, cause))?;
+        if let Some(hook) = &mut hook {
+            hook.courier = etcd.and(courier);
+        }
         let setup = Setup { identity, hook, events: Events::new() };
         Ok(Self { listener, setup, store })
     }
@@ -147,11 +151,30 @@ async fn lead(
 /// Passes the ends of this machine's hooks to whichever controller leads.
 async fn keep_posting_hook_ends(store: &Store, hook: Option<&Hook>) -> ! {
     loop {
-        for (file, run, end) in hook.map(Hook::ends).unwrap_or_default() {
-            if let Ok(true) = store.post_hook_end(&run, end).await {
-                _ = std::fs::remove_file(file);
-            }
+        if let Some(hook) = hook {
+            try_posting(store, hook).await;
         }
         tokio::time::sleep(hook::POLL_INTERVAL).await;
+    }
+}
+
+/// Does the same for a controller that has died, until no end is left or etcd has long been silent.
+pub async fn post_hook_ends(config: Config) -> Result<(), Error> {
+    const PATIENCE: Duration = Duration::from_secs(600);
+    let (store, began) = (config.store()?, Instant::now());
+    let hook = Hook::new(config.patch_hook, config.hook_dir.clone());
+    let hook = hook.map_err(|cause| Error::HookDir(config.hook_dir, cause))?;
+    while !hook.ends().is_empty() && began.elapsed() < PATIENCE {
+        try_posting(&store, &hook).await;
+        tokio::time::sleep(hook::POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn try_posting(store: &Store, hook: &Hook) {
+    for (file, run, end) in hook.ends() {
+        if let Ok(true) = store.post_hook_end(&run, end).await {
+            _ = std::fs::remove_file(file);
+        }
     }
 }

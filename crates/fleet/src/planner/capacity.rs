@@ -57,6 +57,10 @@ pub(super) enum Unsuitable<'a> {
     Unreachable,
     #[error("is cordoned (`decant host uncordon` opens it)")]
     Cordoned,
+    #[error("has a shutdown scheduled (`shutdown -c` there cancels it)")]
+    GoingDown,
+    #[error("is a cloud's, which would not know of the VM: {0}")]
+    Cloud(&'a str),
     #[error("has a copy of it already")]
     HasCopy,
     #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
@@ -240,6 +244,10 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::Unreachable);
         } else if host.service != Service::Open {
             return Err(Unsuitable::Cordoned);
+        } else if host.is_shutdown_scheduled {
+            return Err(Unsuitable::GoingDown);
+        } else if let Some(cloud) = host.cloud {
+            return Err(Unsuitable::Cloud(cloud));
         } else if !host.vmms.contains(&spec.vmm) {
             return Err(Unsuitable::NoVmm(&spec.vmm));
         } else if spec.vmm == decant_api::LIBVIRT && !host.verifies_disks {

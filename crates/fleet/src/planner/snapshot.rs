@@ -79,6 +79,10 @@ pub struct Host<'a> {
     pub hindrance: Option<&'a str>,
     /// A move from the host may just have completed, and its copy there be about to end.
     pub is_clearing: bool,
+    /// The host will go down at a time that has been set there.
+    pub is_shutdown_scheduled: bool,
+    /// The cloud that places VMs on the host.
+    pub cloud: Option<&'a str>,
     /// The host's rack.
     pub rack: Option<&'a str>,
     /// The limit on the sum of its VMs' memory.

@@ -55,6 +55,8 @@ impl HostCapacity {
             reachable: true,
             service: machine.service,
             patch: Patch::Done,
+            is_shutdown_scheduled: false,
+            cloud: None,
             rack: None,
             capacity_mib: machine.capacity_mib,
             features: &machine.features,

@@ -143,14 +143,18 @@ fn a_host_is_handed_over_only_once_the_store_knows() {
     let (intent, reports) = fleet(&[(9, &[])]);
     let mut fleet = start((intent, reports), Policy::default()).fleet;
     fleet.step(0);
-    for expected in [Stage::Draining, Stage::Patching] {
+    for _ in 0..2 {
         assert_eq!(fleet.step(0), []);
         fleet.handle_saved(fleet.changes_made());
         let [refresh @ Order::Refresh { .. }] = &fleet.step(0)[..] else { panic!("no refresh") };
         fleet.finished(refresh, None);
-        assert_eq!(fleet.step(0).len(), usize::from(expected == Stage::Patching));
-        assert_eq!(fleet.rollout().unwrap().hosts[0].stage, expected);
+        assert_eq!(fleet.step(0), []);
     }
+    assert_eq!(fleet.step(0), []);
+    assert_eq!(fleet.rollout().unwrap().hosts[0].stage, Stage::Draining);
+    fleet.handle_saved(fleet.changes_made());
+    assert!(matches!(fleet.step(0)[..], [Order::Patch { .. }]));
+    assert_eq!(fleet.rollout().unwrap().hosts[0].stage, Stage::Patching);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The recorder only reads, so no decision depends on it, and the fleet need not remember to tell it
 //! anything.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use decant_api::events::EventKind;
 use decant_api::overview::{Condition, Sample, VmSummary};
@@ -11,6 +11,7 @@ use decant_api::rollout::State;
 use decant_api::{Migration, MigrationId, Phase};
 
 use super::Fleet;
+use super::ends::end_of;
 use super::moves::MoveRecord;
 use super::overview::summarise_vm;
 
@@ -27,7 +28,8 @@ pub struct EventRecorder {
     rollout: Option<State>,
     /// How many migrations the fleet had heard of.
     migrations: u64,
-    has_polled: bool,
+    /// The ends that have been given out, and that the fleet still has as untold.
+    ends: HashSet<(MigrationId, bool)>,
     followed: BTreeMap<MigrationId, TrackedMigration>,
     ended: VecDeque<(MigrationId, Plot)>,
 }
@@ -48,7 +50,7 @@ struct Plot {
 }
 
 impl EventRecorder {
-    /// The events since the last poll.
+    /// The events since the last poll. Pass each migration's to [`Fleet::handle_told`] once it is published.
     pub fn poll(&mut self, fleet: &Fleet) -> Vec<EventKind> {
         let mut events = Vec::new();
         if fleet.has_caught_up() {
@@ -94,11 +96,6 @@ impl EventRecorder {
     }
 
     fn diff_migrations(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
-        // These ended while nobody led. Later, they would be the history of a host that has been added.
-        if !std::mem::replace(&mut self.has_polled, true) {
-            let missed = fleet.moves.newly_settled();
-            self.followed.extend(missed.map(|it| (it.attempt.id, TrackedMigration::default())));
-        }
         let known = std::mem::replace(&mut self.migrations, fleet.moves.count());
         if known < self.migrations {
             let new = fleet.moves.started_after(known);
@@ -112,16 +109,26 @@ impl EventRecorder {
             self.ended.push_front((id, tracked.plot));
         }
         self.ended.truncate(PLOTS);
+
+        let given = std::mem::take(&mut self.ends);
+        for end in fleet.untold_ends() {
+            self.ends.insert(end_of(&end));
+            if !given.contains(&end_of(&end)) {
+                events.push(EventKind::Migration(end));
+            }
+        }
     }
 }
 
 impl TrackedMigration {
-    /// Adds an event if the phase has changed, and a sample. Returns whether the migration is over.
+    /// Adds an event for a new phase short of the end, and a sample. Returns whether the migration is over.
     fn follow(&mut self, fleet: &Fleet, record: &MoveRecord, events: &mut Vec<EventKind>) -> bool {
         let phase = record.outcome(|host| fleet.is_reachable(host)).0;
         if self.published.is_none_or(|published| published != phase && !published.is_over()) {
             self.published = Some(phase);
-            events.push(EventKind::Migration(fleet.merged(record).into()));
+            if !phase.is_over() {
+                events.push(EventKind::Migration(fleet.merged(record).into()));
+            }
         }
         let host = fleet.hosts.get(&record.attempt.source).filter(|host| host.reachable);
         let latest = record.source.as_ref().zip(host.and_then(|host| host.report.as_ref()));

@@ -20,7 +20,7 @@ pub(super) struct HostRecord {
     pub intent: HostIntent,
     /// The number of the last change to `intent`. Zero while that is as the store had it.
     pub last_change: u64,
-    /// The host has reached `Patching`, but the patch is not ordered until the store has that.
+    /// The host has passed the second check of its handover, which is ordered once the store has that.
     pub patch_order_pending: bool,
     /// An [`Order::Refresh`](super::Order::Refresh) is under way.
     pub is_refreshing: bool,
@@ -31,6 +31,8 @@ pub(super) struct HostRecord {
     /// Since when this controller has waited for the patch. It is not stored, since the next leader
     /// has another clock.
     pub patching_ms: Option<u64>,
+    /// Since when this controller has known that [`HostIntent::may_reboot_again`].
+    pub hook_ended_ms: Option<u64>,
     pub reachable: bool,
     /// Why the agent last failed to answer.
     pub unreachable_reason: Option<String>,
@@ -55,8 +57,8 @@ pub(super) struct HostRecord {
     pub completed_ms: Option<u64>,
     /// Since when every move of the host's drain has failed.
     pub failing_ms: Option<u64>,
-    /// What the host's moves had sent when that last changed, and when that was.
-    pub progress: Option<(u64, u64)>,
+    /// What the host's moves had sent when that last changed, or `None` once it was empty; and when.
+    pub progress: Option<(Option<u64>, u64)>,
     /// Set once the rollout has put the host back for either.
     pub setback: Option<Setback>,
 }
@@ -67,6 +69,8 @@ pub(super) struct Setback {
     pub count: u32,
     pub until_ms: u64,
     pub reason: String,
+    /// The host was empty, so no VM's going ends the setback.
+    pub was_empty: bool,
 }
 
 impl HostRecord {
@@ -80,6 +84,7 @@ impl HostRecord {
             refreshed: None,
             blocked_ms: None,
             patching_ms: None,
+            hook_ended_ms: None,
             reachable: false,
             unreachable_reason: None,
             report,
@@ -119,7 +124,7 @@ impl HostRecord {
     }
 
     /// What keeps the host from being emptied, besides the state of its VMs.
-    fn hindrance(&self, backoff: &Backoff, now_ms: u64) -> Option<&str> {
+    pub fn hindrance(&self, backoff: &Backoff, now_ms: u64) -> Option<&str> {
         if self.busy_ms.is_some_and(|since_ms| now_ms >= since_ms + BUSY_TIMEOUT_MS) {
             return Some(self.unlisted().unwrap_or(
                 "its agent cannot vouch for what runs there, as when libvirtd is down or a command \
@@ -128,7 +133,8 @@ impl HostRecord {
         }
         let has_failing_vm =
             || self.is_in_motion() || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
-        let setback = self.setback.as_ref().filter(|it| now_ms < it.until_ms && has_failing_vm());
+        let holds = |it: &&Setback| now_ms < it.until_ms && (it.was_empty || has_failing_vm());
+        let setback = self.setback.as_ref().filter(holds);
         setback.map(|setback| &*setback.reason)
     }
 
@@ -143,6 +149,8 @@ impl HostRecord {
             || report.can_fall_back != last.can_fall_back
             || report.engine_refusals != last.engine_refusals
             || report.refuses_starts != last.refuses_starts
+            || report.is_shutdown_scheduled != last.is_shutdown_scheduled
+            || report.cloud != last.cloud
             || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
@@ -231,6 +239,11 @@ impl HostRecord {
         matches!(self.intent.rollout_step, Some(RolloutStep::Patching { .. }))
     }
 
+    /// Whether the host is recorded as handed over, and nobody has been told yet.
+    pub fn is_handover_untold(&self) -> bool {
+        self.intent.is_handover_unchecked || self.patch_order_pending
+    }
+
     /// Whether a rollout has the host out of service.
     pub fn is_out(&self) -> bool {
         self.is_patching() || self.intent.rollout_step == Some(RolloutStep::Draining)
@@ -297,6 +310,8 @@ impl HostRecord {
             patch,
             hindrance: self.hindrance(backoff, now_ms),
             is_clearing: self.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
+            is_shutdown_scheduled: self.report.as_ref().is_some_and(|it| it.is_shutdown_scheduled),
+            cloud: self.report.as_ref().and_then(|report| report.cloud.as_deref()),
             rack: self.intent.rack.as_deref(),
             capacity_mib: self.capacity_mib(),
             features: self.features(),

@@ -47,6 +47,9 @@ pub struct Outcome {
     /// No controller is known to have ordered the move, and only one host has reported it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_hearsay: bool,
+    /// No leader is known to have published this end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untold: bool,
 }
 
 /// A move that was ordered. Its controller and both its hosts may forget it at once.
@@ -73,6 +76,7 @@ impl MoveOrder {
             downtime_us: None,
             summary: Some(self.summary.clone()),
             is_hearsay: false,
+            is_untold: true,
         }
     }
 }
@@ -183,6 +187,13 @@ pub struct HostIntent {
     /// The [`HookRun::id`](super::HookRun::id) of that hook.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hook_run: Option<u64>,
+    /// The hook has ended well, and the host has not been seen since in the boot of its handover. So
+    /// a reboot may have been something else's, and the hook's be yet to come.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_reboot_again: bool,
+    /// The handover is recorded, and the host has yet to be checked again. Nobody has been told of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_handover_unchecked: bool,
     /// Only a failed patch has cordoned the host, so one that works opens it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned_by_failure: bool,
@@ -204,6 +215,8 @@ impl HostIntent {
             had_vms_since_handover: false,
             unfinished_hook: None,
             hook_run: None,
+            may_reboot_again: false,
+            is_handover_unchecked: false,
             cordoned_by_failure: false,
         }
     }

@@ -11,6 +11,9 @@ mod bounds_tests;
 mod domain_tests;
 mod downtime;
 mod drain;
+#[cfg(test)]
+mod end_tests;
+mod ends;
 mod event_recorder;
 mod host;
 mod intent;
@@ -28,6 +31,7 @@ mod random_tests;
 mod registry;
 mod repairs;
 mod requests;
+mod returns;
 mod rivals;
 mod rollout;
 #[cfg(test)]
@@ -159,13 +163,14 @@ impl Fleet {
         let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
         self.moves.retire_unexpected(is_unheard, &mut self.changes);
         self.close_if_it_may_reboot(&name);
-        let boot_now = self.hosts[&name].report.as_ref().map(|report| report.boot_id.clone());
+        let host = &self.hosts[&name];
+        let has_rebooted = |boot: &str| Some(boot_of(boot)) != host.boot_id().map(boot_of);
+        // A hook that may still be running can begin new work in the new boot.
+        let is_hook_over =
+            !host.is_patching() && host.intent.unfinished_hook.as_deref().is_some_and(has_rebooted);
         self.amend(&name, |it| {
             it.has_outdated_vms = false;
-            drop(
-                it.unfinished_hook
-                    .take_if(|it| Some(boot_of(it)) != boot_now.as_deref().map(boot_of)),
-            )
+            it.unfinished_hook.take_if(|_| is_hook_over);
         });
     }
 

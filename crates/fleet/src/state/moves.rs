@@ -29,10 +29,8 @@ pub(super) struct MoveRecord {
     pub ordered: bool,
     /// An earlier controller did, and saw no final outcome.
     was_ordered_earlier: bool,
-    /// Nor did it see the move end in doubt.
-    is_end_untold: bool,
-    /// An earlier controller stored its final outcome.
-    was_settled_earlier: bool,
+    /// The move's end in doubt has given its event.
+    is_doubt_told: bool,
     /// The planner chose the move, not an operator.
     pub planned: bool,
     /// The planner wants the move cancelled, to send the VM down a faster path.
@@ -411,6 +409,8 @@ pub(super) struct MoveRecords {
     open: BTreeSet<MigrationId>,
     /// libvirt's own migrations whose source may have lost its QEMU before it saw to the definition.
     untidy: BTreeSet<MigrationId>,
+    /// The moves that may have an end with no event yet. See [`super::ends`].
+    pub untold: BTreeSet<MigrationId>,
     /// The moves with no final outcome yet.
     unsettled: BTreeSet<MigrationId>,
     /// Outcomes from the store, of attempts that no agent has reported in this term. One that is
@@ -434,7 +434,7 @@ impl MoveRecords {
         mut orders: BTreeMap<MigrationId, MoveOrder>,
         changes: &mut Changes,
     ) -> Self {
-        // Earlier releases store an outcome, and leave its order.
+        // An outcome is saved before its order is removed.
         for (id, _) in orders.extract_if(.., |id, _| inherited.contains_key(id)) {
             changes.record(Change::Order(id, None));
         }
@@ -443,7 +443,10 @@ impl MoveRecords {
         inherited.extend(orders.iter().map(|(&id, order)| {
             (id, order.failed(FailureKind::PeerLost, VmOutcome::InDoubt, why))
         }));
-        Self { expected: inherited.keys().copied().collect(), inherited, orders, ..Self::default() }
+        let is_told = |id: &_| orders.get(id).map_or(!inherited[id].is_untold, |it| it.has_ended);
+        let untold = inherited.keys().copied().filter(|id| !is_told(id)).collect();
+        let expected = inherited.keys().copied().collect();
+        Self { expected, untold, inherited, orders, ..Self::default() }
     }
 
     /// Notes a move that this controller orders, and queues the order for the store.
@@ -473,7 +476,34 @@ impl MoveRecords {
             changes.record(Change::Outcome(id, Some(outcome.clone())));
             changes.record(Change::Order(id, None));
             self.inherited.insert(id, outcome);
+            self.untold.insert(id);
         }
+    }
+
+    /// Notes that a move's end has given its event: its final outcome, or else its doubt.
+    pub fn mark_told(&mut self, id: MigrationId, is_final: bool, changes: &mut Changes) {
+        let inherited = self.inherited.get_mut(&id).filter(|_| !self.orders.contains_key(&id));
+        let outcome = match self.all.get_mut(&id) {
+            Some(record) => {
+                record.is_doubt_told |= !is_final;
+                record.settled.as_mut()
+            }
+            None => inherited,
+        };
+        match outcome {
+            Some(_) if !is_final => return,
+            Some(outcome) => {
+                outcome.is_untold = false;
+                changes.record(Change::Outcome(id, Some(outcome.clone())));
+            }
+            None => {
+                if let Some(order) = self.orders.get_mut(&id) {
+                    order.has_ended = true;
+                    changes.record(Change::Order(id, Some(order.clone())));
+                }
+            }
+        }
+        self.untold.remove(&id);
     }
 
     pub fn get(&self, id: MigrationId) -> Option<&MoveRecord> {
@@ -506,20 +536,11 @@ impl MoveRecords {
         self.count
     }
 
-    /// The moves with a higher `number` whose end is news: they were under way when first reported, or
-    /// an earlier controller ordered them and saw no end, or this one has stored their outcome.
+    /// The moves with a higher `number` that were under way when first reported, or that an earlier
+    /// controller ordered and saw no final outcome of.
     pub fn started_after(&self, number: u64) -> impl Iterator<Item = &MoveRecord> {
-        let is_news = |it: &MoveRecord| {
-            let goes_on = || it.is_open() || it.settled.is_some();
-            !it.attempt.phase.is_over() || it.is_end_untold || it.was_ordered_earlier && goes_on()
-        };
-        // A host that was cut off may still have a move under way whose end has been told.
-        self.all().filter(move |it| it.number > number && !it.was_settled_earlier && is_news(it))
-    }
-
-    /// The moves that both hosts report, and whose final outcome no earlier controller had stored.
-    pub fn newly_settled(&self) -> impl Iterator<Item = &MoveRecord> {
-        self.all().filter(|it| it.settled.is_some() && !it.was_settled_earlier && it.is_confirmed())
+        let is_news = |it: &MoveRecord| !it.attempt.phase.is_over() || it.was_ordered_earlier;
+        self.all().filter(move |it| it.number > number && is_news(it))
     }
 
     pub fn last_epoch(&self, vm: &str) -> u64 {
@@ -550,8 +571,7 @@ impl MoveRecords {
                 destination: None,
                 ordered: false,
                 was_ordered_earlier,
-                is_end_untold: self.orders.get(&attempt.id).is_some_and(|it| !it.has_ended),
-                was_settled_earlier: settled.is_some(),
+                is_doubt_told: self.orders.get(&attempt.id).is_some_and(|it| it.has_ended),
                 planned: false,
                 redirected: false,
                 is_abandoned: false,
@@ -606,16 +626,21 @@ impl MoveRecords {
                 let (hosts, downtime_us) = (record.hosts(), record.downtime_us());
                 let summary = Some(Summary::of(&record.merged(&is_reachable)));
                 let is_hearsay = record.is_hearsay();
-                record.settled = Some(Outcome { hosts, failure, downtime_us, summary, is_hearsay });
+                record.settled = Some(Outcome {
+                    hosts,
+                    failure,
+                    downtime_us,
+                    summary,
+                    is_hearsay,
+                    is_untold: true,
+                });
+                self.untold.insert(*id);
                 changes.record(Change::Outcome(*id, record.settled.clone()));
                 if self.orders.remove(id).is_some() {
                     changes.record(Change::Order(*id, None));
                 }
-            } else if phase.is_over()
-                && let Some(order) = self.orders.get_mut(id).filter(|it| !it.has_ended)
-            {
-                order.has_ended = true;
-                changes.record(Change::Order(*id, Some(order.clone())));
+            } else if phase.is_over() && !record.is_doubt_told {
+                self.untold.insert(*id);
             }
             record.settled.is_none()
         });
@@ -712,6 +737,7 @@ impl MoveRecords {
             self.open.remove(&old);
             self.untidy.remove(&old);
             self.unsettled.remove(&old);
+            self.untold.remove(&old);
         }
     }
 

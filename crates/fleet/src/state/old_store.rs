@@ -32,7 +32,7 @@ impl Fleet {
             self.amend(&name, |it| {
                 (it.outdated, it.has_outdated_vms) = (true, is_unheard);
                 // A run that was withdrawn may have been replaced since.
-                it.hook_run = None;
+                (it.hook_run, it.is_handover_unchecked) = (None, false);
             });
             self.host_mut(&name).patch_order_pending = false;
             self.close_if_it_may_reboot(&name);

@@ -41,7 +41,10 @@ impl Fleet {
         let view = self.describe(name, host);
         let because = |reason| vec![Blocker { vm: None, reason }];
         let (condition, blockers) = match (self.stage(name, host), view.drain) {
-            (Stage::Patching | Stage::Returning, _) => (Condition::Patching, vec![]),
+            (Stage::Patching | Stage::Returning, _) => {
+                let hindrance = host.hindrance(&self.backoff, self.now_ms);
+                (Condition::Patching, hindrance.map_or(vec![], |it| because(it.into())))
+            }
             (Stage::Failed { reason }, None) if view.cordoned => {
                 (Condition::Failed, because(reason))
             }

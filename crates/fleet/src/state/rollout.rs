@@ -6,12 +6,14 @@
 //!    '- blocked-'            '------------'-> Failed: the hook failed, or time ran out
 //! ```
 //!
+//! `Patching` is stored twice. The first time it is unchecked: the host is asked once more, and any
+//! leader may still take the handover back. [`super::returns`] has the step to `Patched`.
+//!
 //! A host whose drain stays blocked, or whose moves keep failing, goes back to waiting, so that it holds up no other.
 
 use std::collections::HashMap;
 
 use decant_api::Migration;
-use decant_api::agent::boot_of;
 use decant_api::controller::Blocker;
 use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
 use rand::RngExt;
@@ -28,7 +30,7 @@ const HOSTS_PER_FAILURE: usize = 20;
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
 /// How long a host waits after the first turn in which its moves kept failing.
 const SETBACK_MS: u64 = 60_000;
-/// A move may wait minutes for a link that others fill.
+/// How long a turn may stand still. A move may wait minutes for a link that others fill.
 const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
 /// The status of ssh itself, which says nothing of the command that it ran.
@@ -120,7 +122,10 @@ impl Fleet {
             return Err(Error::NotPatching(name.into()));
         }
         // The operator may have run the hook by hand, so it must not be ordered again.
-        self.amend(name, |intent| (intent.unfinished_hook, intent.hook_run) = (None, None));
+        self.amend(name, |it| {
+            (it.unfinished_hook, it.hook_run) = (None, None);
+            (it.is_handover_unchecked, it.may_reboot_again) = (false, false);
+        });
         self.host_mut(name).patch_order_pending = false;
         self.await_return(name);
         Ok(())
@@ -146,6 +151,8 @@ impl Fleet {
             HookEnd::Withdrawn if self.hook_run(host) != Some(*id) => {}
             HookEnd::Withdrawn => {
                 let is_patching = self.hosts[host].is_patching();
+                let record = self.host_mut(host);
+                (record.progress, record.patch_order_pending) = (None, false);
                 self.amend(host, |it| {
                     (it.unfinished_hook, it.hook_run) = (None, None);
                     if is_patching {
@@ -163,7 +170,11 @@ impl Fleet {
                 self.patch_failed(host, reason.into());
             }
             HookEnd::Exited(status) => {
-                self.amend(host, |intent| intent.unfinished_hook = None);
+                let awaits_reboot =
+                    status == 0 && self.policy().reboot && self.hosts[host].is_patching();
+                self.amend(host, |it| {
+                    it.may_reboot_again |= it.unfinished_hook.take().is_some() && awaits_reboot;
+                });
                 match status {
                     0 => self.await_return(host),
                     _ => self.patch_failed(
@@ -200,7 +211,13 @@ impl Fleet {
     /// Gives up on a host that is being patched. It stays cordoned.
     pub fn patch_failed(&mut self, name: &str, reason: String) {
         if self.hosts.get(name).is_some_and(HostRecord::is_patching) {
+            let host = self.host_mut(name);
+            host.patch_order_pending = false;
+            let boot_now = host.boot_id().map(String::from);
             self.amend(name, |it| {
+                // The hook may have left work in a later boot than it began in.
+                it.unfinished_hook = it.unfinished_hook.take().map(|boot| boot_now.unwrap_or(boot));
+                (it.is_handover_unchecked, it.may_reboot_again) = (false, false);
                 it.cordoned_by_failure |= !it.cordoned;
                 (it.rollout_step, it.cordoned) = (Some(RolloutStep::Failed { reason }), true)
             });
@@ -208,27 +225,19 @@ impl Fleet {
         }
     }
 
-    /// Notes that there is a hook, and stops waiting for the runs that an earlier term started: the
-    /// reboot will tell that they worked.
+    /// Notes that there is a hook.
     ///
-    /// Unless it is withdrawn, a hook is never ordered again: its first run might still be going, and reboot the host when VMs
-    /// are back on it.
-    pub fn adopt_hooks(&mut self) {
+    /// Unless it is withdrawn, a hook is never ordered again: its first run might still be going, and
+    /// reboot the host when VMs are back on it.
+    pub fn use_hook(&mut self) {
         self.has_hook = true;
-        if self.policy().reboot {
-            for name in self.hosts_where(HostRecord::is_patching) {
-                self.await_return(&name);
-            }
-        }
     }
 
     /// The latest rollout.
     pub fn rollout(&self) -> Result<Rollout, Error> {
         let rollout = self.rollout.as_ref().ok_or(Error::NoRollout)?;
         let members = rollout.hosts.iter().filter_map(|name| Some((name, self.hosts.get(name)?)));
-        let hosts: Vec<_> = members
-            .map(|(name, host)| Member { name: name.clone(), stage: self.stage(name, host) })
-            .collect();
+        let hosts: Vec<_> = members.map(|(name, host)| self.member(name, host)).collect();
         let hindered = |member: &Member| match &member.stage {
             Stage::Waiting { blockers } => Some(!blockers.is_empty()),
             Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
@@ -243,6 +252,24 @@ impl Fleet {
         Ok(Rollout { state, policy, started_ms, ended_ms, failures, hosts })
     }
 
+    fn member(&self, name: &str, host: &HostRecord) -> Member {
+        let stage = self.stage(name, host);
+        let waits_for = match stage {
+            Stage::Patching | Stage::Returning => self.wait_of(host).map(|it| it.to_string()),
+            Stage::Draining if self.rollout_state() != Some(&State::Running) && host.is_empty() => {
+                Some("it is empty, and is handed over once the rollout is resumed".into())
+            }
+            Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(
+                |Blocker { vm, reason }| match vm {
+                    Some(vm) => format!("{vm} cannot leave: {reason}"),
+                    None => reason.clone(),
+                },
+            ),
+            _ => None,
+        };
+        Member { name: name.into(), stage, waits_for }
+    }
+
     pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
         match &host.intent.rollout_step {
             None => {
@@ -254,7 +281,7 @@ impl Fleet {
                 Stage::Waiting { blockers }
             }
             Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,
-            Some(RolloutStep::Patching { .. }) if !host.patch_order_pending => {
+            Some(RolloutStep::Patching { .. }) if !host.is_handover_untold() => {
                 match doubt_about_reboot(host) {
                     Some(why) => {
                         let reason = format!("it was handed over, but {why}; do not reboot it");
@@ -272,53 +299,41 @@ impl Fleet {
     /// Moves each host that is out to its next stage, if it has got there.
     ///
     /// A host's last report may be from before a reboot, which would then pass for the patch's. So a
-    /// handover is recorded on a fresh report, and ordered on another once the store has it.
+    /// handover is recorded on a fresh report, and checked on another once the store has it. It is
+    /// ordered once the store has that too, so a leader that finds it unchecked knows that it was not.
     pub(super) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
         let Some(state) = self.rollout_state().cloned() else { return orders };
-        let policy = self.policy();
         for name in self.hosts_where(HostRecord::is_out) {
             let is_fresh = self.host_mut(&name).take_refreshed();
             let host = &self.hosts[&name];
             let boot_now = host.boot_id().unwrap_or_default();
+            let is_saved = host.last_change <= self.changes.saved;
             let is_ready = || state == State::Running && self.is_drained(&name, host);
             match host.intent.rollout_step.as_ref().expect("it is out") {
                 RolloutStep::Draining if state == State::Aborted => {
                     self.set_rollout_step(&name, None)
                 }
                 RolloutStep::Draining if is_ready() => match is_fresh {
-                    true => self.record_handover(&name, now_ms),
+                    true => self.record_handover(&name),
                     false => orders.extend(self.order_refresh(name)),
                 },
-                RolloutStep::Patching { boot, .. }
-                    if host.patch_order_pending && host.last_change <= self.changes.saved =>
-                {
-                    if !is_ready() || boot != boot_now {
+                RolloutStep::Patching { boot, .. } if host.is_handover_untold() => {
+                    if !is_saved {
+                        continue;
+                    } else if !is_ready() || boot != boot_now {
                         self.undo_handover(&name);
-                    } else if is_fresh {
-                        self.host_mut(&name).patch_order_pending = false;
+                    } else if host.patch_order_pending {
+                        let host = self.host_mut(&name);
+                        (host.patch_order_pending, host.patching_ms) = (false, Some(now_ms));
                         orders.push(Order::Patch { host: name });
+                    } else if is_fresh {
+                        self.confirm_handover(&name);
                     } else {
                         orders.extend(self.order_refresh(name));
                     }
                 }
-                RolloutStep::Patching { boot, done: true, .. }
-                    if host.is_empty()
-                        && (boot_of(boot) != boot_of(boot_now) || !policy.reboot) =>
-                {
-                    self.amend(&name, |it| {
-                        it.set_cordon(it.cordoned && !it.cordoned_by_failure);
-                        it.rollout_step = Some(RolloutStep::Patched);
-                    });
-                }
-                &RolloutStep::Patching { done, .. } => {
-                    let host = self.host_mut(&name);
-                    let since_ms = *host.patching_ms.get_or_insert(now_ms);
-                    if now_ms.saturating_sub(since_ms) >= policy.patch_timeout_ms {
-                        let reason = timeout_reason(done, host).into();
-                        self.patch_failed(&name, reason);
-                    }
-                }
+                RolloutStep::Patching { .. } => orders.extend(self.advance_return(&name, is_fresh)),
                 _ => {}
             }
         }
@@ -331,22 +346,31 @@ impl Fleet {
         orders
     }
 
-    fn order_refresh(&mut self, name: String) -> Option<Order> {
+    pub(super) fn order_refresh(&mut self, name: String) -> Option<Order> {
         let host = self.host_mut(&name);
         let order = Order::Refresh { host: name, change: host.last_change };
         (!std::mem::replace(&mut host.is_refreshing, true)).then_some(order)
     }
 
-    fn record_handover(&mut self, name: &str, now_ms: u64) {
+    fn record_handover(&mut self, name: &str) {
         let host = self.host_mut(name);
-        (host.patch_order_pending, host.patching_ms) = (true, Some(now_ms));
+        host.patching_ms = None;
+        let boot = host.boot_id().unwrap_or_default().to_owned();
+        self.amend(name, |it| {
+            it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
+            (it.is_handover_unchecked, it.had_vms_since_handover) = (true, false);
+        });
+    }
+
+    fn confirm_handover(&mut self, name: &str) {
+        let host = self.host_mut(name);
+        host.patch_order_pending = true;
         let boot = host.boot_id().unwrap_or_default().to_owned();
         // Below 2^52, so that any reader of JSON keeps it exact.
         let run = self.has_hook.then(|| self.random.random::<u64>() >> 12);
         self.amend(name, |it| {
-            (it.unfinished_hook, it.hook_run) = (run.map(|_| boot.clone()), run);
-            it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
-            it.had_vms_since_handover = false;
+            (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
+            it.is_handover_unchecked = false;
         });
         let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
         self.due_hooks.extend(run.map(|id| HookRun { id, host: name.into(), rollout_ms }));
@@ -356,11 +380,11 @@ impl Fleet {
     fn undo_handover(&mut self, name: &str) {
         self.host_mut(name).patch_order_pending = false;
         self.amend(name, |it| {
-            (it.unfinished_hook, it.hook_run) = (None, None);
+            (it.unfinished_hook, it.hook_run, it.is_handover_unchecked) = (None, None, false);
             it.rollout_step = Some(RolloutStep::Draining);
         });
         // A host can bring this about again and again.
-        self.charge(name, 2, &[name]);
+        self.charge(name, 3, &[name]);
     }
 
     /// Takes out the hosts that the plan chose, and puts back those that it cannot empty.
@@ -397,8 +421,10 @@ impl Fleet {
         }
     }
 
-    /// Puts back the draining hosts where a VM is on its way, and nothing has been sent for too long.
+    /// Puts back the draining hosts whose turn has stood still for too long: nothing is sent of a VM
+    /// that is on its way, or the host has no VM and is never found ready.
     fn set_back_stalled_hosts(&mut self, now_ms: u64) {
+        let is_running = self.rollout_state() == Some(&State::Running);
         let mut sent: HashMap<String, u64> = HashMap::new();
         for view in self.moves.open().filter_map(|record| record.source.as_ref()) {
             for host in [&view.source, &view.destination] {
@@ -409,10 +435,18 @@ impl Fleet {
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
             let (host, sent) = (self.host_mut(&name), sent.get(&name).copied().unwrap_or(0));
-            let last = host.progress.filter(|&(last, _)| last == sent && host.is_in_motion());
+            let is_empty = host.occupants().next().is_none();
+            let is_due = host.is_in_motion() || is_empty && is_running;
+            let sent = (!is_empty).then_some(sent);
+            let last = host.progress.filter(|&(last, _)| last == sent && is_due);
             let (_, since_ms) = *host.progress.insert(last.unwrap_or((sent, now_ms)));
             if now_ms >= since_ms + STALL_TIMEOUT_MS {
-                let cause = "a VM has long been starting, arriving or leaving, with no progress; see `decant vm list`";
+                let cause = match is_empty {
+                    true => "it has no VM, but was never ready when asked; see its agent's log",
+                    false => {
+                        "a VM has long been starting, arriving or leaving, with no progress; see `decant vm list`"
+                    }
+                };
                 self.set_back(&name, cause, now_ms);
             }
         }
@@ -420,12 +454,13 @@ impl Fleet {
 
     /// The wait doubles each time, so that any number of such hosts leave time for the others.
     fn set_back(&mut self, name: &str, cause: &str, now_ms: u64) {
+        let was_empty = self.hosts[name].occupants().next().is_none();
         let setback = &mut self.host_mut(name).setback;
         let count = setback.as_ref().map_or(0, |last| last.count);
         let reason =
             format!("{cause}; it will be tried again later, or at once by `decant rollout resume`");
         let until_ms = now_ms + (SETBACK_MS << count.min(MAX_DOUBLINGS));
-        *setback = Some(Setback { count: count + 1, until_ms, reason });
+        *setback = Some(Setback { count: count + 1, until_ms, reason, was_empty });
         self.set_rollout_step(name, None);
     }
 
@@ -506,15 +541,4 @@ fn doubt_about_reboot(host: &HostRecord) -> Option<&'static str> {
         return Some("the store is old, and it has not answered since");
     }
     (host.live_copies().next().is_some() || host.is_unknown()).then_some("it has VMs again")
-}
-
-fn timeout_reason(done: bool, host: &HostRecord) -> &'static str {
-    match (done, host.reachable) {
-        _ if host.intent.unfinished_hook.is_some() => {
-            "its hook was not seen to end in time, and may still reboot it"
-        }
-        (false, _) => "its patching was not reported done in time",
-        (true, false) => "its agent did not come back in time",
-        (true, true) => "it did not come back empty from a reboot in time",
-    }
 }

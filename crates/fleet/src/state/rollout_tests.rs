@@ -16,7 +16,7 @@ fn start(script: &mut Script, host: &str) -> Result<(), Error> {
 
 /// Steps until the store has caught up, and gives the hosts that were handed over.
 fn handovers(script: &mut Script) -> Vec<String> {
-    let orders = (0..3).flat_map(|_| {
+    let orders = (0..4).flat_map(|_| {
         script.fleet.handle_saved(script.fleet.changes_made());
         script.step()
     });
@@ -27,7 +27,7 @@ fn handovers(script: &mut Script) -> Vec<String> {
 /// The hook runs for `b`.
 fn patching() -> Script {
     let mut script = Script::new();
-    script.fleet.adopt_hooks();
+    script.fleet.use_hook();
     start(&mut script, "b").unwrap();
     assert_eq!(handovers(&mut script), ["b"]);
     script
@@ -74,7 +74,7 @@ fn a_host_whose_hook_was_not_seen_to_end_stays_closed_until_it_reboots_or_the_op
         [|it| it.reboots("b"), |it| it.fleet.patch_done("b").unwrap()];
     for (cure, is_killed) in cures.into_iter().zip([false, true]) {
         let mut script = patching().with_a_new_controller();
-        script.fleet.adopt_hooks();
+        script.fleet.use_hook();
         script.says("a", Some((Running, 1)), None);
         script.says("b", None, None);
         script.step();
@@ -133,10 +133,10 @@ fn unanswered(script: &mut Script) -> Vec<Order> {
 /// `b` reboots before the handover is recorded, or while that is saved. Its last report is still
 /// believed, until it is asked for another.
 #[test]
-fn m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboot() {
+fn a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboot() {
     for (answers, is_back) in [(0, true), (0, false), (1, true), (1, false)] {
         let mut script = Script::new();
-        script.fleet.adopt_hooks();
+        script.fleet.use_hook();
         start(&mut script, "b").unwrap();
         let mut orders = unanswered(&mut script);
         for _ in 0..answers {
@@ -155,13 +155,8 @@ fn m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboo
             script.reboots("b");
         }
         assert_eq!([handovers(&mut script), handovers(&mut script)].concat(), ["b"]);
-        let run = script.fleet.hook_run("b");
-        let mut undone = script.fleet.take_due_hooks();
-        assert_eq!((undone.pop().map(|it| it.id), undone.len()), (run, answers));
-        for run in undone {
-            script.fleet.handle_hook_end(&run, HookEnd::Withdrawn);
-            assert_eq!(handovers(&mut script), [""; 0], "a second hook");
-        }
+        let due = Vec::from_iter(script.fleet.take_due_hooks().iter().map(|it| Some(it.id)));
+        assert_eq!(due, [script.fleet.hook_run("b")]);
 
         hook_ends(&mut script, 0, HookEnd::Exited(0));
         let why = "a reboot from before the hook was taken for the hook's";
@@ -173,7 +168,7 @@ fn m15_a_host_that_rebooted_just_before_its_hook_stays_closed_for_the_next_reboo
 }
 
 #[test]
-fn m15_a_handover_that_is_only_recorded_yields_to_a_guest_a_pause_and_the_operators_word() {
+fn a_handover_that_is_only_recorded_yields_to_a_guest_a_pause_and_the_operators_word() {
     type Event = fn(&mut Script);
     let meanwhile: [(Event, Stage); 4] = [
         (|it| it.says("b", Some((Held, 1)), None), Stage::Draining),
@@ -184,7 +179,7 @@ fn m15_a_handover_that_is_only_recorded_yields_to_a_guest_a_pause_and_the_operat
     ];
     for (happens, expected) in meanwhile {
         let mut script = Script::new();
-        script.fleet.adopt_hooks();
+        script.fleet.use_hook();
         start(&mut script, "b").unwrap();
         while script.fleet.hook_run("b").is_none() {
             script.fleet.handle_saved(script.fleet.changes_made());
@@ -195,32 +190,122 @@ fn m15_a_handover_that_is_only_recorded_yields_to_a_guest_a_pause_and_the_operat
     }
 }
 
-/// The controller sees the same as of a hook that reboots its host and waits for it.
 #[test]
-#[should_panic(expected = "another reboot was taken for the hook's")]
-fn known_issue_m15_a_host_that_something_else_reboots_during_its_hook_stays_closed() {
-    let mut script = patching();
+fn a_handover_that_is_taken_back_at_the_last_moment_gets_one_hook() {
+    let mut script = Script::new();
+    script.fleet.use_hook();
+    start(&mut script, "b").unwrap();
+    while script.fleet.hook_run("b").is_none() {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        script.step();
+    }
+    let [undone] = script.fleet.take_due_hooks().try_into().unwrap();
     script.reboots("b");
-    script.step();
-    hook_ends(&mut script, 0, HookEnd::Exited(0));
-    assert_eq!(stage(&script), Stage::Returning, "another reboot was taken for the hook's");
+    assert_eq!([handovers(&mut script), handovers(&mut script)].concat(), ["b"]);
+    script.fleet.handle_hook_end(&undone, HookEnd::Withdrawn);
+    assert_eq!(handovers(&mut script), [""; 0], "a second hook");
 }
 
-/// The store does not say whether the second check was made.
+fn waits_for(script: &Script) -> String {
+    script.fleet.rollout().unwrap().hosts.remove(0).waits_for.unwrap()
+}
+
+/// The controller sees the same of a hook that reboots its host and waits for it.
 #[test]
-#[should_panic(expected = "a reboot from before any hook was taken for the patch's")]
-fn known_issue_m15_a_handover_is_checked_again_though_its_leader_dies_just_after_saving_it() {
+fn a_host_that_rebooted_before_its_hook_ended_must_stay_up_for_a_while_under_any_leader() {
+    for is_taken_over in [false, true] {
+        let mut script = patching();
+        script.reboots("b");
+        script.step();
+        hook_ends(&mut script, 0, HookEnd::Exited(0));
+        if is_taken_over {
+            script = take_over(script);
+            script.reboots("b");
+            script.step();
+        }
+        script.now_ms += 89_000;
+        script.step();
+        assert_eq!((stage(&script), is_cordoned(&script, "b")), (Stage::Returning, true));
+        assert!(waits_for(&script).contains("stay up"));
+        script.now_ms += 1000;
+        script.step();
+        assert_eq!(stage(&script), Stage::Patched);
+    }
+}
+
+#[test]
+fn a_reboot_opens_no_host_whose_hook_an_earlier_leader_left_running() {
+    let mut script = take_over(patching());
+    script.reboots("b");
+    script.step();
+    script.now_ms += 600_000;
+    script.step();
+    assert!(is_cordoned(&script, "b") && waits_for(&script).contains("hook"));
+    hook_ends(&mut script, 0, HookEnd::Exited(255));
+    script.reboots("b");
+    assert_eq!(script.fleet.uncordon("b"), Err(Error::UnfinishedHook("b".into())));
+}
+
+#[test]
+fn a_host_with_a_shutdown_scheduled_does_not_return_and_gets_no_vm() {
+    let mut script = patching();
+    hook_ends(&mut script, 0, HookEnd::Exited(0));
+    let says = |script: &mut Script, is_shutdown_scheduled| {
+        let (boot_id, report) = ("second".into(), script.report("b", None, None));
+        script.fleet.handle_report(Report { boot_id, is_shutdown_scheduled, ..report });
+        script.step();
+    };
+    says(&mut script, true);
+    assert!(waits_for(&script).contains("shutdown -c"));
+    says(&mut script, false);
+    assert_eq!(stage(&script), Stage::Patched);
+    says(&mut script, true);
+    script.drain("a");
+    assert!(script.blocker().contains("shutdown -c"));
+}
+
+#[test]
+fn a_host_returns_though_a_domain_has_started_at_its_boot() {
+    let mut script = patching();
+    hook_ends(&mut script, 0, HookEnd::Exited(0));
+    assert_eq!(waits_for(&script), "it has not rebooted");
+    let mut report = script.report("b", Some((Running, 1)), None);
+    (report.boot_id, report.vms[0].spec.name) = ("second".into(), "sleeper".into());
+    script.fleet.handle_report(report);
+    script.step();
+    assert_eq!(stage(&script), Stage::Patched);
+}
+
+#[test]
+fn a_handover_is_checked_again_though_its_leader_dies_just_after_saving_it() {
+    let mut script = Script::new();
+    start(&mut script, "b").unwrap();
+    while script.fleet.hosts_where(HostRecord::is_patching).is_empty() {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        assert_eq!(script.step(), []);
+    }
+    let mut script = take_over(script);
+    assert_eq!(stage(&script), Stage::Draining);
+    script.reboots("b");
+    assert_eq!([handovers(&mut script), handovers(&mut script)].concat(), ["b"]);
+    script.fleet.patch_done("b").unwrap();
+    script.step();
+    assert_eq!(stage(&script), Stage::Returning, "a reboot from before the handover counted");
+}
+
+#[test]
+fn a_reboot_does_not_pass_for_a_hook_that_never_ran() {
     let (mut script, _) = dies_before_its_hook();
     script.reboots("b");
     script.step();
-    let why = "a reboot from before any hook was taken for the patch's";
-    assert_ne!(stage(&script), Stage::Patched, "{why}");
+    script.now_ms += Policy::default().patch_timeout_ms;
+    script.step();
+    assert!(matches!(stage(&script), Stage::Failed { .. }));
 }
 
 /// `b` is busy whenever it is asked for a fresh report, and idle a second later.
 #[test]
-#[should_panic(expected = "it has kept its turn for an hour")]
-fn known_issue_m15_a_host_that_is_busy_whenever_it_is_asked_loses_its_turn() {
+fn a_host_that_is_busy_whenever_it_is_asked_loses_its_turn() {
     let mut script = Script::new();
     start(&mut script, "b").unwrap();
     let reports = |script: &mut Script, busy| {
@@ -238,6 +323,8 @@ fn known_issue_m15_a_host_that_is_busy_whenever_it_is_asked_loses_its_turn() {
         unanswered(&mut script).is_empty() && stage(&script) == Stage::Draining
     };
     assert!(!(0..3600).all(keeps_turn), "it has kept its turn for an hour");
+    script.step();
+    assert!(blocker(&script).contains("never ready"));
 }
 
 #[test]
@@ -272,8 +359,9 @@ fn a_patch_that_works_lifts_the_cordon_of_one_that_failed_but_not_the_operators(
         }
         start(&mut script, "b").unwrap();
         assert_eq!(handovers(&mut script), ["b"]);
-        script.reboots("b");
         hook_ends(&mut script, 0, HookEnd::Exited(0));
+        script.reboots("b");
+        script.step();
         assert_eq!((stage(&script), is_cordoned(&script, "b")), (Stage::Patched, by_operator));
     }
 }
@@ -295,7 +383,7 @@ fn a_new_address_keeps_the_rack() {
 #[test]
 fn after_an_old_store_an_empty_host_gets_no_hook_and_no_vm_wherever_the_rollout_had_it() {
     // The copy has `b` as waiting, draining or patching.
-    for (steps, resumes) in [(0, true), (1, true), (1, false), (3, true)] {
+    for (steps, resumes) in [(0, true), (1, true), (1, false), (4, true)] {
         let mut script = Script::new();
         start(&mut script, "b").unwrap();
         for _ in 0..steps {
@@ -430,9 +518,9 @@ fn an_operator_cannot_take_the_room_that_a_rollout_has_reserved() {
 /// The store gets `patching`, and the controller dies before the step that would order the hook.
 fn dies_before_its_hook() -> (Script, HookRun) {
     let mut script = Script::new();
-    script.fleet.adopt_hooks();
+    script.fleet.use_hook();
     start(&mut script, "b").unwrap();
-    while script.fleet.hosts_where(HostRecord::is_patching).is_empty() {
+    while script.fleet.hook_run("b").is_none() {
         script.fleet.handle_saved(script.fleet.changes_made());
         assert_eq!(script.step(), []);
     }
@@ -442,7 +530,7 @@ fn dies_before_its_hook() -> (Script, HookRun) {
 
 fn take_over(script: Script) -> Script {
     let mut script = script.with_a_new_controller();
-    script.fleet.adopt_hooks();
+    script.fleet.use_hook();
     script.says("a", Some((Running, 1)), None);
     script.says("b", None, None);
     script
@@ -487,7 +575,7 @@ fn known_issue_k29_a_hook_is_run_though_its_controllers_machine_is_lost_just_bef
 #[test]
 fn with_no_reboot_the_next_controller_learns_how_a_hook_ended() {
     let mut script = Script::new();
-    script.fleet.adopt_hooks();
+    script.fleet.use_hook();
     let policy = Policy { reboot: false, ..Policy::default() };
     script.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
     assert_eq!(handovers(&mut script), ["b"]);

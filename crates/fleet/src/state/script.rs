@@ -89,6 +89,8 @@ impl Script {
             unlisted: None,
             can_fall_back: false,
             refuses_starts: None,
+            is_shutdown_scheduled: false,
+            cloud: None,
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),

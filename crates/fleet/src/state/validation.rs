@@ -74,6 +74,7 @@ pub(super) fn validate(
         capacity_mib,
         memory_stats,
         unlisted,
+        cloud,
         untidy,
         engine_refusals,
         ..
@@ -82,7 +83,7 @@ pub(super) fn validate(
     engine_refusals.truncate(MAX_ITEMS);
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
-    unlisted.iter_mut().for_each(make_printable);
+    unlisted.iter_mut().chain(cloud).for_each(make_printable);
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);

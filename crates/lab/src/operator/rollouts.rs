@@ -100,7 +100,7 @@ impl Rollouts<'_> {
         asked: Seconds,
         spans: &mut BTreeMap<String, Range<Seconds>>,
     ) {
-        for Member { name, stage } in &rollout.hosts {
+        for Member { name, stage, .. } in &rollout.hosts {
             if matches!(stage, Stage::Patching | Stage::Returning) {
                 let now = clock::now();
                 spans.entry(name.clone()).and_modify(|it| it.end = asked).or_insert(now..now);

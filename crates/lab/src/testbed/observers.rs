@@ -141,7 +141,7 @@ pub(super) async fn watch_rollout(controller: ControllerClient, log: Arc<Log>) {
                 let now = clock::now();
                 log.write(|history| {
                     history.drain_started.get_or_insert(now);
-                    for Member { name, stage } in &rollout.hosts {
+                    for Member { name, stage, .. } in &rollout.hosts {
                         let drain = match stage {
                             Stage::Waiting { blockers } if !blockers.is_empty() => {
                                 Drain::Blocked { blockers: blockers.clone() }

@@ -6,6 +6,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_api::agent::FencingToken;
 use decant_api::controller::{Drain, MigrateVm};
@@ -223,17 +224,21 @@ fn agents_refuse_an_earlier_leader(store: Store) {
 
 fn a_hook_runs_once_even_if_its_leader_dies(store: Store) {
     let runs = || fs::read_to_string(format!("{DIRECTORY}/runs")).unwrap_or_default();
-    // The empty host goes first, and its hook never ends.
-    let hook = format!("echo $DECANT_HOST >> {DIRECTORY}/runs; [ $DECANT_HOST = a ] || sleep 999");
+    // The empty host goes first, and its hook outlives its leader.
+    let wait = format!("until [ -e {DIRECTORY}/go ]; do sleep 0.1; done");
+    let hook = format!("echo $DECANT_HOST >> {DIRECTORY}/runs; {wait}");
     let testbed = start(store, 5.0, &hook);
     call(&testbed, async |api| api.start_rollout(&StartRollout::default()).await);
     eventually("b's hook", || runs() == "b\n");
     kill_leader(&testbed);
     assert!(call(&testbed, async |api| api.host("b").await).cordoned);
-    reboot(&testbed, "b");
-
-    eventually("a's hook to end", || stage(&testbed, "a") == Stage::Returning);
-    reboot(&testbed, "a");
+    fs::write(format!("{DIRECTORY}/go"), "").unwrap();
+    for host in ["b", "a"] {
+        eventually("the hook's end", || stage(&testbed, host) == Stage::Returning);
+        // As with a hook that puts its reboot off for a moment.
+        std::thread::sleep(Duration::from_secs(2));
+        reboot(&testbed, host);
+    }
     eventually("the end", || {
         call(&testbed, async |api| api.rollout().await).state == State::Finished
     });

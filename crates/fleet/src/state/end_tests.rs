@@ -1,0 +1,108 @@
+//! Each end of a move gives an event, whichever leader dies when.
+
+use decant_api::VmState::{Held, Incoming, Running};
+use decant_api::agent::Attempt;
+use decant_api::events::EventKind;
+
+use super::script::{Script, failed, going};
+use super::*;
+
+/// Publishes a new recorder's events of migrations, and gives their outcomes.
+fn publish(script: &mut Script) -> Vec<&'static str> {
+    let mut outcomes = Vec::new();
+    for event in EventRecorder::default().poll(&script.fleet) {
+        if let EventKind::Migration(event) = event {
+            script.fleet.handle_told(&event);
+            outcomes.push(event.outcome().unwrap_or("under way"));
+        }
+    }
+    outcomes
+}
+
+fn take_over_after(script: Script, attempt: &Attempt) -> Script {
+    let mut completed = going(attempt, Phase::Completed);
+    completed.stats.downtime_us = Some(1);
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, Some(completed.clone()));
+    script.says("b", Some((Running, 2)), Some(completed));
+    script
+}
+
+#[test]
+fn an_end_gives_one_event_however_many_leaders_die_before_publishing_it() {
+    for (deaths, is_the_proxys) in [(0, false), (2, false), (0, true), (2, true)] {
+        let (ordering, attempt) = Script::draining();
+        let mut script = if is_the_proxys { Script::new() } else { ordering };
+        for _ in 0..=deaths {
+            script = take_over_after(script, &attempt);
+        }
+        assert_eq!(publish(&mut script), ["completed"]);
+        assert_eq!(publish(&mut take_over_after(script, &attempt)), [""; 0]);
+    }
+}
+
+#[test]
+fn a_stored_end_gives_its_event_though_no_host_remembers_the_move() {
+    let (script, attempt) = Script::draining();
+    let mut script = take_over_after(script, &attempt);
+    for expected in [&["completed"][..], &[]] {
+        script = script.with_a_new_controller();
+        ["a", "b"].into_iter().for_each(|host| script.reboots(host));
+        assert_eq!(publish(&mut script), expected);
+    }
+}
+
+#[test]
+fn an_end_is_not_told_again_though_a_host_still_has_the_move_under_way() {
+    let (mut script, attempt) = Script::draining();
+    for expected in [&["stayed"][..], &[]] {
+        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+        script.says("a", Some((Running, 1)), failed(&attempt, VmOutcome::Stayed));
+        assert_eq!(publish(&mut script), expected);
+        script = script.with_a_new_controller();
+    }
+}
+
+#[test]
+fn a_doubt_gives_one_event_whether_or_not_anybody_leads_and_its_final_outcome_another() {
+    for is_led in [false, true] {
+        let (mut script, attempt) = Script::draining();
+        for (term, expected) in [&["in-doubt"][..], &[], &[]].into_iter().enumerate() {
+            if term > 0 || !is_led {
+                script = script.with_a_new_controller();
+            }
+            script.fleet.handle_unreachable("b", "cut off");
+            script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+            assert_eq!(publish(&mut script), expected);
+        }
+        script.says("b", None, failed(&attempt, VmOutcome::Stayed));
+        assert_eq!(publish(&mut script), ["stayed"]);
+    }
+}
+
+#[test]
+fn the_proxys_move_that_ends_while_nobody_leads_gives_an_event_by_one_host() {
+    let (script, attempt) = (Script::new(), Script::draining().1);
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("a", "cut off");
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    assert_eq!(publish(&mut script), ["completed"]);
+}
+
+#[test]
+fn a_move_that_both_hosts_have_forgotten_gives_an_event() {
+    let mut script = Script::draining().0.with_a_new_controller();
+    ["a", "b"].into_iter().for_each(|host| script.reboots(host));
+    assert_eq!(publish(&mut script), ["in-doubt"]);
+}
+
+#[test]
+fn an_end_is_given_out_once_while_it_waits_to_be_published() {
+    let (script, attempt) = Script::draining();
+    let (script, mut recorder) = (take_over_after(script, &attempt), EventRecorder::default());
+    let mut ends = || {
+        let events = recorder.poll(&script.fleet).into_iter();
+        events.filter(|it| matches!(it, EventKind::Migration(_))).count()
+    };
+    assert_eq!([ends(), ends()], [1, 0]);
+}
