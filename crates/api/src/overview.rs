@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::controller::Blocker;
 use crate::rollout::Rollout;
-use crate::{Failure, Migration, MigrationId, Phase, VmOutcome, VmState};
+use crate::{Failure, Migration, MigrationEngine, MigrationId, Phase, VmOutcome, VmState};
 
 /// The whole fleet at one moment, small enough to ask for every second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -110,6 +110,9 @@ pub struct MigrationSummary {
     pub failure: Option<Failure>,
     /// The size of the guest's RAM.
     pub total_bytes: u64,
+    /// What carries the guest's memory.
+    #[serde(default)]
+    pub engine: MigrationEngine,
 }
 
 impl MigrationSummary {
@@ -132,9 +135,9 @@ impl MigrationSummary {
 
 impl From<Migration> for MigrationSummary {
     fn from(whole: Migration) -> Self {
-        let Migration { id, vm, source, destination, phase, failure, stats, .. } = whole;
+        let Migration { id, vm, source, destination, phase, failure, stats, engine, .. } = whole;
         let total_bytes = stats.total_bytes;
-        Self { migration: id, vm, source, destination, phase, failure, total_bytes }
+        Self { migration: id, vm, source, destination, phase, failure, total_bytes, engine }
     }
 }
 

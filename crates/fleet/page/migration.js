@@ -23,17 +23,17 @@ const isUnderWay = (phase) => phase in PHASES;
 const isPrecopy = ({ phase }) => ["setup", "queued", "active"].includes(phase);
 
 export function showMigrations(migrations, chosen) {
-  const line = ({ migration, vm, source, destination, total_bytes, phase }) => {
+  const line = ({ migration, vm, source, destination, total_bytes, engine, phase }) => {
     const link = make("a", { href: `#${migration}` }, vm);
     const attributes = { class: migration === chosen ? "chosen" : "" };
-    return row(attributes, link, `${source} → ${destination}`, bytes(total_bytes), word(phase));
+    return row(attributes, link, `${source} → ${destination}`, bytes(total_bytes), `by ${engine}`, word(phase));
   };
   show("migrations", migrations.length ? make("table", {}, ...migrations.map(line)) : faint("None."));
 }
 
 export function showMigration(migration, samples) {
   if (!migration) return show("migration", faint("None to show."));
-  const { id, vm, source, destination, phase, failure, resume_error, stalled_s, stall_cause, stats } = migration;
+  const { id, vm, source, destination, engine, phase, failure, resume_error, stalled_s, stall_cause, stats } = migration;
   const facts = [
     `${bytes(stats.sent_bytes)} sent`,
     stats.rounds.length && count(stats.rounds.length, "round"),
@@ -42,7 +42,7 @@ export function showMigration(migration, samples) {
   ];
   show(
     "migration",
-    make("p", {}, make("b", {}, vm), `, ${bytes(stats.total_bytes)}, ${source} → ${destination}: `, word(phase)),
+    make("p", {}, make("b", {}, vm), `, ${bytes(stats.total_bytes)}, ${source} → ${destination}, by ${engine}: `, word(phase)),
     samples.length > 1 ? plot(samples, stats) : faint("There are too few samples to plot."),
     make("p", {}, `${facts.filter(Boolean).join(", ")}.`),
     stats.switchover_reason ? make("p", {}, `Switched over: ${stats.switchover_reason}.`) : "",

@@ -4,6 +4,7 @@ import { faint, make, show, time, word } from "./show.js";
 
 // From done to not begun.
 const STAGES = ["patched", "failed", "returning", "patching", "draining"];
+const NAMED = 3;
 
 export function showRollout({ rollout, now_ms }) {
   if (!rollout) return show("rollout", faint("None yet. `decant rollout start` begins one."));
@@ -22,8 +23,14 @@ export function showRollout({ rollout, now_ms }) {
     window_ms
       ? meter("window", [[elapsed > window_ms ? "late" : "elapsed", elapsed / window_ms]], `${time(elapsed)} of ${time(window_ms)}`)
       : faint(`${time(elapsed)} since its start. It was given no --window.`),
-    ...hosts.filter((host) => host.waits_for).map((host) => make("div", {}, `${host.name} is ${host.stage}: ${host.waits_for}`)),
+    ...[...Map.groupBy(hosts.filter((host) => host.waits_for), (host) => host.waits_for)].map(waiting),
   );
+}
+
+// One line for all the hosts that wait for the same thing.
+function waiting([cause, hosts]) {
+  const more = hosts.length > NAMED ? ` and ${hosts.length - NAMED} more` : "";
+  return make("div", { class: "faint" }, `${hosts.slice(0, NAMED).map((host) => host.name).join(", ")}${more}: ${cause}`);
 }
 
 function outlook({ state, hosts, policy: { window_ms } }, elapsed, done) {

@@ -76,6 +76,7 @@ fn explain_a_blocked_drain(testbed: &Testbed, browser: &Browser) {
     testbed.insist(async |api| api.drain("b").await).unwrap();
     browser.await_text("#trouble", "vm cannot leave: ");
     browser.await_text(".tile.blocked", "! b");
+    browser.await_text("#migrations", "by decant");
     browser.evaluate("$$('[data-host=b]')[0].focus()");
     browser.await_text("#host", "b: blocked, 1 VM, 128 MiB of 256 MiB");
     browser.screenshot("page-small");
@@ -91,6 +92,7 @@ fn show_400_hosts(browser: &Browser) {
     browser.await_text("#rollout", &format!("{} of 400 patched", count(Condition::Patched)));
     browser.await_text("#rollout", "1 h 40 min of 5 h");
     browser.await_text("#trouble", "the patch hook ended with exit status: 1");
+    browser.await_text("#rollout", " more: patch and reboot it");
     browser.screenshot("page-400");
     let patching = browser.evaluate("$$('#grid .patching').length");
     assert_eq!(patching, count(Condition::Patching));
