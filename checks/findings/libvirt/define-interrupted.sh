@@ -5,11 +5,10 @@ host a; TABLE="socket = \"$W/relay.sock\"" host b
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" drop 11 "$W/struck" &
 device=$(disk /srv/vms/web.qcow2); boot a web "$device"
 [ "$1" = none ] || define b web "$device" "<title>b's own</title>"
-before=$(v b dumpxml --inactive --migratable web 2>/dev/null)
+before=$(v a dumpxml --inactive --migratable web)
 fleet a b; await 60 listed web || fail "web is not listed"
 timeout 120 decant vm migrate web --to b 2>&1 | tail -n 1
 [ -e "$W/struck" ] || fail "b defined nothing"
-await 60 runs a web || bug "the VM did not stay"
-is_as_before() { [ "$(v b dumpxml --inactive --migratable web 2>/dev/null)" = "$before" ]; }
-await 30 is_as_before || bug "the VM stayed on a, and b keeps the move's definition"
-fine "b is as it was"
+await 60 runs b web && await 60 eval '[ -z "$(v a list --all --name)" ]' || bug "the VM did not move"
+[ "$(v b dumpxml --inactive --migratable web)" = "$before" ] || bug "b lacks the definition that a had"
+fine "b has the definition"

@@ -8,13 +8,6 @@
 #   proxy unseen both at once
 #   proxy late   no fault, but b's agent is slow, and Finish defines the domain first. That definition must stay
 #   no-fault     the domain must arrive as it was: transient, and with its own XML
-#   no-fault cut-short  the same, though b's agent dies as it removes the placeholder
-#   no-fault cut-short defined  it dies just after defining the domain's own XML, and an operator defines that again, which must stay
-#   no-fault cut-short early    the same, where the agent has died just before its own define
-#   no-fault cut-short autostart|restarted  an operator makes use of the definition that the dead agent has left, so it must stay
-#   no-fault cut-short late     it dies just after its undefine, and must not leave the name locked
-#   no-fault by-hand  an operator defines the domain between the agent's last look at the placeholder and its own define
-#   no-fault by-hand twice  the operator defines it twice in that time, and the later must stay
 FALLBACK_URI='qemu+tcp://{host}:16510/system'
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays of `killed` share their upper layer, which decant cannot see.
@@ -22,22 +15,10 @@ COMMON="vouched_directories = ['/srv/vms/unlocked']"
 [[ $1 != unseen && $1 != no-fault ]] || TABLE="socket = '$W/a.sock'"
 host a; TABLE=; [[ $1 = source || $1 = no-fault ]] || TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"
-[[ $2 != cut-short && $2 != by-hand ]] || TABLE="socket = '$W/slow.sock'"
 host b
 declare -A socket=([a]=$W/a/run/libvirt/libvirt-sock [b]=$W/b/run/libvirt/libvirt-sock)
 if [ "$2" = late ]; then # 151 asks whether a domain is persistent.
     python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" delay 151 "$W/asked" & socket[b]=$W/slow.sock
-elif [ "$2" = by-hand ]; then # 11 defines: first the placeholder, and then the domain's own XML.
-    by_hand="nsenter -t ${INIT[b]} -m -n -u virsh -q define"
-    printf '%s\n' "11: true" "11: ${3:+$by_hand $W/draft.xml && }$by_hand $W/web.xml && touch $W/struck" >"$W/steps"
-    python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" steps "$W/steps" &
-elif [[ $3 = defined || $3 = early ]]; then
-    [ "$3" = early ] && steps=("11: true" 11) || steps=("11: true" "11: true" 151)
-    printf '%s\n' "${steps[@]}: kill -9 \$(cat $W/agent); touch $W/struck; sleep 300" >"$W/steps"
-    python3 "$LIB/relay.py" "$W/struck.sock" "${socket[b]}" steps "$W/steps" &
-    ln -s struck.sock "$W/slow.sock"
-elif [ "$2" = cut-short ]; then # 231 undefines.
-    python3 "$LIB/relay.py" "$W/slow.sock" "${socket[b]}" run 231 "$W/armed" "kill -9 \$(cat $W/agent); touch $W/struck; sleep 300" &
 fi
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "${socket[$h]}" append "<devices>$TPM</devices>" & done
 relay() {
@@ -52,38 +33,7 @@ if [ "$2" = killed ]; then
 fi
 FILL=100 boot a web "$disk" "<iothreads>1</iothreads>$BY_LIBVIRT"; v a undefine web >/dev/null || fail undefine
 fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$2" = cut-short ]; then
-    echo "${AGENT[b]}" >"$W/agent"; touch "$W/armed"; relay pass
-    decant vm migrate web --to b --no-wait && await 120 test -e "$W/struck" && runs b web || fail "the agent is not struck"
-    end "${AGENT[b]}" 2>/dev/null
-    case $3 in
-        autostart) v b autostart web ;;
-        restarted) v b destroy web && v b start web ;;
-        late) v b undefine web ;;
-    esac >/dev/null || fail "$3"
-    if [[ $3 = defined || $3 = early ]]; then
-        ln -sf "${socket[b]}" "$W/slow.sock"
-        [ "$3" = early ] || await 60 grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || fail "the agent's define"
-        [ "$3" = early ] && view=--migratable || view=--inactive
-        v b dumpxml $view web >"$W/web.xml" && v b define "$W/web.xml" >/dev/null || fail "the operator's define"
-    fi
-    start_agent b
-    await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || fail "b never clears up"
-    ! ls "$W"/b/etc/libvirt/qemu/web.xml.* 2>/dev/null || bug "b has left a file beside the definition"
-    if [[ -n $3 && $3 != late ]]; then
-        grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || bug "b has removed a definition that the operator wrote"
-        fine "the operator's definition has stayed"
-    fi
-    [ ! -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "a transient domain has become persistent"
-    fine "it is still transient"
-elif [ "$2" = by-hand ]; then
-    xml web "" "<title>by hand</title>" >"$W/web.xml"; xml web >"$W/draft.xml"
-    relay pass; migrate web b; await 60 test -e "$W/struck" || fail "the operator's define"
-    await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || fail "b never clears up"
-    [ -e "$W/b/etc/libvirt/qemu/web.xml" ] || bug "b has removed the definition"
-    grep -q 'by hand' "$W/b/etc/libvirt/qemu/web.xml" || bug "b has overwritten a definition that the operator wrote"
-    fine "the operator's definition has stayed"
-elif [ "$1" = no-fault ]; then
+if [ "$1" = no-fault ]; then
     relay pass; migrate web b; await 60 listed web 'b .*running' || fail "it has not moved"
     [ -d "$W/b/var/lib/libvirt/decant/ending" ] || fail "b has expected no TPM"
     await 60 eval 'v b dominfo web | grep -q "Persistent: *no"' && v b dumpxml --inactive web | grep -q '<iothreads>' || bug "it has kept its placeholder"

@@ -245,6 +245,7 @@ impl Attempt {
             phase: Phase::Setup,
             failure: None,
             resume_error: None,
+            warning: None,
             stalled_s: None,
             stall_cause: None,
             timeline: Vec::new(),

@@ -20,7 +20,8 @@ mod vm;
 pub use bandwidth::Bandwidth;
 pub use domain::{DomainSettings, LIBVIRT, MigrationEngine, prepare_timeout};
 pub use migration::{
-    BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome,
+    BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome, Warning,
+    WarningKind,
 };
 pub use migration::{Mark, Migration, MigrationId, Milestone, Parameters, Phase, Postcopy, Stats};
 pub use problem::{Problem, ProblemKind};

@@ -192,6 +192,9 @@ pub struct Migration {
     /// has locked, say.
     #[serde(default, alias = "hindrance")]
     pub resume_error: Option<String>,
+    /// What an operator should know of how the migration ended, which its phase does not say.
+    #[serde(default)]
+    pub warning: Option<Warning>,
     /// For how many seconds the migration has made no progress, once that is 2 or more.
     #[serde(default)]
     pub stalled_s: Option<u64>,
@@ -219,6 +222,27 @@ impl Migration {
         let was_paused = self.timeline.iter().any(|it| it.milestone == Milestone::Paused);
         self.failure.as_ref().is_some_and(|it| was_paused || it.vm_outcome != VmOutcome::Stayed)
     }
+}
+
+/// A remark on a migration's end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Warning {
+    /// What happened, for programs.
+    pub kind: WarningKind,
+    /// What happened, for people.
+    pub message: String,
+}
+
+/// What a [`Warning`] is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum WarningKind {
+    /// The guest shut itself down. It is shut off on the destination if the migration completed, and
+    /// otherwise on the source.
+    GuestShutDown,
+    /// The destination's libvirt refused the domain's definition. The guest runs there as a transient
+    /// domain, and the source keeps its definition, without autostart.
+    NotDefined,
 }
 
 /// What a stalled migration waits for on its source.

@@ -20,7 +20,7 @@ use crate::rollout::{Policy, State};
 use crate::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
     MigrationId, Milestone, Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome,
-    VmSpec, VmState,
+    VmSpec, VmState, Warning, WarningKind,
 };
 
 /// A value that has an on-disk format.
@@ -91,6 +91,8 @@ storable! {
     MigrationEngine => StoredEngine,
     Phase => StoredPhase,
     Failure => StoredFailure,
+    Warning => StoredWarning,
+    WarningKind => StoredWarningKind,
     FailureKind => StoredFailureKind,
     VmOutcome => StoredVmOutcome,
     StallCause => StoredStallCause,
@@ -295,6 +297,8 @@ struct StoredMigration {
     failure: Option<Failure>,
     #[serde(default, rename = "hindrance")]
     resume_error: Option<String>,
+    #[serde(default, with = "self", skip_serializing_if = "Option::is_none")]
+    warning: Option<Warning>,
     #[serde(default)]
     stalled_s: Option<u64>,
     #[serde(default, with = "self")]
@@ -307,6 +311,21 @@ struct StoredMigration {
     stream_addresses: Vec<SocketAddr>,
     #[serde(default, with = "self")]
     channels: Channels,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Warning")]
+struct StoredWarning {
+    #[serde(with = "self")]
+    kind: WarningKind,
+    message: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "WarningKind", rename_all = "kebab-case")]
+enum StoredWarningKind {
+    GuestShutDown,
+    NotDefined,
 }
 
 #[derive(Serialize, Deserialize)]

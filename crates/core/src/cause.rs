@@ -66,6 +66,9 @@ pub enum Cause {
     /// The guest's process ended.
     #[error("the VMM has exited")]
     GuestExited,
+    /// The guest's process ended, for a known reason.
+    #[error("{0}")]
+    GuestEnded(String),
     /// Precopy cannot meet the downtime goal, and postcopy is forbidden.
     #[error("{0}")]
     NotConverging(String),
@@ -99,7 +102,7 @@ impl Cause {
             | Self::NotCommitted(_) => FailureKind::PeerLost,
             Self::Refused(_) => FailureKind::Incompatible,
             Self::NotConverging(_) => FailureKind::NotConverging,
-            Self::GuestExited => FailureKind::GuestExited,
+            Self::GuestExited | Self::GuestEnded(_) => FailureKind::GuestExited,
             _ => FailureKind::Host,
         }
     }

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use crate::disks::owners::DiskOwner;
 use crate::record::{Record, Side};
+use crate::shutdown::ShutdownWatch;
 use crate::{Libvirt, definition};
 use decant_vmm::{Attachment, Error, Process, RamLayout, Region};
 
@@ -33,6 +34,7 @@ pub struct DomainCopy {
     record: Mutex<Record>,
     /// Whether libvirtd may have died in the middle of pausing or resuming the guest.
     was_interrupted: AtomicBool,
+    shutdown: ShutdownWatch,
 }
 
 impl DomainCopy {
@@ -40,6 +42,7 @@ impl DomainCopy {
     pub fn create(libvirt: &Libvirt, file: &Path, record: Record) -> Result<Self, Error> {
         record.save(file).map_err(|error| Error::failed("be recorded", error))?;
         let this = Self::open(libvirt, file, record)?;
+        this.shutdown.start(libvirt, &this.domain);
         if this.is_streamed() {
             return Ok(Self { was_interrupted: false.into(), ..this });
         }
@@ -70,6 +73,7 @@ impl DomainCopy {
             file: file.into(),
             record: record.into(),
             was_interrupted: true.into(),
+            shutdown: ShutdownWatch::default(),
         })
     }
 
@@ -126,6 +130,11 @@ impl DomainCopy {
 
     pub fn is_alive(&self) -> bool {
         self.process().is_ok()
+    }
+
+    /// Whether the guest has powered itself off.
+    pub fn has_shut_down(&self) -> bool {
+        self.shutdown.has_seen(&self.libvirt, &self.domain, self.is_alive())
     }
 
     /// Also waits for QEMU's files to close, so that the other host finds the disks unlocked.

@@ -19,6 +19,7 @@ const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
 
 const ARRIVED: &str = "user.decant.arrived";
 
@@ -93,36 +94,12 @@ pub(crate) fn remove_file_if(domain: &Domain, is_it: impl Fn(&str) -> bool) -> R
     unlock(domain).and(removed.map_err(|error| Error::failed("be undefined", error)))
 }
 
-/// Lets [`is_pinned`] tell libvirt's next writing of the definition from any later one, until [`unpin`].
-///
-/// libvirt writes into a draft that is there already. A second link keeps its inode from being reused.
-pub(crate) fn pin_next(domain: &Domain) -> io::Result<()> {
-    if !is_pin(domain, &draft_of(domain)) {
-        make_draft(&own_file(domain), &draft_of(domain))?;
-    }
-    sync_directory(DEFINITION_DIR)
-}
-
-/// Fails if there is a draft. That may be of a define under way, which would rename an empty one into place.
-fn make_draft(pin: &Path, draft: &Path) -> io::Result<()> {
-    unless_missing(fs::remove_file(pin))?;
-    // A definition may hold passwords.
-    File::options().write(true).create_new(true).mode(0o600).open(pin)?;
-    fs::hard_link(pin, draft)
-}
-
-/// Whether the definition has been written exactly once since [`pin_next`].
+/// Whether the definition is the one to which release 0.1 kept a second link, to know it for its own.
 pub(crate) fn is_pinned(domain: &Domain) -> bool {
     is_pin(domain, &xml_file(DEFINITION_DIR, domain))
 }
 
-/// The first writing of the definition since [`pin_next`], if a later one has replaced it.
-pub(crate) fn overwritten(domain: &Domain) -> Option<String> {
-    let is_replaced = !is_pinned(domain) && !is_pin(domain, &draft_of(domain));
-    fs::read_to_string(own_file(domain)).ok().filter(|_| is_replaced)
-}
-
-/// Undoes [`pin_next`].
+/// Removes that link, and any draft that libvirt has not used.
 pub(crate) fn unpin(domain: &Domain) -> io::Result<()> {
     if is_pin(domain, &draft_of(domain)) {
         unless_missing(fs::remove_file(draft_of(domain)))?;
@@ -269,6 +246,7 @@ fn undefine_locked(
     }
     let [_, aside] = once_links(domain);
     _ = fs::remove_file(aside);
+    forget_refused(domain);
     sync().map(|()| true)
 }
 
@@ -320,6 +298,29 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
     }
 }
 
+/// Keeps a definition that libvirt has refused, for an operator to mend. Says where.
+pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
+    let path = xml_file(REFUSED_DIR, domain);
+    fs::create_dir_all(REFUSED_DIR)?;
+    // A definition may hold passwords.
+    let mut file =
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+    file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
+    path.ancestors().skip(1).take(3).try_for_each(|it| File::open(it)?.sync_all())?;
+    Ok(path)
+}
+
+/// Counts the [refused](keep_refused) definitions of domains that still have none here.
+pub fn count_refused() -> usize {
+    let files = fs::read_dir(REFUSED_DIR).into_iter().flatten().flatten();
+    files.filter(|it| !Path::new(DEFINITION_DIR).join(it.file_name()).exists()).count()
+}
+
+/// Forgets a refused definition, since the domain has been given one.
+pub(crate) fn forget_refused(domain: &Domain) {
+    _ = fs::remove_file(xml_file(REFUSED_DIR, domain));
+}
+
 /// Writes libvirt's own changes to definitions and autostart to the disk.
 pub fn sync() -> Result<(), Error> {
     let synced = [AUTOSTART_DIR, DEFINITION_DIR].into_iter().try_for_each(sync_directory);
@@ -337,20 +338,4 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 
 fn xml_file(directory: &str, domain: &Domain) -> PathBuf {
     Path::new(directory).join(format!("{}.xml", domain.name))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn l20_the_draft_of_a_define_under_way_is_not_replaced() {
-        let directory = tempfile::tempdir().unwrap();
-        let [pin, draft] = ["pin", "draft"].map(|it| directory.path().join(it));
-        fs::write(&draft, "<domain/>").unwrap();
-        assert!(make_draft(&pin, &draft).is_err());
-        assert_eq!(fs::read_to_string(&draft).unwrap(), "<domain/>");
-        fs::remove_file(&draft).unwrap();
-        make_draft(&pin, &draft).unwrap();
-    }
 }

@@ -23,6 +23,7 @@ mod offer;
 pub mod passthrough;
 mod record;
 pub mod resume_blocker;
+mod shutdown;
 mod source;
 mod steps;
 mod survey;

@@ -34,11 +34,16 @@ pub struct Record {
     /// Whether a source keeps its definition when the domain has left.
     #[serde(default)]
     pub keeps_definition: bool,
-    /// Of the definition that the move may remove: a source's at its pause, or the one that a
-    /// destination wrote.
+    /// Of a source's definition at its pause, which the move may remove.
     #[serde(default)]
     pub stamp: Option<Stamp>,
-    /// The definition that a destination had of its own, to be put back if the guest never runs.
+    /// Of a destination's own definition as the guest was resumed. The move replaces no later one.
+    #[serde(default)]
+    pub stamp_to_replace: Option<Stamp>,
+    /// Whether a destination has given libvirt the definition, its autostart and its checkpoints.
+    #[serde(default)]
+    pub is_settled: bool,
+    /// Release 0.1 defined a domain before it ran, and kept here what that had replaced.
     #[serde(default)]
     pub replaced_definition: Option<String>,
     /// What a destination's QEMU may have open. decant 0.1 recorded none.
@@ -52,8 +57,6 @@ pub struct Record {
 pub enum Side {
     Source(Pause),
     Destination {
-        /// Whether the move adds the domain's definition to this host.
-        adds_definition: bool,
         /// Set before libvirt is asked to resume the guest.
         may_have_run: bool,
     },

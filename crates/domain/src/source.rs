@@ -144,6 +144,8 @@ impl Departure {
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
             keeps_definition: false,
             stamp: None,
+            stamp_to_replace: None,
+            is_settled: false,
             replaced_definition: None,
             proven: None,
             side: Side::Source(Pause::None),
@@ -162,11 +164,6 @@ impl Departure {
             Disks::Drain
         };
         Self::start(copy, Some(job), saver, disks, Some(offer))
-    }
-
-    /// Leaves the domain's definition on this host, as `virsh migrate` does by default.
-    pub fn keep_definition(&self) -> Result<(), Error> {
-        self.copy.change(|record| Record { keeps_definition: true, ..record })
     }
 
     pub(crate) fn recover(
@@ -463,6 +460,14 @@ impl Vmm for Departure {
     /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
     fn is_suspended(&self) -> bool {
         read_status(&self.copy.domain).is_ok_and(|status| is_paused_for(&status, "migration"))
+    }
+
+    fn keep_definition(&self) -> Result<(), Error> {
+        self.copy.change(|record| Record { keeps_definition: true, ..record })
+    }
+
+    fn has_shut_down(&self) -> bool {
+        self.copy.has_shut_down()
     }
 
     fn has_run_since_pause(&self) -> bool {

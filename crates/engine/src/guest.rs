@@ -95,7 +95,12 @@ impl Guest {
 
     /// The cause to report for an error. If the guest is dead, that is the cause.
     pub(crate) fn cause_of(&self, error: Error) -> Cause {
-        if self.vmm.is_alive() { error.into() } else { Cause::GuestExited }
+        if self.vmm.is_alive() { error.into() } else { self.cause_of_exit() }
+    }
+
+    /// The cause to report once the VMM has exited.
+    pub(crate) fn cause_of_exit(&self) -> Cause {
+        self.vmm.why_ended().map_or(Cause::GuestExited, Cause::GuestEnded)
     }
 
     /// Unregisters the guest's RAM from the userfaultfd, and restores its huge page mappings, as if

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::agent::Attempt;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
-use decant_api::{Parameters, Phase, Stats};
+use decant_api::{Parameters, Phase, Stats, Warning, WarningKind};
 use decant_core::recovery::{Marker, Step};
 use decant_core::{Carrier, Cause, LocalState, Status, TooLate};
 use decant_protocol::cast::{micros, narrow};
@@ -255,14 +255,18 @@ impl Move {
         self.0.files.write_step(step).expect("the handover's record cannot be written");
     }
 
-    /// The step that was last published, and why the attempt failed if it has.
+    /// The step that was last published, and why the attempt failed or left the VM undefined.
     pub(crate) fn step(&self) -> (Step, Option<Reason>) {
         let state = self.0.state.lock();
         let reason = state.record.migration.failure.as_ref().map(|failure| Reason {
             cancelled: failure.kind == FailureKind::Cancelled,
             text: failure.message.clone(),
         });
-        (state.step, reason)
+        let warning = state.record.migration.warning.clone();
+        let refusal = warning.filter(|it| it.kind == WarningKind::NotDefined);
+        let refusal =
+            refusal.filter(|_| state.step == Step::Destination(destination::Step::Completed));
+        (state.step, reason.or(refusal.map(|it| Reason { cancelled: false, text: it.message })))
     }
 
     pub(crate) fn stats<T>(&self, update: impl FnOnce(&mut Stats) -> T) -> T {
@@ -327,6 +331,43 @@ impl Move {
             }
             std::thread::sleep(RESUME_RETRY);
         }
+    }
+
+    /// Has the host remember an arrived VM, and gives the reason if that is refused. It waits while
+    /// the VMM cannot be asked, for as long as the definition `is_wanted`.
+    pub(crate) fn define(
+        &self,
+        guest: &Guest,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Option<String>, Error> {
+        let mut logged = None;
+        loop {
+            match guest.vmm.define() {
+                Ok(refusal) => {
+                    refusal.iter().for_each(|why| self.warn(WarningKind::NotDefined, why));
+                    return Ok(refusal);
+                }
+                Err(error) if !is_wanted() => return Err(error.into()),
+                Err(error) if logged.replace(error.to_string()) != logged => {
+                    tracing::warn!(%error, "trying again");
+                }
+                Err(_) => {}
+            }
+            std::thread::sleep(RESUME_RETRY);
+        }
+    }
+
+    /// Notes that the guest has shut itself down, and gives that as a cause.
+    pub(crate) fn note_shutdown(&self) -> Cause {
+        const WORDS: &str = "the guest shut down during the move";
+        self.warn(WarningKind::GuestShutDown, WORDS);
+        Cause::GuestEnded(WORDS.into())
+    }
+
+    pub(crate) fn warn(&self, kind: WarningKind, message: &str) {
+        tracing::warn!(id = %self.id(), vm = self.0.attempt.vm.name, "{message}");
+        let warning = Warning { kind, message: message.into() };
+        self.change(|state| state.record.migration.warning = Some(warning));
     }
 
     fn set_resume_error(&self, resume_error: Option<String>) {

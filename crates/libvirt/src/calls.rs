@@ -110,6 +110,14 @@ impl Connection {
         Ok(State::decode(&mut Decoder::new(&self.call(GET_STATE, domain.encode().u32(0))?))?)
     }
 
+    /// Whether a domain is shut off, and was neither destroyed nor migrated, and has not crashed.
+    pub fn was_shut_down(&mut self, domain: &Domain) -> Result<bool, Error> {
+        const SHUT_OFF_BY_SHUTDOWN: (u32, u32) = (5, 1);
+        let reply = self.call(GET_STATE, domain.encode().u32(0))?;
+        let mut reply = Decoder::new(&reply);
+        Ok((reply.u32()?, reply.u32()?) == SHUT_OFF_BY_SHUTDOWN)
+    }
+
     /// A domain's XML, with its passwords.
     pub fn xml(&mut self, domain: &Domain, view: XmlView) -> Result<String, Error> {
         const SECURE_AND_MIGRATABLE: u32 = 1 | 8;
@@ -221,7 +229,7 @@ impl Connection {
         arguments: Value,
     ) -> Result<Value, Error> {
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
-        let reply = self.call(MONITOR_COMMAND, domain.encode().bytes(request).u32(0))?;
+        let reply = self.call(MONITOR_COMMAND, domain.encode().bytes(in_ascii(&request)).u32(0))?;
         let mut reply: Value = serde_json::from_slice(Decoder::new(&reply).bytes()?)
             .map_err(|_| Malformed("QEMU's reply is not JSON"))?;
         match reply.get_mut("return") {
@@ -319,4 +327,13 @@ impl Connection {
         let arguments = domain.encode().u32(0).bytes([]).u32(flags).u32(cancelled.into());
         self.call(CONFIRM3, arguments).map(drop)
     }
+}
+
+/// Escapes what is not ASCII, since some builds of libvirt refuse UTF-8 in a monitor command.
+fn in_ascii(json: &str) -> String {
+    let escape = |unit: u16| match u8::try_from(unit) {
+        Ok(byte) if byte.is_ascii() => char::from(byte).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    json.encode_utf16().map(escape).collect()
 }

@@ -87,6 +87,8 @@ pub enum Lifecycle {
     Used,
     /// Its QEMU has ended, and the guest with it.
     Ended,
+    /// Its guest has powered itself off, and libvirt is about to end its QEMU.
+    PoweredOff,
     /// It was defined or undefined, or its QEMU is about to end.
     Other,
 }
@@ -94,6 +96,7 @@ pub enum Lifecycle {
 impl Lifecycle {
     pub(crate) fn of(event: u32, detail: u32) -> Self {
         match (event, detail) {
+            (6, 1) => Self::PoweredOff,
             (0 | 1 | 6, _) => Self::Other,
             (2, _) => Self::Started,
             (4, _) => Self::Resumed,

@@ -12,6 +12,7 @@ use roxmltree::{NS_XML_URI, Node, NodeId};
 pub(crate) struct Edits {
     removed: HashSet<NodeId>,
     removed_attributes: HashMap<NodeId, &'static str>,
+    added_attributes: HashMap<NodeId, String>,
     appended: HashMap<NodeId, String>,
 }
 
@@ -22,6 +23,11 @@ impl Edits {
 
     pub fn remove_attribute(&mut self, element: Node<'_, '_>, name: &'static str) {
         self.removed_attributes.insert(element.id(), name);
+    }
+
+    pub fn set_attribute(&mut self, element: Node<'_, '_>, name: &'static str, value: &str) {
+        self.remove_attribute(element, name);
+        self.added_attributes.insert(element.id(), format!(" {name}='{}'", escaped(value)));
     }
 
     /// Adds `markup` after the children of `element`. Any value in it must be [escaped].
@@ -57,6 +63,7 @@ impl Edits {
             let name = qualified(prefix, attribute.name());
             text.extend([" ", &name, "='", &escaped(attribute.value()), "'"]);
         }
+        text.extend(self.added_attributes.get(&element.id()).map(String::as_str));
         text.push('>');
         let content = text.len();
         for child in element.children().filter(|it| !self.removed.contains(&it.id())) {

@@ -195,6 +195,25 @@ impl<'a> DomainXml<'a> {
         edits.write(self.root())
     }
 
+    /// Whether libvirt deletes the state of its TPM when it stops, unless it has a definition by then.
+    pub fn has_transient_tpm(&self) -> bool {
+        self.transient_tpms().next().is_some()
+    }
+
+    /// The XML of a domain whose TPM keeps its state even with no definition.
+    pub fn with_persistent_tpm(&self) -> String {
+        let mut edits = Edits::default();
+        self.transient_tpms().for_each(|it| edits.set_attribute(it, "persistent_state", "yes"));
+        edits.write(self.root())
+    }
+
+    fn transient_tpms(&self) -> impl Iterator<Item = Node<'_, 'a>> {
+        self.all("devices/tpm/backend").filter(|it| {
+            it.attribute("type") == Some("emulator")
+                && it.attribute("persistent_state") != Some("yes")
+        })
+    }
+
     /// The XML without the preloading of `library`, which a caller copies from the running domain.
     pub fn without_preload(&self, library: &str) -> String {
         let is_ours = |it: Node<'_, '_>| it.attribute("value") == Some(library);

@@ -319,6 +319,7 @@ impl DestinationHost {
                 env.checker.on_end(Side::Destination, env.now);
                 host.call(env, Call::Kill);
             }
+            Action::DefineGuest => agent.machine.handle(Input::Defined(None), env.instant()),
             Action::RestoreGuest => host.call(env, Call::Restore),
             Action::RevealPages => {
                 agent.machine.handle(Input::Revealed, env.instant());

@@ -242,6 +242,7 @@ impl SourceHost {
 
             (Action::PauseGuest, _) => host.call(env, Call::Pause),
             (Action::ResumeGuest, _) => host.call(env, Call::Resume),
+            (Action::KeepDefinition(_), _) => unreachable!("no definition is refused here"),
             (Action::KillGuest, _) => host.call(env, Call::Kill),
             (Action::RestoreGuest, _) => {
                 self.dirty = None;

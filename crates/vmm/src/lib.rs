@@ -118,6 +118,28 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// Once an arrived guest needs its source no more: has this host remember the VM through a
+    /// reboot. Gives the reason if that is refused for good. It may be repeated, also after the VMM's end.
+    fn define(&self) -> Result<Option<String>, Error> {
+        Ok(None)
+    }
+
+    /// On a source: the destination could not [define](Self::define) the VM, so this host must go on
+    /// remembering it.
+    fn keep_definition(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Whether the guest has powered itself off, and the process has ended or is ending for that.
+    fn has_shut_down(&self) -> bool {
+        false
+    }
+
+    /// Why the adapter has ended the process, if it has. It never blocks.
+    fn why_ended(&self) -> Option<String> {
+        None
+    }
+
     /// How another process can resume the guest, if one can.
     fn whereabouts(&self) -> Option<Whereabouts> {
         None

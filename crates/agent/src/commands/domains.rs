@@ -203,6 +203,7 @@ impl Agent {
         let disks = self.take_disks(attempt, &[], Chooser::Decant)?;
         let (fallbacks, offer) = (self.fallbacks()?, offer.ok_or_else(unoffered)?);
         self.receive_domain(attempt, u64::MAX, |_| {
+            leftover::save_arrival(attempt.id, &handle_of(&attempt.vm)?, None).map_err(internal)?;
             Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer, disks)?))
         })
     }
@@ -234,15 +235,7 @@ impl Agent {
         if attempt.vm.engine().is_some() {
             self.start_lock.release();
         }
-        // The proxy's moves name no engine, and may have no controller to ask.
-        let asked = attempt.vm.engine().is_none().then(|| leftover::Asked {
-            destination: attempt.source.clone(),
-            host: attempt.source.clone(),
-            keeps_definition: false,
-        });
-        let started = saved
-            .and_then(|()| leftover::save_arrival(attempt.id, &domain, asked).map_err(internal))
-            .and_then(|()| start(&vm_dir.ram));
+        let started = saved.and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
 

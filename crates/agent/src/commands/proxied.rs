@@ -117,7 +117,7 @@ impl Agent {
         let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;
         let start = || {
             if !order.undefines_source {
-                departure.keep_definition().map_err(internal)?;
+                decant_vmm::Vmm::keep_definition(&*departure).map_err(internal)?;
             }
             // libvirt's own migration would take the guest to the wrong disk all the same.
             let marked = libvirt

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use decant_api::{Migration, MigrationId, Problem};
+use decant_api::{Migration, MigrationId, Phase, Problem, WarningKind};
 use decant_domain::{End, Mover};
 use decant_engine::{LocalState, Move};
 use tokio::sync::watch;
@@ -57,6 +57,12 @@ impl DomainMove {
         }
     }
 
+    /// Whether a copy that is dead is so through no fault of the move's.
+    fn has_ended_cleanly(&self) -> bool {
+        let Migration { phase, warning, .. } = self.engine.migration();
+        phase == Phase::Completed || warning.is_some_and(|it| it.kind == WarningKind::GuestShutDown)
+    }
+
     /// `None` for a held copy, which keeps its mover until it is resolved.
     fn await_end(&self) -> Option<End> {
         loop {
@@ -83,6 +89,14 @@ impl Moving for DomainMove {
 
     fn local_state(&self) -> LocalState {
         match self.engine.local_state() {
+            // It leaves the list, as any domain does that is shut off.
+            LocalState::Dead if self.has_ended_cleanly() => {
+                match self.is_concluded.load(Ordering::Acquire) {
+                    true => LocalState::Gone,
+                    false if self.is_source => LocalState::Leaving,
+                    false => LocalState::Postcopy,
+                }
+            }
             local_state if self.is_concluded.load(Ordering::Acquire) => local_state,
             LocalState::Held => LocalState::Held,
             LocalState::Dead if !self.mover.is_alive() => LocalState::Dead,

@@ -29,7 +29,10 @@ pub enum Action {
     LoadGuest(Vec<u8>),
     /// Let the guest run. Answer with `Input::Resumed` or `Input::Failed`.
     ResumeGuest,
-    /// End the guest's process. Answer with `Input::Killed`.
+    /// Have this host remember the VM through a reboot. Answer with `Input::Defined` or `Input::Failed`.
+    DefineGuest,
+    /// End the guest's process. Answer with `Input::Killed`; or, if the guest had shut itself down
+    /// here, define it and answer with `Input::ShutDown`.
     KillGuest,
     /// Give the guest its huge mappings back. Answer with `Input::Restored`.
     RestoreGuest,

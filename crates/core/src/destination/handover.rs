@@ -34,6 +34,10 @@ pub enum Input {
         /// Whether the VMM can prove that it never ran the guest.
         never_ran: bool,
     },
+    /// [`Action::DefineGuest`] is done, or was refused for good for this reason.
+    Defined(Option<String>),
+    /// In place of `Killed`: the guest has run here, and shut itself down. The rest is as `Defined`.
+    ShutDown(Option<String>),
     /// [`Action::RestoreGuest`] is done.
     Restored,
     /// [`Action::RevealPages`] is done.
@@ -61,6 +65,8 @@ enum Vmm {
     Loading,
     Resuming,
     Running,
+    /// The guest runs, with all its pages.
+    Defining,
     Killing,
     Restoring,
     /// The engine has no more to ask.
@@ -86,6 +92,8 @@ pub struct Handover {
     is_concluded: bool,
     /// Why the attempt ended, if it has and did not complete.
     cause: Cause,
+    /// Why a completed attempt has left the VM undefined here. The source then keeps its definition.
+    refusal: Option<String>,
     outputs: VecDeque<Output>,
 }
 
@@ -100,6 +108,7 @@ impl Default for Handover {
             is_committed: false,
             is_concluded: false,
             cause: Cause::Restarted,
+            refusal: None,
             outputs: VecDeque::new(),
         }
     }
@@ -145,6 +154,7 @@ impl Handover {
                 self.take_step(Event::Restarted(found));
             }
             Input::Killed { never_ran } => self.on_killed(never_ran),
+            Input::ShutDown(refusal) => self.complete(Vmm::Absent, refusal),
             Input::Restored => self.vmm = Vmm::Done,
             // Until the VMM has answered, this host cannot promise that the guest never ran.
             _ if self.step.is_over() || matches!(self.vmm, Vmm::Probing | Vmm::Killing) => {}
@@ -175,6 +185,7 @@ impl Handover {
                 self.tell();
             }
             Input::Resumed => self.on_resumed(),
+            Input::Defined(refusal) => self.complete(Vmm::Running, refusal),
             Input::Revealed => self.pages = Pages::Revealed,
         }
         self.advance();
@@ -217,7 +228,7 @@ impl Handover {
         self.cause = cause;
         match (next, self.vmm) {
             // `Lost` kills the source's copy too, so it waits until this one is known to have run.
-            (Step::Lost, Vmm::Resuming | Vmm::Running) => {
+            (Step::Lost, Vmm::Resuming | Vmm::Running | Vmm::Defining) => {
                 self.call(Vmm::Killing, Action::KillGuest)
             }
             _ => self.take_step(event),
@@ -229,6 +240,15 @@ impl Handover {
         self.vmm = Vmm::Absent;
         if self.step == Step::Running {
             self.take_step(if never_ran { Event::NeverRan } else { Event::Failed });
+        }
+    }
+
+    /// The VM is this host's, and needs no page from the source: it has them all, or is shut off.
+    fn complete(&mut self, vmm: Vmm, refusal: Option<String>) {
+        self.vmm = vmm;
+        if self.step == Step::Running {
+            self.refusal = refusal;
+            self.take_step(Event::Whole);
         }
     }
 
@@ -248,8 +268,9 @@ impl Handover {
 
     /// Does whatever the state now calls for.
     fn advance(&mut self) {
+        // The source removes its definition on hearing `Completed`.
         if (self.step, self.vmm, self.pages) == (Step::Running, Vmm::Running, Pages::Revealed) {
-            self.take_step(Event::Whole);
+            self.call(Vmm::Defining, Action::DefineGuest);
         }
         // The source may resume its copy on hearing the outcome, so this one must be dead by then.
         if self.step.is_over() && self.vmm != Vmm::Killing && !self.is_concluded {
@@ -293,7 +314,9 @@ impl Handover {
     /// The message that tells it.
     pub fn step_message(&self) -> ToSource {
         let failure = self.failure().filter(|_| self.told.is_over());
-        ToSource::Step(self.told, failure.map(|(_, cause)| cause.reason()))
+        let refusal = self.refusal.clone().filter(|_| self.told.is_over());
+        let refusal = refusal.map(|text| Reason { cancelled: false, text });
+        ToSource::Step(self.told, failure.map(|(_, cause)| cause.reason()).or(refusal))
     }
 
     /// Whether the outcome is public.

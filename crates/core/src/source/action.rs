@@ -27,6 +27,8 @@ pub enum Action {
     /// Wait for precopy's scans to stop, then end dirty tracking. From then on the last scan must call
     /// every page dirty. Answer with `Input::Restored`.
     RestoreGuest,
+    /// The destination has the VM, and could not define it, for this reason. Keep this host's definition.
+    KeepDefinition(String),
     /// End the guest's process.
     KillGuest,
     /// Let the guest run at full speed for now (`true`), or throttle it again as precopy asks.

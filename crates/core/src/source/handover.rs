@@ -196,7 +196,12 @@ impl Handover {
                 self.tell();
             }
             Input::Disconnected(cause) => self.on_disconnected(cause),
-            Input::Heard(peer, reason) => self.on_heard(peer, Cause::from_peer(reason)),
+            Input::Heard(peer, reason) => {
+                if let (Peer::Completed, Some(refusal), true) = (peer, &reason, self.is_committed) {
+                    self.act(Action::KeepDefinition(refusal.text.clone()));
+                }
+                self.on_heard(peer, Cause::from_peer(reason))
+            }
             Input::IdleTimeout(cause) => self.end_for(Event::TimedOut, cause),
             Input::DowntimeGoalPassed if self.is_loaded && self.is_connected => {}
             Input::DowntimeGoalPassed => {

@@ -28,6 +28,7 @@ pub struct Destination {
     pub host: Host,
     pub finals: PageSet,
     pub has_run: bool,
+    is_defined: bool,
     /// The page that the guest or its VMM has faulted on.
     pub waiting: Option<Page>,
     pub agent: Agent<Runner>,
@@ -72,6 +73,7 @@ impl Destination {
             host,
             finals: PageSet::empty(pages),
             has_run: false,
+            is_defined: false,
             waiting: None,
             agent: Agent::Busy(Runner::new(
                 Handover::default().carried_by(scenario.carrier),
@@ -272,6 +274,7 @@ impl World {
                     (Some(Step::Running), Step::Renounced) => Some(Rare::RenouncedAfterCommit),
                     _ => (is_held && step == Step::Completed).then_some(Rare::CompletedByHeldCopy),
                 };
+                assert!(step != Step::Completed || this.is_defined, "the source would undefine it");
                 this.host.write(Recorded::Destination(step));
                 self.called_off |= step == Step::Renounced;
             }
@@ -301,6 +304,11 @@ impl World {
             Action::RestoreGuest => Input::Restored,
             _ if !this.host.is_alive() => Input::Failed(Cause::GuestExited),
             Action::LoadGuest(_) => Input::Loaded,
+            Action::DefineGuest => {
+                assert!(this.has_run && this.is_whole(), "a reboot would start a second copy");
+                this.is_defined = true;
+                Input::Defined(None)
+            }
             Action::ResumeGuest => {
                 this.host.set(Process::Running);
                 this.has_run = true;

@@ -2,7 +2,7 @@
 
 use decant_api::{
     BrownoutMiss, FailureKind, Latency, Migration, MigrationEngine, Milestone, Phase, Postcopy,
-    StallCause, Vm, VmOutcome, VmState,
+    StallCause, Vm, VmOutcome, VmState, WarningKind,
 };
 
 use super::{table, word};
@@ -37,7 +37,15 @@ pub fn headline(migration: &Migration) -> String {
     if migration.engine == MigrationEngine::Libvirt {
         line += " (by libvirt's own migration)";
     }
-    if let Some(failure) = &migration.failure {
+    if let Some(warning) = &migration.warning {
+        let host = if *phase == Phase::Completed { destination } else { source };
+        line += &match warning.kind {
+            WarningKind::GuestShutDown => {
+                format!(": {}; it is shut off on {host}", warning.message)
+            }
+            WarningKind::NotDefined => format!(": {}; {source} keeps its own", warning.message),
+        };
+    } else if let Some(failure) = &migration.failure {
         let vm_outcome = match failure.vm_outcome {
             VmOutcome::Stayed => format!("the VM stays on {source}"),
             VmOutcome::InDoubt => format!("it may have run on {destination}; see `decant vm list`"),

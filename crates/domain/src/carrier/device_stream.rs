@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! head   "QEVM" 3 | machine type | open the return path
-//!        section "ram": each small block's size, and all its pages as zeros
+//!        section "ram": each small block's size, and all its pages as zeros | ping
 //! tail   section "ram": the sizes again, and the pages that are not zero
 //!        the devices' sections, as `xen-save-devices-state` wrote them | an empty description
 //! ```
@@ -27,6 +27,7 @@ const CONFIGURATION: u8 = 0x07;
 const COMMAND: u8 = 0x08;
 const SECTION_FOOTER: u8 = 0x7e;
 const OPEN_RETURN_PATH: u16 = 1;
+const PING: u16 = 2;
 
 /// Any id that no device's section has.
 const RAM_SECTION: u32 = 0x7fff_ffff;
@@ -44,6 +45,8 @@ const MAX_BLOCKS: usize = 256;
 
 /// On the return path: the load has ended.
 const SHUT: u16 = 1;
+/// On the return path: all that came before a ping is loaded.
+const PONG: u16 = 2;
 
 /// The bytes that each small block uses, by name.
 pub type Sizes = BTreeMap<String, u64>;
@@ -85,6 +88,7 @@ pub fn head(machine: &str, sizes: &Sizes) -> Option<Vec<u8>> {
     stream.u8(COMMAND).u16(OPEN_RETURN_PATH).u16(0);
     stream.u8(SECTION_START).u32(RAM_SECTION).name("ram").u32(0).u32(RAM_VERSION);
     stream.ram(sizes, |_, _, _| Some(None));
+    stream.u8(COMMAND).u16(PING).u16(4).u32(0);
     Some(stream.0)
 }
 
@@ -102,7 +106,7 @@ pub fn tail(offered: &Sizes, sizes: &Sizes, pages: &SmallPages, devices: &[u8]) 
     Some(stream.0)
 }
 
-/// Reads QEMU's return path until it says whether it has loaded the stream.
+/// Reads QEMU's return path until it says whether it has loaded the head, or next the tail.
 pub fn has_loaded(mut return_path: impl Read) -> io::Result<bool> {
     loop {
         let mut header = [0; 4];
@@ -111,7 +115,7 @@ pub fn has_loaded(mut return_path: impl Read) -> io::Result<bool> {
             [[header[0], header[1]], [header[2], header[3]]].map(u16::from_be_bytes);
         let mut body = vec![0; length.into()];
         return_path.read_exact(&mut body)?;
-        if kind == SHUT {
+        if kind == SHUT || kind == PONG {
             return Ok(body == [0; 4]);
         }
     }

@@ -2,8 +2,9 @@
 
 pub(crate) mod device_stream;
 pub(crate) mod layout;
+pub(crate) mod loader;
 pub(crate) mod nesting;
 pub(crate) mod protection;
-#[allow(dead_code, reason = "the destination is about to use the rest")]
+#[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;
 pub(crate) mod saver;

@@ -24,7 +24,7 @@ impl ArrivalStage {
         match (self, event) {
             (Self::Expecting, Lifecycle::Started) => Self::Receiving,
             (Self::Receiving, Lifecycle::Ended) => Self::NeverRan,
-            (_, Lifecycle::Ended | Lifecycle::Other) => self,
+            (_, Lifecycle::Ended | Lifecycle::Other | Lifecycle::PoweredOff) => self,
             (_, Lifecycle::Started | Lifecycle::Resumed | Lifecycle::Left | Lifecycle::Used) => {
                 Self::MayHaveRun
             }

@@ -1,9 +1,12 @@
 //! Protects what the guest shares with a copy that cannot be ended as a migration ends it.
 //!
 //! After a destroy or a kill, libvirt gives the disks to root, and deletes a transient domain's TPM
-//! state. It deletes that too when a restarted libvirtd ends an incoming migration. So such a domain
-//! first gets a definition with no devices, which has no state to delete when it goes. A file says
-//! what is left to do, in case the agent dies.
+//! state. It deletes that too when a restarted libvirtd ends an incoming migration. A *placeholder* is
+//! a definition with no devices, which has no state to delete when it goes.
+//!
+//! For a copy that may yet run, the placeholder is only a file, which libvirtd reads if it restarts.
+//! Only a copy that is about to be ended has it defined. A record says what is left to do, in case the
+//! agent dies.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,56 +33,61 @@ struct Ending {
     name: String,
     uuid: String,
     disk_owners: Vec<DiskOwner>,
-    /// The QEMU whose own XML may have [replaced](replace_placeholder) the placeholder.
+    /// In a record of release 0.1: the QEMU whose own XML it may have defined in the placeholder's place.
     #[serde(default)]
     replaced_by: Option<String>,
 }
 
-/// Call it while a paused copy may be ended in that way, and [`finish`] after.
+/// Call it just before a paused copy is ended in that way, and [`finish`] after.
 pub fn prepare(
     connection: &mut Connection,
     domain: &Domain,
     disk_owners: Vec<DiskOwner>,
 ) -> Result<(), Trouble> {
     let _lock = LOCK.lock();
-    let has_tpm = has_tpm(connection, domain)?;
-    protect(connection, domain, has_tpm, disk_owners)
+    let needs_placeholder = has_tpm(connection, domain)? && !connection.is_persistent(domain)?;
+    if needs_placeholder || !disk_owners.is_empty() {
+        record(domain, disk_owners);
+    }
+    if needs_placeholder {
+        connection.define(&placeholder(domain))?;
+    }
+    Ok(())
 }
 
-/// As [`prepare`], for a domain that has a TPM and is about to come.
+/// Writes the file, for a domain that has a TPM and is about to come.
 pub fn expect_tpm(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
     let _lock = LOCK.lock();
-    protect(connection, domain, true, Vec::new())
-}
-
-/// As [`prepare`], for a domain that awaits Finish.
-///
-/// Finish may define the domain at any moment, and a define would replace that. So this placeholder is
-/// only a file, which libvirtd reads if it restarts.
-pub fn protect_incoming(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
-    let _lock = LOCK.lock();
-    if Stamp::of(domain)? == Stamp::Absent
-        && has_tpm(connection, domain)?
-        && !connection.is_persistent(domain)?
-    {
+    if Stamp::of(domain)? == Stamp::Absent && !connection.is_persistent(domain)? {
         record(domain, Vec::new());
         definition::create_file(domain, &placeholder(domain))?;
     }
     Ok(())
 }
 
-fn protect(
-    connection: &mut Connection,
-    domain: &Domain,
-    has_tpm: bool,
-    disk_owners: Vec<DiskOwner>,
-) -> Result<(), Trouble> {
-    let needs_placeholder = has_tpm && !connection.is_persistent(domain)?;
-    if needs_placeholder || !disk_owners.is_empty() {
-        record(domain, disk_owners);
-    }
-    if needs_placeholder {
-        connection.define(&placeholder(domain))?;
+/// As [`expect_tpm`], for any domain that someone else has prepared.
+pub fn protect_incoming(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
+    if has_tpm(connection, domain)? { expect_tpm(connection, domain) } else { Ok(()) }
+}
+
+/// Whether [`finish`] has anything to do for the domain.
+pub fn is_recorded(domain: &Domain) -> bool {
+    record_path(&domain.uuid.to_string()).exists()
+}
+
+/// Removes the file after Finish. It fails if a restarted libvirtd has read it: libvirt remembers a
+/// running domain's last definition even after an undefine, and `virsh migrate --persistent` sends that.
+pub fn withdraw(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
+    let mut is_known = || -> Result<bool, Trouble> {
+        Ok(connection.definition(domain)?.is_some_and(|it| is_placeholder(&it)))
+    };
+    if is_recorded(domain) {
+        if !is_known()? {
+            definition::remove_file_if(domain, is_placeholder)?;
+        }
+        if is_known()? {
+            return Err("libvirtd was restarted during the handover".into());
+        }
     }
     Ok(())
 }
@@ -133,19 +141,13 @@ fn finish_one(
     file: &Path,
     skipped: impl Fn(&str) -> bool,
 ) -> Result<(), Trouble> {
-    let mut ending: Ending = serde_json::from_slice(&fs::read(file)?)?;
+    let ending: Ending = serde_json::from_slice(&fs::read(file)?)?;
     let domain = Domain { name: ending.name.clone(), uuid: ending.uuid.parse()? };
     let is_active = connection.active_domains()?.contains(&domain);
     if skipped(&domain.name) || is_active && connection.state(&domain)? != State::Running {
         return Ok(());
     }
     DiskOwner::restore_all(&ending.disk_owners);
-    if is_active
-        && connection.definition(&domain)?.is_some_and(|it| is_placeholder(&it))
-        && let Err(error) = replace_placeholder(connection, &domain, &mut ending)
-    {
-        tracing::warn!(vm = domain.name, %error, "libvirt will remember its placeholder");
-    }
     if is_own_definition(connection, &domain, &ending)? {
         definition::lock(&domain)?;
         let mut undefine = || {
@@ -167,45 +169,6 @@ fn finish_one(
     Ok(fs::remove_file(file)?)
 }
 
-/// Defines a running domain's own XML, since libvirt remembers its last definition after an undefine,
-/// and `virsh migrate --persistent` sends that.
-///
-/// If the agent dies, the next must tell that definition from an operator's, which may be of the same
-/// XML. The mark shows that this define was made, and the pin that none has followed it.
-fn replace_placeholder(
-    connection: &mut Connection,
-    domain: &Domain,
-    ending: &mut Ending,
-) -> Result<(), Trouble> {
-    let qemu = DomainQemu::find(domain)?.ok_or("its QEMU cannot be found")?.identity;
-    let xml = marked(&connection.xml(domain, XmlView::Live)?, &qemu);
-    ending.replaced_by = Some(qemu.clone());
-    save(ending)?;
-    definition::pin_next(domain)?;
-    // Those syncs left time for an operator's define.
-    if connection.definition(domain)?.is_some_and(|it| is_placeholder(&it)) {
-        connection.define(&xml)?;
-        // No define is conditional. One that came after that look has its text in the pin.
-        if let Some(theirs) = definition::overwritten(domain).filter(|it| !it.contains(&qemu))
-            && connection.definition(domain)?.is_some_and(|it| it.contains(&qemu))
-        {
-            tracing::warn!(vm = domain.name, "putting back a definition that was written by hand");
-            connection.define(&theirs)?;
-            definition::sync()?;
-        }
-    }
-    Ok(())
-}
-
-/// The mark goes first, since libvirt keeps only the first element of each namespace.
-fn marked(xml: &str, qemu: &str) -> String {
-    let mark = format!("<decant:arrived xmlns:decant='urn:decant:arrived'>{qemu}</decant:arrived>");
-    match xml.contains("\n  <metadata>") {
-        true => xml.replacen("\n  <metadata>", &format!("\n  <metadata>{mark}"), 1),
-        false => xml.replacen("</uuid>", &format!("</uuid><metadata>{mark}</metadata>"), 1),
-    }
-}
-
 /// Whether the domain's definition is a placeholder, or one's replacement that nobody has made use of.
 fn is_own_definition(
     connection: &mut Connection,
@@ -223,8 +186,12 @@ fn is_own_definition(
         && DomainQemu::find(domain)?.is_none_or(|it| it.identity == *qemu))
 }
 
+fn record_path(uuid: &str) -> PathBuf {
+    Path::new(DIRECTORY).join(format!("{uuid}.json"))
+}
+
 fn save(ending: &Ending) -> io::Result<()> {
-    let path = PathBuf::from(format!("{DIRECTORY}/{}.json", ending.uuid));
+    let path = record_path(&ending.uuid);
     let draft = path.with_extension("new");
     fs::create_dir_all(DIRECTORY)?;
     let mut file = File::create(&draft)?;

@@ -157,10 +157,23 @@ impl Runner {
                 let this = self.this.clone();
                 self.call_vmm("resume", move |guest| this.resume(guest).map(|()| Input::Resumed));
             }
-            Action::KillGuest => self.call_vmm("kill", |guest| {
-                guest.vmm.kill();
-                Ok(Input::Killed { never_ran: guest.vmm.never_ran() })
-            }),
+            Action::DefineGuest => {
+                let this = self.this.clone();
+                self.call_vmm("define", move |guest| {
+                    this.define(guest, || guest.vmm.is_alive()).map(Input::Defined)
+                });
+            }
+            Action::KillGuest => {
+                let this = self.this.clone();
+                self.call_vmm("kill", move |guest| {
+                    guest.vmm.kill();
+                    if !guest.vmm.never_ran() && guest.vmm.has_shut_down() {
+                        this.note_shutdown();
+                        return this.define(guest, || true).map(Input::ShutDown);
+                    }
+                    Ok(Input::Killed { never_ran: guest.vmm.never_ran() })
+                });
+            }
             Action::RestoreGuest => {
                 let threads = std::mem::take(&mut self.threads);
                 self.call_vmm("restore", |guest| {
@@ -194,7 +207,8 @@ impl Runner {
         self.arrival.iter().for_each(|arrival| arrival.report_if_whole());
         self.machine.read_traffic();
         if !is_alive {
-            self.machine.with(|it| it.handle(Input::Failed(Cause::GuestExited), Instant::now()));
+            let cause = self.guest.as_ref().map_or(Cause::GuestExited, Guest::cause_of_exit);
+            self.machine.with(|it| it.handle(Input::Failed(cause), Instant::now()));
         }
         let dropped = self.dropped_callers.0.load(Relaxed);
         if std::mem::replace(&mut self.dropped_callers.1, dropped) != dropped {

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use decant_api::{Milestone, Postcopy};
+use decant_api::{Milestone, Postcopy, VmOutcome, WarningKind};
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
@@ -222,7 +222,14 @@ impl Runner {
                 this.mark(milestone);
             }
             Action::Publish => {
-                let status = self.machine.lock().source.status();
+                let mut status = self.machine.lock().source.status();
+                // Whatever failed first, it only followed from that. And nothing is lost.
+                if !status.is_committed
+                    && let (Some(failure), Some(guest)) = (&mut status.failure, &self.guest)
+                    && guest.vmm.has_shut_down()
+                {
+                    *failure = (VmOutcome::Stayed, this.note_shutdown());
+                }
                 self.publisher.publish(status, self.outbox.as_deref());
             }
             Action::Save => this.save(),
@@ -235,6 +242,12 @@ impl Runner {
                 });
             }
             Action::RestoreGuest => self.restore_guest(),
+            Action::KeepDefinition(why) => {
+                this.warn(WarningKind::NotDefined, &why);
+                if let Some(Err(error)) = self.guest.as_ref().map(|it| it.vmm.keep_definition()) {
+                    tracing::error!(%error, "only the destination's file will have its definition");
+                }
+            }
             Action::KillGuest => {
                 let (guest, guard) = (self.guest(), self.guard.take());
                 self.background("kill", move |_| {

@@ -76,6 +76,7 @@ impl MoveRecord {
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
         (merged.phase, merged.failure) = (phase, failure);
         merged.resume_error = views().find_map(|view| view.resume_error.clone());
+        merged.warning = views().find_map(|view| view.warning.clone());
         merged.stalled_s = views().filter_map(|view| view.stalled_s).max();
         if let (Some(_), Some(destination)) = (&self.source, &self.destination) {
             let Stats {

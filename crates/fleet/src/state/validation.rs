@@ -168,6 +168,7 @@ fn validate_migration(view: &mut Migration, reporter: &String) -> Result<(), Rep
     let texts =
         message.into_iter().chain(&mut view.resume_error).chain(&mut view.stats.switchover_reason);
     texts.chain(&mut view.stats.throttle_refusal).for_each(make_printable);
+    view.warning.iter_mut().for_each(|warning| make_printable(&mut warning.message));
     view.timeline.truncate(MAX_MILESTONES);
     view.stats.rounds.truncate(MAX_ITEMS);
     view.stream_addresses.truncate(MAX_STREAMS);

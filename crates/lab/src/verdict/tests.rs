@@ -115,6 +115,7 @@ fn migration(phase: Phase) -> Migration {
         phase,
         failure: None,
         resume_error: None,
+        warning: None,
         stalled_s: None,
         stall_cause: None,
         timeline: Vec::new(),

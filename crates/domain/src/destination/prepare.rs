@@ -1,0 +1,169 @@
+//! Starts the QEMU that waits for a domain. A failure here comes before the precopy, and leaves nothing.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use decant_api::agent::Offer;
+use decant_api::prepare_timeout;
+use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
+use decant_vmm::{Error, Process, Region};
+
+use super::{Arrival, Carrier, Waiting};
+use crate::carrier::loader::Loader;
+use crate::carrier::{device_stream, layout, qemu};
+use crate::copy::DomainCopy;
+use crate::disks::arriving::ArrivingDisks;
+use crate::disks::owners::DiskOwner;
+use crate::disks::proven_files::ProvenFiles;
+use crate::metadata::Belongings;
+use crate::offer::Accepted;
+use crate::record::{Record, Side};
+use crate::workarounds::tpm_placeholder;
+use crate::{ALIGN_LIBRARY, Libvirt, check_for_bitmaps, find_qemu};
+
+/// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
+/// libvirtd notices, and until then any other migration of the domain is refused.
+struct Prepared<'a> {
+    job: Option<Connection>,
+    libvirt: &'a Libvirt,
+    domain: &'a Domain,
+    proven: Option<ProvenFiles>,
+}
+
+impl Drop for Prepared<'_> {
+    fn drop(&mut self) {
+        if let Some(job) = &mut self.job {
+            // A cancelled Finish always fails.
+            _ = job.finish(self.domain, flags::LIVE, true);
+            self.proven.iter().for_each(|it| it.conclude(self.libvirt, false));
+        }
+    }
+}
+
+impl Arrival {
+    /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`.
+    ///
+    /// An offer for the engine is vetted here. The caller must have consented to one for QEMU's stream.
+    pub fn prepare(
+        libvirt: &Libvirt,
+        (domain, memory_mib): (&Domain, u64),
+        offer: &Offer,
+        mut disks: ArrivingDisks,
+        file: &Path,
+    ) -> Result<Arc<Self>, Error> {
+        let accept = || Accepted::new(libvirt, (domain, memory_mib), offer);
+        let accepted = offer.stream.is_none().then(accept).transpose().map_err(failed)?;
+        let mut offer = accepted.as_ref().map_or(offer, |it| &it.offer).clone();
+        let offered_xml = offer.xml.clone();
+        let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
+        let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
+        let defined = defined.map_err(failed)?;
+        if !defined.iter().chain([&xml]).all(|it| it.domain().is_ok_and(|it| it == *domain)) {
+            return Err(failed("the XML describes another domain"));
+        }
+        disks.before_prepare(&xml, offer.definition.as_deref()).map_err(failed)?;
+
+        let mut job = libvirt.connect().map_err(failed)?;
+        // Every domain is transient until it has run here, and libvirt deletes the TPM state of such a
+        // one as it stops. One that is to stay transient must lose it then, but not before it has run.
+        match (xml.has_transient_tpm(), defined.is_some()) {
+            (true, true) => offer.xml = xml.with_persistent_tpm(),
+            (true, false) => tpm_placeholder::expect_tpm(&mut job, domain).map_err(failed)?,
+            (false, _) => {}
+        }
+        let timeout = prepare_timeout(memory_mib);
+        let invitation = match &offer.stream {
+            Some(stream) => {
+                check_for_bitmaps(&stream.images_with_bitmaps).map_err(failed)?;
+                Some(qemu::prepare(&mut job, &offer, stream, timeout).map_err(failed)?)
+            }
+            None => {
+                crate::install_align_library()
+                    .map_err(|it| failed(format!("{ALIGN_LIBRARY}: {it}")))?;
+                let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
+                let uri = format!("unix://{}", Loader::socket_path(domain).display());
+                job.prepare(&begun, &uri, flags::LIVE, timeout).map_err(failed)?;
+                None
+            }
+        };
+        let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
+        let job = prepared.job.insert(job);
+        let process = find_qemu(domain).map_err(failed)?.ok_or(Error::Exited)?;
+        if let Some(accepted) = &accepted {
+            accepted.check_started(libvirt, job, (domain, &process))?;
+        }
+        // Before the copies get other names.
+        let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;
+        prepared.proven = Some(disks.after_prepare(job, process.pid()).map_err(failed)?);
+        let live = job.xml(domain, XmlView::Live).map_err(failed)?;
+        let taps =
+            DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();
+
+        let (carrier, regions) = match &offer.stream {
+            Some(stream) => {
+                (Carrier::Stream { flags: qemu::flags(stream), cookie: None }, Vec::new())
+            }
+            None => {
+                let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
+                let head = head.ok_or_else(|| failed("its ROMs are too big"))?;
+                let loader = Loader::open(domain, &process, &head).map_err(failed)?;
+                (Carrier::Engine(loader), find_regions(&process, &offer.regions)?)
+            }
+        };
+        let record = Record {
+            name: domain.name.clone(),
+            uuid: domain.uuid.to_string(),
+            process: process.identity().map_err(|_| Error::Exited)?,
+            regions,
+            autostart: offer.autostart,
+            disk_owners,
+            keeps_definition: false,
+            stamp: None,
+            stamp_to_replace: None,
+            is_settled: false,
+            replaced_definition: None,
+            proven: prepared.proven.clone(),
+            side: Side::Destination { may_have_run: false },
+        };
+        let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
+        let belongings = Belongings { definition, checkpoints };
+        belongings.save(file)?;
+        let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
+        *this.disks.lock() = Some(disks);
+        *this.waiting.lock() = prepared.job.take().map(|job| Waiting { job, carrier, taps });
+        Ok(this)
+    }
+
+    /// For a dry run: fails if [`Self::prepare`] would, as far as can be told with no QEMU. Says why
+    /// the engine would be refused, if only that would.
+    pub fn rehearse(
+        libvirt: &Libvirt,
+        domain: (&Domain, u64),
+        offer: &Offer,
+    ) -> Result<Option<String>, Error> {
+        if let Err(refusal) = libvirt.check_destination() {
+            return Ok(Some(refusal));
+        }
+        let untested = Accepted::new(libvirt, domain, offer).and_then(|it| it.foresee());
+        Ok(untested.map_err(failed)?.map(|why| Error::Untested(why).to_string()))
+    }
+}
+
+/// Where a waiting QEMU maps the RAM that the engine is to fill.
+fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> {
+    // A record with no region is that of QEMU's stream.
+    if names.is_empty() {
+        return Err(failed("it was offered with no RAM"));
+    }
+    let maps = fs::read_to_string(format!("/proc/{}/maps", qemu.pid()));
+    let maps = maps.map_err(|_| Error::Exited)?;
+    let find = |name: &String| {
+        layout::find_region(&maps, name).ok_or_else(|| failed(format!("no file holds `{name}`")))
+    };
+    names.iter().map(find).collect()
+}
+
+fn failed(reason: impl ToString) -> Error {
+    Error::failed("be prepared", reason)
+}
