@@ -146,7 +146,6 @@ pub async fn run(
     if let Err(warning) = config.check_cgroups() {
         tracing::warn!("{warning}");
     }
-    config.cgroup.iter().for_each(|cgroups| cgroups.limit_dirty_pages());
     raise_descriptor_limit();
     grow_descriptor_table();
     if let Err(error) = decant_memory::lock_own_memory() {

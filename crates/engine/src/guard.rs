@@ -8,7 +8,7 @@
 //! 2. It is killed before its attempt gives the guest back, or by the next agent. So it cannot act
 //!    late, in another attempt.
 //! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
-//!    no request behind, and spares the moves of an earlier release, which does not kill it.
+//!    no request behind.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Read, Write};
@@ -28,6 +28,9 @@ use crate::marker;
 
 /// The environment variable that has a guard's [`Orders`].
 const ORDERS: &str = "DECANT_GUARD";
+
+/// The guards' cgroup, beside the agent's.
+const CGROUP: &str = "decant-guards";
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -74,6 +77,9 @@ impl Guard {
         let process =
             adopt(child.id()).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let this = Self { process, socket };
+        if let Err(error) = decant_vmm::cgroup::leave_service(child.id(), CGROUP) {
+            tracing::warn!(%error, "killing this agent's service would kill a move's guard too");
+        }
         marker::note_guard(ram, &this.process.identity()?)?;
         Ok(this)
     }

@@ -44,6 +44,14 @@ fn default_max_tasks() -> u16 {
     1024
 }
 
+/// What a VMM's limits must allow for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demands {
+    pub vcpus: Option<u16>,
+    /// Whether it may fill the page cache with writes to a [network file system](is_network).
+    pub writes_back_to_network: bool,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Controller {
     Memory,
@@ -85,7 +93,8 @@ impl Cgroups {
 
     /// Bounds the process `pid` as far as the host allows. A refusal only goes to the log: a host
     /// that turned VMs away for it would block a drain.
-    pub(crate) fn confine(&self, pid: u32, plan: Plan<'_>, vcpus: Option<u16>) {
+    pub(crate) fn confine(&self, pid: u32, plan: Plan<'_>, demands: Demands) {
+        let Demands { vcpus, writes_back_to_network } = demands;
         for controller in Controller::ALL {
             let confine = || {
                 let parent = Parent::find(&self.parent, controller)?;
@@ -101,6 +110,9 @@ impl Cgroups {
                 // one.
                 set(&cgroup, "cgroup.procs", pid)?;
                 match controller {
+                    // Under v2, reaching the limit would start no flush of those pages, and the
+                    // kernel would kill an honest guest.
+                    Controller::Memory if writes_back_to_network && parent.is_v2 => Ok(()),
                     Controller::Memory => self.limit_memory(&cgroup, parent.is_v2, plan.ram),
                     Controller::Pids => {
                         let vcpus = u32::from(vcpus.unwrap_or(0));
@@ -113,29 +125,6 @@ impl Cgroups {
                 let (vm, controller) = (plan.name, controller.name());
                 tracing::warn!(vm, controller, %error, "a VMM runs without one of its limits");
             }
-        }
-        // Storage may have been mounted since the last time.
-        self.limit_dirty_pages();
-    }
-
-    /// Has the kernel slow whoever writes to a network file system, well before the dirty pages could
-    /// fill a VMM's limit. Those file systems have no cgroup writeback, so reaching the limit would
-    /// start no flush, and the VMM would be killed. This holds for each mount as a whole, until it is
-    /// unmounted. A refusal only goes to the log.
-    pub fn limit_dirty_pages(&self) {
-        if !Parent::find(&self.parent, Controller::Memory).is_ok_and(|parent| parent.is_v2) {
-            return;
-        }
-        let devices = fs::read_dir("/sys/class/bdi").into_iter().flatten().flatten();
-        let devices: Vec<_> = devices
-            .filter(|it| lacks_cgroup_writeback(&it.file_name().to_string_lossy()))
-            .collect();
-        // One VMM may write to them all. So they share half of its overhead, and each has at most a quarter.
-        let bytes = (u64::from(self.overhead_mib) << 20) / 2 / devices.len().max(2) as u64;
-        let limits = devices.iter().map(|device| limit_dirty_bytes(&device.path(), bytes));
-        let wakeups = (!devices.is_empty()).then(wake_flushers_often);
-        for error in limits.chain(wakeups).filter_map(Result::err) {
-            tracing::warn!(%error, "a VMM that writes fast to a network file system may be killed");
         }
     }
 
@@ -171,48 +160,23 @@ fn limit_cpu(cgroup: &Path, is_v2: bool, vcpus: Option<u16>) -> io::Result<()> {
     }
 }
 
-/// By the name of a backing device. NFS and FUSE name theirs by an anonymous device's number.
-fn lacks_cgroup_writeback(name: &str) -> bool {
-    ["0:", "cifs-", "ceph-", "9p-"].iter().any(|prefix| name.starts_with(prefix))
+/// Whether a type of file system is served by another machine or process. Those have no cgroup writeback.
+pub(crate) fn is_network(file_system: &str) -> bool {
+    let family = file_system.split('.').next().unwrap_or_default();
+    ["nfs", "nfs4", "fuse", "fuseblk", "cifs", "smb3", "ceph", "9p", "virtiofs"].contains(&family)
 }
 
-/// A device's limit is in millionths of the host's, which grows as memory is freed. So `max_bytes`, which
-/// is converted when it is written, would not hold. A lower limit is left as it is.
-fn limit_dirty_bytes(device: &Path, bytes: u64) -> io::Result<()> {
-    const MILLION: u64 = 1_000_000;
-    let number = |path: &Path, label: &str| {
-        let text = fs::read_to_string(path).map_err(|error| at(path, error))?;
-        let word = text.split_once(label).and_then(|(_, rest)| rest.split_whitespace().next());
-        word.and_then(|it| it.parse::<u64>().ok())
-            .ok_or(at(path, io::ErrorKind::InvalidData.into()))
-    };
-    let total = number("/proc/meminfo".as_ref(), "MemTotal:")? << 10;
-    let most_of_host = match number("/proc/sys/vm/dirty_bytes".as_ref(), "")? {
-        0 => total / 100 * number("/proc/sys/vm/dirty_ratio".as_ref(), "")?,
-        fixed => fixed,
-    };
-    let share = (bytes.saturating_mul(MILLION) / most_of_host.max(1)).max(1);
-    if share >= MILLION {
-        return Ok(());
-    }
-    if share < number(&device.join("max_ratio_fine"), "")? {
-        set(device, "max_ratio_fine", share)?;
-    }
-    // Or the limit would count only once the whole host had many dirty pages.
-    set(device, "strict_limit", 1)
-}
-
-/// The kernel checks a writer only once in so many pages, and only against the device of that page. One that
-/// writes to several in turn may never be checked against some. But a device's flusher checks it too, each time
-/// that it wakes, which by default is every 5 s.
-fn wake_flushers_often() -> io::Result<()> {
-    const CENTISECONDS: u32 = 10;
-    let (vm, name) = (Path::new("/proc/sys/vm"), "dirty_writeback_centisecs");
-    let interval = fs::read_to_string(vm.join(name)).map_err(|error| at(&vm.join(name), error))?;
-    match interval.trim().parse() {
-        // Zero means never.
-        Ok(1..=CENTISECONDS) => Ok(()),
-        _ => set(vm, name, CENTISECONDS),
+impl Demands {
+    /// Of a VMM whose vCPUs and disks are its own business. It may write to any mount.
+    pub fn unknown() -> Self {
+        let mounts = fs::read("/proc/self/mounts").unwrap_or_default();
+        let mounts = String::from_utf8_lossy(&mounts);
+        let writes_back_to_network =
+            mounts.lines().any(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+                [_, _, kind, options, ..] => is_network(kind) && options.starts_with("rw"),
+                _ => false,
+            });
+        Self { vcpus: None, writes_back_to_network }
     }
 }
 
@@ -316,6 +280,32 @@ pub(crate) fn leave_v1_freezer(pid: u32) -> io::Result<()> {
     set(top.as_ref(), "cgroup.procs", pid)
 }
 
+/// Moves a child from this process's cgroup to the one called `name` beside that. A service manager kills
+/// or freezes a service by its cgroup, and then spares the child.
+pub fn leave_service(pid: u32, name: &str) -> io::Result<()> {
+    let memberships = fs::read_to_string("/proc/self/cgroup")?;
+    let mounts = fs::read("/proc/self/mounts")?;
+    let mounts = String::from_utf8_lossy(&mounts);
+    for (list, own) in memberships.lines().filter_map(|it| it.split_once(':')?.1.split_once(':')) {
+        // systemd tracks services in v2's hierarchy, or in a named one of v1.
+        let is_tracking = |kind, options: &str| match list {
+            "" => kind == "cgroup2",
+            "name=systemd" => kind == "cgroup" && options.split(',').any(|it| it == list),
+            _ => false,
+        };
+        let top = mounts.lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+            [_, mount_point, kind, options, ..] if is_tracking(kind, options) => Some(mount_point),
+            _ => None,
+        });
+        if let Some((top, parent)) = top.zip(Path::new(own.trim_start_matches('/')).parent()) {
+            let cgroup = Path::new(top).join(parent).join(name);
+            fs::create_dir_all(&cgroup).map_err(|error| at(&cgroup, error))?;
+            set(&cgroup, "cgroup.procs", pid)?;
+        }
+    }
+    leave_v1_freezer(pid)
+}
+
 /// Whether the kernel's OOM killer has struck in the cgroup of the VMM in `directory`.
 pub fn was_oom_killed(directory: &Path) -> bool {
     let files = recorded(directory).into_iter();
@@ -392,7 +382,7 @@ mod tests {
             let cgroups = Cgroups { parent: "/decant".into(), overhead_mib: 64, max_tasks: 16 };
             let (name, settings, migration) = ("vm", &serde_json::Value::Null, Some("1"));
             let plan = Plan { name, settings, ram, directory, migration, epoch: 1, cgroups: None };
-            cgroups.confine(vmm.id(), plan, None);
+            cgroups.confine(vmm.id(), plan, Demands::default());
 
             let ram = decant_memory::Ram::open(ram).unwrap();
             ram.allocate(ram.all())

@@ -15,6 +15,7 @@ use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOptions};
 
+use crate::cgroup::Demands;
 use crate::output::LOG;
 use crate::sandbox::Sandbox;
 use crate::{Attachment, Error, Plan, RamLayout};
@@ -51,7 +52,7 @@ impl Process {
         command: &[impl AsRef<OsStr>],
         variable: &str,
         plan: Plan<'_>,
-        vcpus: Option<u16>,
+        demands: Demands,
         mut sandbox: Option<Sandbox>,
     ) -> io::Result<Self> {
         let directory = plan.directory;
@@ -66,7 +67,7 @@ impl Process {
         let mut gate = child.stdin.take().expect("stdin is piped");
         let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
             fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
-            plan.cgroups.inspect(|cgroups| cgroups.confine(child.id(), plan, vcpus));
+            plan.cgroups.inspect(|cgroups| cgroups.confine(child.id(), plan, demands));
             let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id()));
             gate.write_all((wrapper.unwrap_or_default() + "\n").as_bytes())?;
             Ok(process)

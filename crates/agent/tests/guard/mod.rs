@@ -1,6 +1,7 @@
 //! A source's agent that dies or stands still in the handover, and stays so.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_api::agent::Outgoing;
@@ -192,18 +193,50 @@ async fn c5_a_guard_that_is_frozen_as_it_steps_in_does_not_keep_its_agent_from_t
     until(async || (guards(&a) == 0).then_some(())).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the guest stays paused")]
-async fn known_issue_c5_a_guard_that_is_killed_with_its_agent_resumes_nothing() {
-    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
-    a.api.start_vm(&spec("vm", 2)).await.unwrap();
-    let go_on = move_until(&a, &b, "save", 1).await;
-    let [guard] = guard_pids(&a)[..] else { panic!("not one guard") };
-    for signal in [Signal::STOP, Signal::KILL] {
-        kill_process(guard, signal).unwrap();
-        a.kill_agent();
+/// A cgroup for an agent, as systemd makes, in a slice of the test's own.
+struct Service {
+    slice: PathBuf,
+}
+
+impl Service {
+    fn new() -> Self {
+        let mounts = fs::read_to_string("/proc/self/mounts").unwrap();
+        let top = mounts.lines().find(|it| it.contains(" cgroup2 ")).expect("cgroup v2 is mounted");
+        let top = Path::new(top.split(' ').nth(1).unwrap());
+        let slice = top.join(format!("decant-test-{}", std::process::id()));
+        fs::create_dir_all(slice.join("agent")).unwrap();
+        Self { slice }
     }
-    go_on();
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert_eq!(last_call(&a), "resume", "the guest stays paused");
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.slice.join("agent").join(name)
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        _ = fs::write(self.slice.join("cgroup.kill"), "1");
+        for cgroup in ["agent", "decant-guards", ""].map(|it| self.slice.join(it)) {
+            for _ in 0..1000 {
+                if fs::remove_dir(&cgroup).is_ok() || !cgroup.exists() {
+                    break;
+                }
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_guard_outlives_the_kill_or_freeze_of_its_agents_whole_service() {
+    for order in ["cgroup.kill", "cgroup.freeze"] {
+        let ([a, b], _certs) = hosts(["a", "b"]).await;
+        a.api.start_vm(&spec("vm", 2)).await.unwrap();
+        let service = Service::new();
+        fs::write(service.file("cgroup.procs"), a.agent_pid().to_string()).unwrap();
+        let go_on = move_until(&a, &b, "save", 1).await;
+        fs::write(service.file(order), "1").unwrap();
+        go_on();
+        until_call(&a, "resume").await;
+    }
 }

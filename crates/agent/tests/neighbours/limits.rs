@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use decant_api::{VmSpec, VmState};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -198,19 +198,19 @@ async fn write_in_step_while_a_server_hangs() {
     writer.args(["--ignored", "limits::writer_"]);
     let mut writer = writer.current_dir(cgroup).spawn().unwrap();
     let events = || fs::read_to_string(cgroup.join("memory.events")).unwrap();
-    // A writer that the kernel held back would be there still when this gives up.
-    let deadline = Instant::now() + Duration::from_secs(900);
-    while events().contains("oom_kill 0") && Instant::now() < deadline {
+    let usage = || fs::read_to_string(cgroup.join("memory.current")).unwrap();
+    // The limit for this VM would be 66 MiB.
+    while events().contains("oom_kill 0") && usage().trim().parse::<u64>().unwrap() < 100 << 20 {
+        assert!(writer.try_wait().unwrap().is_none() || !events().contains("oom_kill 0"));
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     println!("\n{}", events());
     sh("nft delete table cut");
-    writer.wait().unwrap();
+    writer.kill().and_then(|()| writer.wait()).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the kernel killed in the VMM's cgroup")]
-fn known_issue_h1_a_vmm_that_writes_to_two_mounts_in_step_outlives_a_hang_of_one() {
+fn a_vmm_that_writes_to_two_mounts_in_step_outlives_a_hang_of_one() {
     let program = std::env::current_exe().unwrap();
     let script = format!("{program:?} --ignored --nocapture limits::write_in_step");
     let output = decant_nested::run("", &script).unwrap();

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::message::{Message, VERSION};
 use super::{Launch, VARIABLE, VCPU_THREAD};
+use crate::cgroup::Demands;
 use crate::process::Memory;
 use crate::socket::Socket;
 use crate::{Attachment, Error, Kind, Plan, Process, RamLayout, Region, Throttle, Vmm};
@@ -46,8 +47,9 @@ impl Client {
             socket: plan.directory.join(SOCKET),
         };
         let text = serde_json::to_string(&launch).map_err(|e| Error::failed("start", e))?;
-        let process = Process::spawn(command, &format!("{VARIABLE}={text}"), plan, None, None)
-            .map_err(|e| Error::failed("start", e))?;
+        let process =
+            Process::spawn(command, &format!("{VARIABLE}={text}"), plan, Demands::unknown(), None)
+                .map_err(|e| Error::failed("start", e))?;
         let socket = Mutex::new(Some(process.await_start(|| Socket::connect(&launch.socket))?));
         let line = Line { process, path: launch.socket, socket };
         Ok(Self { memory: line.attach(CALL_TIME)?, line, regions: regions_in(plan.directory) })

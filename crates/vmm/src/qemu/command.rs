@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::description::{Accel, Cache, Description, Disk, Format, Installation, Nic};
 use super::files::{Checked, Files};
 use super::{MONITOR, STATE};
+use crate::cgroup::Demands;
 use crate::sandbox::Sandbox;
 use crate::{Plan, Process, console};
 
@@ -37,6 +38,7 @@ pub struct Command {
     sandbox: Sandbox,
     /// What QEMU calls each disk image, and its real path.
     images: Vec<(String, String)>,
+    writes_back_to_network: bool,
 }
 
 impl Command {
@@ -54,7 +56,8 @@ impl Command {
         sandbox.copy(PRELOAD_PATH, PRELOAD, PRELOAD.len() as u64);
         sandbox.add_scratch_file(plan.directory.join(STATE));
         let (binary, arguments) = (host.binary.clone(), FIXED.map(String::from).into());
-        let mut command = Self { binary, arguments, sandbox, images: Vec::new() };
+        let mut command =
+            Self { binary, arguments, sandbox, images: Vec::new(), writes_back_to_network: false };
 
         let ram_bytes = fs::metadata(plan.ram)?.len();
         command.add_machine(vm, plan, ram_bytes)?;
@@ -65,6 +68,8 @@ impl Command {
         command.arguments.extend(vm.cmdline.iter().map(|text| format!("-append {text}")));
         for (index, (disk, chain)) in vm.disks.iter().zip(&files.disks).enumerate() {
             command.add_disk(index, disk, chain, plan.migration.is_none())?;
+            command.writes_back_to_network |=
+                disk.cache == Cache::Writeback && !disk.read_only && chain[0].0.is_on_network()?;
         }
         vm.nics.iter().try_for_each(|nic| command.add_nic(nic))?;
         command.arguments.extend(vm.args.iter().chain(&host.args).cloned());
@@ -82,14 +87,9 @@ impl Command {
         let words = self.arguments.iter().flat_map(|argument| argument.splitn(2, ' '));
         let words: Vec<_> = [self.binary.as_str()].into_iter().chain(words).collect();
         let preload = format!("LD_PRELOAD={PRELOAD_PATH}");
-        let process = Process::spawn(&words, &preload, plan, Some(vcpus), Some(self.sandbox))?;
-        // After a rollback, the first release reads the saved state by this path, outside the sandbox.
-        let state = plan.directory.join(STATE);
-        _ = std::os::unix::fs::symlink(
-            format!("/proc/{}/root{}", process.pid(), state.display()),
-            &state,
-        );
-        Ok(process)
+        let demands =
+            Demands { vcpus: Some(vcpus), writes_back_to_network: self.writes_back_to_network };
+        Process::spawn(&words, &preload, plan, demands, Some(self.sandbox))
     }
 
     fn add_machine(&mut self, vm: &Description, plan: Plan<'_>, bytes: u64) -> io::Result<()> {

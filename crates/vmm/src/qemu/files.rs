@@ -84,6 +84,11 @@ impl<'a> Checked<'a> {
         Ok(Self { storage, handle, path: path.into(), is_device })
     }
 
+    pub fn is_on_network(&self) -> io::Result<bool> {
+        let file_system = self.storage.file_system(&self.storage.cached_stat(self.handle)?)?;
+        Ok(!self.is_device && file_system.is_some_and(|it| crate::cgroup::is_network(&it)))
+    }
+
     /// A copy of the file, which is over `limit` bytes long if the file is.
     pub fn copy(&self, limit: u64) -> io::Result<File> {
         self.with_open(OFlags::RDONLY, |file| self.storage.copy(file, limit + 1))

@@ -48,28 +48,3 @@ fn state_that_does_not_load_leaves_the_source_fit_to_run() {
     old.await_progress();
     assert!(guest.is_locked());
 }
-
-/// An agent that was rolled back must be able to move the guest away.
-#[test]
-fn the_saved_state_is_where_the_first_release_reads_it() {
-    let (guest, home) = (Guest::reader(), Home::new());
-    let source = guest.boot(&home, &[]);
-    source.pause().unwrap();
-    source.save().unwrap();
-    assert!(std::fs::read(home.path().join("state")).unwrap().starts_with(b"QEVM"));
-}
-
-#[test]
-#[should_panic(expected = "the first release finds no state")]
-fn known_issue_h12_the_first_release_can_read_the_state_a_second_time() {
-    let (guest, home) = (Guest::reader(), Home::new());
-    let (source, state) = (guest.boot(&home, &[]), home.path().join("state"));
-    for _ in 0..2 {
-        source.pause().unwrap();
-        source.save().unwrap();
-        // As the first release does, before its move fails.
-        std::fs::read(&state).expect("the first release finds no state");
-        std::fs::remove_file(&state).unwrap();
-        source.resume().unwrap();
-    }
-}
