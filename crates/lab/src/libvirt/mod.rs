@@ -15,8 +15,7 @@ mod up;
 
 pub use domain::{Domain, Kind};
 pub use drain::drain_and_patch;
-pub use guest::Guest;
-pub(crate) use guest::side_by_side;
+pub use guest::{Guest, prepare_host, side_by_side};
 pub use moves::to_and_fro;
 pub use rig::Rig;
 pub use up::up;

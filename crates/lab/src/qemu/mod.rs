@@ -55,20 +55,12 @@ impl Rig {
         mut options: Options,
     ) -> Result<Self> {
         let images = build_images()?;
-        let directories = [DIRECTORY.into(), images.display().to_string()].to_vec();
         let mut fleet = String::from("drain = []\n");
         for &(name, args) in hosts {
             fleet +=
                 &format!("[[host]]\nname = '{name}'\ncapacity_mib = 1048576\nlink_gbit = {gbit}\n");
             fleet += &format!("cores = {cores}\n");
-            let qemu = toml::toml! {
-                kind = "qemu"
-                args = (args.to_vec())
-                allowed_args = ["-no-reboot"]
-                directories = (directories.clone())
-                bridges = [BRIDGE]
-            };
-            options.qemu.insert(name.into(), qemu);
+            options.qemu.insert(name.into(), table(&images, args));
         }
         let testbed = Testbed::start(Fleet::parse(&fleet, Path::new(""))?, options)?;
         lay_network(&testbed)?;
@@ -132,6 +124,17 @@ impl Rig {
             let is_calm = moves.iter().all(|migration| migration.phase.is_over());
             Ok(vm.filter(|_| is_calm).map(|vm| (vm.state, vm.host)))
         })
+    }
+}
+
+/// An agent's `[vmm.qemu]`, for the guests in `images`. Its QEMU is given `args`.
+pub fn table(images: &Path, args: &[&str]) -> toml::Table {
+    toml::toml! {
+        kind = "qemu"
+        args = (args.to_vec())
+        allowed_args = ["-no-reboot"]
+        directories = [DIRECTORY, (images.display().to_string())]
+        bridges = [BRIDGE]
     }
 }
 

@@ -23,3 +23,4 @@ mod stores;
 mod support;
 mod swap;
 mod throttle;
+mod upgrade;
