@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""passed-on.py CASE: less usual moves that the proxy leaves to libvirt.
+"""escorted.py CASE: less usual moves that the proxy leaves to libvirt.
 
 `itself` sends a domain that was started paused to its own host. `paused` cancels a move of that domain, and then moves it.
 `postcopy` uses libvirt's own. `direct` does too, for a caller that is not peer to peer, and kills the proxy meanwhile.
