@@ -16,6 +16,6 @@ host, it is of the worst of its twelve VMs.
 
 ## From there on
 
-[The results](../docs/results.md#on-a-slower-machine-and-against-the-baseline) set it against the latest version, in alternating runs.
+[The results](past-results.md#on-a-slower-machine-and-against-the-baseline) set it against the latest version, in alternating runs.
 The drains are shorter because less is sent twice ([cold-first](cold-first.md)), and the faults because queues are kept short
 ([link-scheduler](link-scheduler.md)). Not all of it is gain: busy guests spend longer in postcopy and lose more work there.

@@ -59,7 +59,7 @@ No run showed a wrong page, a second copy, a false status or a loss without excu
 ## Filling the link
 
 The old pacing could hold a source at 1 to 5% of its link for minutes, with no fault. To try the new link we kept eight moves going among eight hosts, and read each agent's
-count of bytes five times a second. That collapse is gone: the longest of 1,982 moves took 54 s. But [the bar](../docs/results-multi-host.md#link-use-with-no-faults) is missed, for spells of up to 17 s.
+count of bytes five times a second. That collapse is gone: the longest of 1,982 moves took 54 s. But [the bar](past-results.md#link-use-with-no-faults) is missed, for spells of up to 17 s.
 
 - **What to compare with.** One pair's iperf3 overrates a host that also receives, since the tunnel takes its cores: 3.5 Gbit/s alone, and 1.5 to 2.7 among eight transfers. So iperf3 runs in the
   moves' own pattern. One idle pair also fell from 3.5 to 1.7 Gbit/s within a quarter of an hour, with CUBIC and BBR alike, so a pair's moves take turns with iperf3.

@@ -38,7 +38,7 @@ pub struct Config {
     /// The host's certificate directory.
     pub certs: Option<PathBuf>,
     // Saves CPU but hardly any time: at 9462d87 a hot guest at 25 Gbit/s took 2.39 CPU-s a GiB
-    // against 2.78, and 3.08 s against 3.10 (docs/results.md). Off because whoever reaches the
+    // against 2.78, and 3.08 s against 3.10 (journal/past-results.md). Off because whoever reaches the
     // ports could read guests' memory and give any order. Turn it on only in a lab. See
     // journal/cpu.md for what TLS costs.
     #[serde(default)]
@@ -55,7 +55,7 @@ pub struct Config {
     /// `false` forbids compression, to and from this host.
     // `false` keeps frames' lengths from telling what pages hold (docs/security.md); no such attack
     // was measured. Not the default because real memory at 10 Gbit/s then took 1.019 of the wire
-    // limit (one run) against 0.598 (docs/results.md). Set it if someone can both feed a guest data
+    // limit (one run) against 0.598 (journal/past-results.md). Set it if someone can both feed a guest data
     // and watch its moves. See journal/compression.md for what is given up.
     pub compression: Option<bool>,
     /// The CPUs that migrations may use. An empty list allows all.

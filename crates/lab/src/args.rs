@@ -415,7 +415,7 @@ pub struct Testbed {
     subject: Subject,
     /// Put no limit on the links' rates
     // Shows the engine's own limit: `make bench`'s quiet guest took 1.03 s with none, and 2.99 at
-    // 25 Gbit/s (docs/results.md). Off because real links have a rate. Use it to find what the CPUs
+    // 25 Gbit/s (journal/past-results.md). Off because real links have a rate. Use it to find what the CPUs
     // allow. No journal entry.
     #[arg(long)]
     unthrottled: bool,
