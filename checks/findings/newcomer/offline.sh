@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|h13
+# usage: offline.sh n1|n4|n5|n7|n9|several
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -51,11 +51,14 @@ n9)
     ! enroll --storage /srv/vm || found+=" storage"
     [ -e $ram/arrived ] && umount $ram && [ ! -e $ram/1-web/pc.ram ] || found+=" hidden"
     [ -z "$found" ] || bug "$found" ;;
-h13)
-    touch $config; stand_in uname 'echo $KERNEL'
-    upgrade() { [ ! -e "$W/packaging/debian/preinst" ] || KERNEL=$1 sh "$W/packaging/debian/preinst" upgrade 0.1.0; }
-    upgrade 6.12.9-amd64 && upgrade 6.10.0-rc1 || setup_failed "a good kernel is refused"
-    ! upgrade 6.8.12-amd64 && ! upgrade 6.9.7+bpo-amd64 || bug "the package replaces an agent with one that cannot start" ;;
+several)
+    stand_in ssh '[ "$1" != -n ] || shift; [ "$1" != down ] || exit 255; shift; cd; bash -c "$*"'
+    stand_in decant '[ "$1" = host ] || exec real-decant "$@"; echo "$*" >>~/added'
+    ! enroll --storage '/srv/my "vms"' --local-storage /var/lib/libvirt/images --rack r1 down 2>said && grep -q 'not set up.*: down\.' said || bug "the bad host is not named"
+    [ "$(cat ~/added)" = 'host add a a:7401 --rack r1' ] || bug "the good host was not added, or the bad one was"
+    python3 -c 'import sys, tomllib; t = tomllib.load(open(sys.argv[1], "rb"))["vmm"]["libvirt"]
+sys.exit((t["directories"], t["local_directories"]) != (["/srv/vms", "/srv/my \"vms\""], ["/var/lib/libvirt/images"]))' $config || bug "a directory is dropped"
+    enroll --storage '/srv/my "vms"' || bug "the same flags are refused the second time" ;;
 *) setup_failed "name a case" ;;
 esac
 fixed "$1"

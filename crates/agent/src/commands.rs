@@ -174,6 +174,7 @@ impl Agent {
         };
         Report {
             host: self.config.name.clone(),
+            version: Some(env!("CARGO_PKG_VERSION").into()),
             boot_id: host.files.boot.clone(),
             watermark,
             capacity_mib: self.config.capacity_mib,

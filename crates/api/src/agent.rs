@@ -53,6 +53,9 @@ pub fn boot_of(boot_id: &str) -> &str {
 pub struct Report {
     /// The host's name.
     pub host: String,
+    /// The agent's release. Absent from 0.1.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
     /// If it is known not to have rebooted, the part before any `.` stays.
     #[serde(alias = "boot")]
@@ -141,6 +144,7 @@ impl Delta {
         let (migrations, migrations_gone) = compare(&old.migrations, &new.migrations, |it| &it.id);
         let report = Report {
             host: new.host.clone(),
+            version: new.version.clone(),
             boot_id: new.boot_id.clone(),
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),

@@ -19,6 +19,9 @@ pub struct Host {
     pub address: SocketAddr,
     /// The host's rack.
     pub rack: Option<String>,
+    /// The agent's release, once it has answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// Whether the host's agent answers.
     pub reachable: bool,
     /// Why the agent does not answer.

@@ -91,6 +91,9 @@ enum Command {
         #[arg(long, value_name = "DIR", env = "DECANT_HOOK_DIR")]
         hook_dir: Option<PathBuf>,
     },
+    /// Print a daemon's configuration, with each setting explained
+    #[command(after_help = "Example:\n  decant sample-config agent >/etc/decant/agent.toml")]
+    SampleConfig { daemon: manual::Daemon },
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  decant completions bash >/etc/bash_completion.d/decant")]
     Completions { shell: clap_complete::Shell },
@@ -153,6 +156,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Rollout(command) => command.run(&session.open()?).await,
         Command::Doctor(args) => args.run(&session).await,
         Command::Completions { shell } => manual::print_completions(shell),
+        Command::SampleConfig { daemon } => manual::print_sample_config(daemon),
         Command::Man { dir } => manual::write_pages(&dir),
         Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(&session).await,

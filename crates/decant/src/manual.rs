@@ -1,4 +1,5 @@
-//! Man pages and shell completions, made from the same definitions as `--help`.
+//! Sample configurations, and the man pages and shell completions that are made from the same definitions
+//! as `--help`.
 
 use std::io::Write;
 use std::path::Path;
@@ -8,12 +9,33 @@ use clap_complete::Shell;
 
 use crate::{Cli, Error};
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Daemon {
+    Agent,
+    Controller,
+}
+
+pub fn print_sample_config(daemon: Daemon) -> Result<(), Error> {
+    print(match daemon {
+        Daemon::Agent => include_bytes!("../../../packaging/agent.toml"),
+        Daemon::Controller => include_bytes!("../../../packaging/controller.toml"),
+    })
+}
+
 pub fn print_completions(shell: Shell) -> Result<(), Error> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "decant", &mut script);
-    // A reader that has seen enough, such as `head`, is no error.
-    let _ = std::io::stdout().write_all(&script);
-    Ok(())
+    print(&script)
+}
+
+fn print(text: &[u8]) -> Result<(), Error> {
+    match std::io::stdout().write_all(text) {
+        // A reader that has seen enough, such as `head`, is no error.
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+            Err(Error::Failed(format!("cannot write to standard output: {error}")))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub fn write_pages(dir: &Path) -> Result<(), Error> {
@@ -26,6 +48,13 @@ mod tests {
     use clap::Parser;
 
     use super::*;
+
+    #[test]
+    fn the_sample_configurations_load() {
+        let packaging = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging");
+        decant_agent::Config::load(&packaging.join("agent.toml")).unwrap();
+        crate::Config::load(&packaging.join("controller.toml")).unwrap();
+    }
 
     /// The lines of a command's help that start with `decant`, up to any remark or shell syntax.
     fn examples(command: &clap::Command) -> Vec<String> {

@@ -211,10 +211,11 @@ fn list(hosts: &[Host]) -> String {
             units::mib(host.capacity_mib),
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
+            host.version.clone().unwrap_or("-".into()),
             host.unreachable_reason.clone().or(show::unbelieved_room(host)).unwrap_or_default(),
         ]
     };
-    let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "NOTE"];
+    let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "VERSION", "NOTE"];
     table(head, hosts.iter().map(row))
 }
 

@@ -18,6 +18,21 @@ fn only_an_operators_certificate_gives_commands() {
 }
 
 #[test]
+fn each_hosts_release_is_listed() {
+    let mut site = Site::start();
+    site.launch("agent");
+    site.run("host add a IP:7401");
+    site.expect_soon("host list", env!("CARGO_PKG_VERSION"));
+}
+
+#[test]
+fn a_sample_configuration_is_printed_with_no_package() {
+    let site = Site::start();
+    site.expect("sample-config agent", 0, "capacity_mib = ");
+    site.expect("sample-config controller", 0, "store = ");
+}
+
+#[test]
 fn a_silent_host_is_never_drained_and_its_drain_outlives_the_controller() {
     let mut site = Site::start();
     site.expect("host add a IP:1", 4, "was added, but");

@@ -86,6 +86,7 @@ impl Script {
         let vm =
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
+            version: None,
             unlisted: None,
             can_fall_back: false,
             refuses_starts: None,

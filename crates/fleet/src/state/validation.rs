@@ -66,6 +66,7 @@ pub(super) fn validate(
     check_counts(delta, host, whole)?;
     let Report {
         host: reporter,
+        version,
         boot_id,
         features,
         vmms,
@@ -85,7 +86,7 @@ pub(super) fn validate(
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
     unlisted.iter_mut().chain(cloud).for_each(make_printable);
     check_names(memory_stats.keys())?;
-    check_names(features.iter().chain(&*vmms).chain([&*boot_id]))?;
+    check_names(features.iter().chain(&*vmms).chain([&*boot_id]).chain(&*version))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
     let mut names = HashSet::new();
     for vm in vms {

@@ -164,6 +164,8 @@ impl Fleet {
             address: host.intent.address,
             rack: host.intent.rack.clone(),
             reachable: host.reachable,
+            version: (host.report.as_ref())
+                .map(|report| report.version.clone().unwrap_or_else(|| "0.1.0".into())),
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             capacity_mib: host.capacity_mib(),
