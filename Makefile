@@ -4,17 +4,20 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo -E)
 # rustup puts cargo here, and only a new shell has it on its path. It goes ahead of an old one from Debian.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-# Tests make namespaces and mounts, so they run as root. They are built as whoever calls make.
-AS_ROOT := $(if $(SUDO),--config 'target."cfg(all())".runner = "$(SUDO)"')
-
 # Where dumps of real memory are kept. The lab's corpus/cache.rs has the same path.
 CORPUS_CACHE := /var/cache/decant-lab/corpus-1
 CORPUS := $(notdir $(wildcard guests/corpus/recipes/*))
 
 CORES := $(shell nproc)
+# With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.
+SHARE_JOBS := $(if $(findstring n,$(firstword -$(MAKEFLAGS))),,+)
+# The suites of Debian whose libvirt and QEMU the tests run.
+SUITES := trixie trixie-backports
 
 # Test tools that the machine lacks are installed here, and `cargo clean` removes them.
 TOOLS := $(CURDIR)/target/tools
+# An unoptimised tool builds sooner, and is quick enough.
+INSTALL := CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug
 NEXTEST_VERSION := 0.9.143
 DENY_VERSION := 0.22.3
 DENY_ROOT := $(TOOLS)/cargo-deny-$(DENY_VERSION)
@@ -26,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint lint-scripts deny packages test-packages test-tools rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -64,13 +67,13 @@ check:
 		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
 # Everything. For chosen tests, see scripts/test. To leave part of the machine free: make test CORES=8
-test: test-packages test-tools
-	$(MAKE) -j $(CORES) test-programs sabotage released test-guests
+test: rust installed-packages
+	$(MAKE) -j $(CORES) test-programs sabotage released test-guests test-packages nextest
 	@scripts/test --cores $(CORES) --beside '$(MAKE) -k lint doc-tests test-package' --beside '$(MAKE) -k lint-scripts deny'
 
-# The one build that all tests and scripts use. With `+`, cargo shares make's jobs.
+# The one build that all tests and scripts use.
 test-programs:
-	+cargo build --workspace --locked --bins --tests
+	$(SHARE_JOBS)cargo build --workspace --locked --bins --tests
 
 test-guests:
 	$(MAKE) -C guests all nested
@@ -83,11 +86,11 @@ test-package:
 
 # The last release, from git's history, for the test that upgrades from it.
 released:
-	+scripts/build-released
+	$(SHARE_JOBS)scripts/build-released
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
-findings: test-packages test-tools test-guests test-programs
-	@scripts/install-packages debootstrap systemd-container
+findings: test-packages nextest test-guests test-programs
+	@scripts/install-packages debootstrap nodejs systemd-container
 	$(MAKE) test-package
 	checks/findings/run $(FINDINGS)
 
@@ -99,7 +102,7 @@ try-qemu: rust
 
 # The programs with deliberate bugs, which the tests expect the lab's checker to catch.
 sabotage: rust
-	+cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
+	$(SHARE_JOBS)CARGO_INCREMENTAL=0 cargo build --locked --target-dir target/sabotage -p decant -p decant-lab --features decant-sabotage/armed
 
 # The independent check of the promises: six fleets side by side on fresh seeds, then six whose pages compress. See docs/promises.md.
 soak: build
@@ -111,13 +114,12 @@ page-soak: sabotage
 	shuf -i 1-30000 -n 3 | tee /dev/stderr | xargs -P 3 -n 1 $(SUDO) env DECANT_BIN=target/sabotage/debug REGIONS=1 checks/findings/pages/soak.sh 300
 
 # Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and hugetlbfs. About 45 minutes.
-libvirt-soak: build test-packages
+libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt --moves 50
 	$(SUDO) target/release/decant-lab libvirt --moves 10 --debian trixie-backports
 	$(SUDO) target/release/decant-lab libvirt drain
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
-	cargo build --workspace --locked
-	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored libvirt::
+	scripts/test --test lab --run-ignored only libvirt::
 
 # Installs Debian's OpenStack in a directory (1.7 GB), and has it move a server 20 times. See docs/openstack-lab.md.
 openstack: build corpus-packages
@@ -125,9 +127,8 @@ openstack: build corpus-packages
 	$(SUDO) target/release/decant-lab openstack --moves 20
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
-paging: test-packages
-	cargo build --workspace --locked
-	cargo test --workspace --locked --test lab $(AS_ROOT) -- --ignored paging::
+paging: test-packages nextest
+	scripts/test --test lab --run-ignored only paging::
 
 # The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
 simulate: build
@@ -149,12 +150,15 @@ openapi: rust
 lint: rust
 	$(LINT)
 
-lint-scripts: test-tools
+lint-scripts:
+	@scripts/install-packages git python3-venv shellcheck
+	@test -x $(TOOLS)/python/bin/pip || python3 -m venv $(TOOLS)/python
+	@$(TOOLS)/python/bin/pip install --quiet --disable-pip-version-check $(PYTHON_LINTERS)
 	PATH="$(TOOLS)/python/bin:$$PATH" scripts/lint-scripts
 
-# The dependencies' licences, duplicates and sources. An unoptimised cargo-deny builds sooner, and is quick enough.
+# The dependencies' licences, duplicates and sources.
 deny: rust
-	test -x $(DENY_ROOT)/bin/cargo-deny || cargo install --locked --debug --root $(DENY_ROOT) cargo-deny@$(DENY_VERSION)
+	test -x $(DENY_ROOT)/bin/cargo-deny || $(INSTALL) --root $(DENY_ROOT) cargo-deny@$(DENY_VERSION)
 	$(DENY_ROOT)/bin/cargo-deny --locked check licenses bans sources
 
 packages:
@@ -164,20 +168,20 @@ corpus-packages: packages
 	@scripts/install-packages e2fsprogs mmdebstrap mount zstd
 	@$(SUDO) scripts/install-qemu
 
-test-packages: corpus-packages
-	@scripts/install-packages chromium chromium-driver git jq kmod libnss3-tools nodejs openssl procps
-	@$(SUDO) scripts/install-servers
-	@$(SUDO) scripts/install-qemu
-	@$(SUDO) scripts/unpack-debian trixie
-	@$(SUDO) scripts/unpack-debian trixie-backports
+test-packages: installed-packages $(SUITES)
 
-# cargo-nextest checks .config/nextest.toml's least version. An unoptimised one builds sooner, and is quick enough.
-test-tools: rust
-	@scripts/install-packages git python3 python3-venv shellcheck
+installed-packages: corpus-packages
+	@scripts/install-packages chromium chromium-driver debian-archive-keyring git jq kmod libnss3-tools openssl \
+		procps python3 python3-venv shellcheck
+	@$(SUDO) scripts/install-servers
+
+$(SUITES): installed-packages
+	@$(SUDO) scripts/unpack-debian $@
+
+# Only if the machine has none as new as .config/nextest.toml asks for.
+nextest: rust
 	@PATH="$(TOOLS)/bin:$$PATH" cargo nextest show-config version >/dev/null 2>&1 || \
-		cargo install --locked --debug --root $(TOOLS) cargo-nextest@$(NEXTEST_VERSION)
-	@test -x $(TOOLS)/python/bin/pip || python3 -m venv $(TOOLS)/python
-	@$(TOOLS)/python/bin/pip install --quiet --disable-pip-version-check $(PYTHON_LINTERS)
+		$(INSTALL) --root $(TOOLS) cargo-nextest@$(NEXTEST_VERSION)
 
 rust: packages
 	@scripts/install-rust
