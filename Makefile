@@ -66,10 +66,12 @@ check:
 	cargo test --workspace --locked --quiet --lib --bins \
 		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
+BESIDE := --beside '$(MAKE) -k lint doc-tests test-package' --beside '$(MAKE) -k lint-scripts deny'
+
 # Everything. For chosen tests, see scripts/test. To leave part of the machine free: make test CORES=8
 test: rust installed-packages
 	$(MAKE) -j $(CORES) test-programs sabotage released test-guests test-packages nextest
-	@scripts/test --cores $(CORES) --beside '$(MAKE) -k lint doc-tests test-package' --beside '$(MAKE) -k lint-scripts deny'
+	@scripts/test --cores $(CORES) $(BESIDE)
 
 # The one build that all tests and scripts use.
 test-programs:
@@ -90,7 +92,7 @@ released:
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
 findings: test-packages nextest test-guests test-programs
-	@scripts/install-packages debootstrap nodejs systemd-container
+	@scripts/install-packages debootstrap systemd-container
 	$(MAKE) test-package
 	checks/findings/run $(FINDINGS)
 
@@ -171,8 +173,8 @@ corpus-packages: packages
 test-packages: installed-packages $(SUITES)
 
 installed-packages: corpus-packages
-	@scripts/install-packages chromium chromium-driver debian-archive-keyring git jq kmod libnss3-tools openssl \
-		procps python3 python3-venv shellcheck
+	@scripts/install-packages chromium chromium-driver debian-archive-keyring git jq kmod libnss3-tools \
+		nodejs openssl procps python3 python3-venv shellcheck
 	@$(SUDO) scripts/install-servers
 
 $(SUITES): installed-packages
