@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use decant_api::controller::AddHost;
 use decant_fleet::controller::{Config, Controller};
 use decant_fleet::state::{Change, HostIntent};
@@ -14,6 +15,7 @@ use decant_fleet::store::{EtcdConfig, LEASE, Store};
 use decant_http::{ControllerClient, revocation_routes, serve};
 use decant_trust::{Authority, Identity, Principal};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Builder;
 use tokio::time::{sleep, timeout};
@@ -21,7 +23,7 @@ use tokio::time::{sleep, timeout};
 struct Etcd {
     process: Child,
     config: EtcdConfig,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Etcd {
@@ -41,10 +43,60 @@ impl Etcd {
         let endpoints = vec!["https://127.0.0.1:1".into(), format!("https://{clients}")];
         Self {
             process,
-            config: EtcdConfig { endpoints, certs: Some(dir.path().into()) },
-            _dir: dir,
+            config: EtcdConfig {
+                endpoints,
+                certs: Some(dir.path().into()),
+                user: None,
+                password_file: None,
+            },
+            dir,
         }
     }
+}
+
+impl Etcd {
+    /// An etcd without TLS that is set up by a file, with these further lines.
+    async fn from_file(lines: &str) -> Self {
+        let dir = TempDir::new().unwrap();
+        let [clients, peers] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [clients, peers] = [clients, peers].map(|free| free.local_addr().unwrap());
+        let file = format!(
+            "listen-client-urls: http://{clients}\nadvertise-client-urls: http://{clients}\n\
+             listen-peer-urls: http://{peers}\nunsafe-no-fsync: true\nbcrypt-cost: 4\n{lines}"
+        );
+        fs::write(dir.path().join("etcd.yml"), file).unwrap();
+        fs::write(dir.path().join("jwt.key"), "what signs the tokens").unwrap();
+        let mut command = Command::new("etcd");
+        command.args(["--config-file", "etcd.yml"]).current_dir(&dir).stderr(Stdio::null());
+        let process = command.spawn().expect("install etcd-server");
+        let endpoints = vec![format!("http://{clients}")];
+        let config = EtcdConfig { endpoints, certs: None, user: None, password_file: None };
+        let etcd = Self { process, config, dir };
+        let started = async {
+            let health = format!("http://{clients}/health");
+            while !http().get(&health).send().await.is_ok_and(|it| it.status().is_success()) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(PATIENCE, started).await.expect("etcd does not start");
+        etcd
+    }
+
+    async fn administer(&self, method: &str, request: Value) {
+        let url = format!("{}/v3/auth/{method}", self.config.endpoints[0]);
+        let answer = http().post(url).json(&request).send().await.unwrap();
+        assert!(answer.status().is_success(), "{method}: {:?}", answer.text().await);
+    }
+
+    fn as_user(&self, user: &str, password_file: &str) -> EtcdConfig {
+        let file = self.dir.path().join(user);
+        fs::write(&file, password_file).unwrap();
+        EtcdConfig { user: Some(user.into()), password_file: Some(file), ..self.config.clone() }
+    }
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
 }
 
 impl Drop for Etcd {
@@ -170,4 +222,57 @@ async fn a_follower_fetches_the_revocation_list_that_it_missed() {
         }
     };
     timeout(PATIENCE, fetched).await.expect("the follower has no list");
+}
+
+/// Why a controller cannot use etcd. A busy one may also fail to answer in time.
+async fn complaint(config: &EtcdConfig) -> String {
+    let answered = async {
+        loop {
+            let complaint = config.check().await.unwrap_err().to_string();
+            if !complaint.contains("timed out") {
+                return complaint;
+            }
+        }
+    };
+    timeout(PATIENCE, answered).await.unwrap()
+}
+
+#[tokio::test]
+async fn an_etcd_whose_gateway_is_off_is_said_to_be_so() {
+    let complaint = complaint(&Etcd::from_file("enable-grpc-gateway: false").await.config).await;
+    assert!(complaint.contains("`enable-grpc-gateway: true`"), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_keeps_the_lead_while_its_tokens_expire_and_each_mistake_is_named() {
+    let tokens = "auth-token: jwt,priv-key=jwt.key,sign-method=HS256,ttl=2s";
+    let etcd = Etcd::from_file(&format!("enable-grpc-gateway: true\n{tokens}")).await;
+    for name in ["root", "decant", "nobody"] {
+        etcd.administer("user/add", json!({ "name": name, "password": "sesame" })).await;
+        etcd.administer("role/add", json!({ "name": name })).await;
+        etcd.administer("user/grant", json!({ "user": name, "role": name })).await;
+    }
+    let [key, range_end] = ["decant/", "decant0"].map(|it| BASE64_STANDARD.encode(it));
+    let perm = json!({ "permType": "READWRITE", "key": key, "range_end": range_end });
+    etcd.administer("role/grant", json!({ "name": "decant", "perm": perm })).await;
+    let store = Store::etcd(&etcd.as_user("decant", "\u{feff}sesame\r\n")).unwrap();
+    let (leader, _) = timeout(PATIENCE, store.lead()).await.unwrap().unwrap();
+
+    etcd.administer("enable", json!({})).await;
+    for number in 0..6 {
+        leader.save(vec![host(number)]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    drop(leader);
+    assert_eq!(timeout(PATIENCE, store.lead()).await.unwrap().unwrap().1.hosts.len(), 6);
+
+    for (config, hint) in [
+        (etcd.config.clone(), "set `user` and `password_file`"),
+        (etcd.as_user("root", "wrong"), "invalid user ID or password"),
+        (etcd.as_user("nobody", "sesame"), "the prefix `decant/`"),
+        (etcd.as_user("twice", "one\ntwo"), "on one line"),
+    ] {
+        let complaint = complaint(&config).await;
+        assert!(complaint.contains(hint), "{complaint}");
+    }
 }

@@ -45,7 +45,7 @@ pub fn agent(path: &Path) -> Vec<Finding> {
     findings
 }
 
-pub fn controller(path: &Path) -> Vec<Finding> {
+pub async fn controller(path: &Path) -> Vec<Finding> {
     let config = match decant_fleet::controller::Config::load(path) {
         Ok(config) => config,
         Err(error) => return vec![failed(error).of("controller's file")],
@@ -55,6 +55,9 @@ pub fn controller(path: &Path) -> Vec<Finding> {
         certificate(config.identity(), config.certs.as_deref()).of("controller's certs"),
     ];
     findings.extend(config.patch_hook.first().map(|hook| program(hook).of("patch_hook")));
+    if let Some(etcd) = &config.etcd {
+        findings.push(etcd.check().await.map_or_else(failed, |()| ok("it answers")).of("etcd"));
+    }
     findings.push(service("decant-controller", config.listen));
     findings
 }

@@ -67,7 +67,7 @@ impl Args {
             findings.extend(machine::agent(&config));
         }
         if let Some(config) = self.controller_config.or(installed(CONTROLLER_CONFIG)) {
-            findings.extend(machine::controller(&config));
+            findings.extend(machine::controller(&config).await);
         }
         findings.extend(fleet::check_all(session).await);
         if findings.is_empty() {

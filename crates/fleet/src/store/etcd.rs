@@ -4,7 +4,7 @@
 //! lease's id and a count of the leader's writes, and each write swaps it for the next. So a
 //! deposed leader can write nothing, and a write that timed out cannot land after a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::gateway::{Condition, Gateway};
 use super::{Entry, Error, LEASE, Record};
 
-const LEADER: &str = "decant/leader";
+pub(super) const LEADER: &str = "decant/leader";
 const RECORDS: &str = "decant/records/";
 /// How often a follower checks for a leader, and a leader renews its lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -40,12 +40,15 @@ pub(super) struct Lease {
 impl Lease {
     /// Waits, for as long as it takes, until this controller leads.
     pub async fn win(gateway: &Arc<Gateway>) -> Self {
-        let mut failing = false;
+        // Each member may fail in its own way, and the cause may change.
+        let mut told = BTreeSet::new();
         loop {
             match Self::campaign(gateway).await {
                 Ok(Some(lease)) => return lease,
-                Ok(None) => failing = false,
-                Err(error) if !std::mem::replace(&mut failing, true) => tracing::warn!(%error),
+                Ok(None) => told.clear(),
+                Err(error) if told.len() < 16 && told.insert(error.to_string()) => {
+                    tracing::warn!(%error)
+                }
                 Err(_) => {}
             }
             sleep(HEARTBEAT_INTERVAL).await;

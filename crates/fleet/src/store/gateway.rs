@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use decant_http::innermost;
-use reqwest::{Certificate, ClientBuilder, Identity, Url, dns};
+use reqwest::header::{AUTHORIZATION, HeaderValue};
+use reqwest::{Certificate, ClientBuilder, Identity, StatusCode, Url, dns};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::login::{Login, wants_token};
 use super::{Entry, Error, Record};
 
 /// After this the next member is tried. Several tries must fit into one lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// etcd hashes a password slowly, on purpose.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+const AUTHENTICATE: &str = "auth/authenticate";
 /// The most entries in one answer. A big fleet's would not all come within [`REQUEST_TIMEOUT`].
 const PAGE: usize = 200;
 
@@ -27,6 +32,24 @@ pub struct EtcdConfig {
     pub endpoints: Vec<String>,
     /// For `https`: a directory with etcd's `ca.pem`, and a client's `cert.pem` and `key.pem`.
     pub certs: Option<PathBuf>,
+    /// If etcd has authentication on: a user who may read and write the keys under `decant/`.
+    pub user: Option<String>,
+    /// A file that holds that user's password.
+    pub password_file: Option<PathBuf>,
+}
+
+impl EtcdConfig {
+    /// Fails unless some member lets a controller read its keys.
+    pub async fn check(&self) -> Result<(), Error> {
+        let (gateway, mut causes) = (Gateway::new(self)?, Vec::new());
+        for _ in &self.endpoints {
+            match gateway.range(super::etcd::LEADER, None).await {
+                Err(Error::Etcd(cause)) => causes.push(cause),
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(Error::Etcd(causes.join("; ")))
+    }
 }
 
 #[derive(Debug)]
@@ -35,6 +58,9 @@ pub(super) struct Gateway {
     endpoints: Vec<Url>,
     /// The index of the member to call. It advances whenever a call fails.
     current: AtomicUsize,
+    login: Option<Login>,
+    /// Locked while a new one is fetched, so that calls which fail together fetch only one.
+    token: tokio::sync::Mutex<Option<HeaderValue>>,
 }
 
 /// reqwest's own resolver panics if it cannot start a thread.
@@ -73,6 +99,8 @@ impl Gateway {
             http: builder.build().map_err(failure)?,
             endpoints,
             current: AtomicUsize::new(0),
+            login: Login::of(config)?,
+            token: Default::default(),
         })
     }
 
@@ -138,19 +166,94 @@ impl Gateway {
 
     async fn call(&self, method: &str, request: Value) -> Result<Value, Error> {
         let index = self.current.load(Relaxed);
-        let mut url = self.endpoints[index % self.endpoints.len()].clone();
-        url.set_path(&format!("v3/{method}"));
-        let answer =
-            async { self.http.post(url).json(&request).send().await?.json::<Value>().await };
-        let cause = match answer.await {
-            Ok(answer) if answer["header"].is_object() || answer["result"].is_object() => {
-                return Ok(answer);
+        let member = &self.endpoints[index % self.endpoints.len()];
+        let answer = self.call_member(member, method, &request).await;
+        answer.map_err(|cause| {
+            let _ = self.current.compare_exchange(index, index + 1, Relaxed, Relaxed);
+            Error::Etcd(format!("{}: {cause}", member.origin().ascii_serialization()))
+        })
+    }
+
+    /// A token is fetched only when etcd asks for one, so its authentication can be turned on under
+    /// running controllers. A request that is refused for its token has had no effect.
+    async fn call_member(&self, member: &Url, method: &str, body: &Value) -> Result<Value, String> {
+        let used = self.token.lock().await.clone();
+        match self.post(member, method, body, used.clone()).await {
+            Err(refusal) if wants_token(&refusal) => {
+                let token = self.replace_token(member, used).await?;
+                self.post(member, method, body, token).await
             }
-            Ok(answer) => answer.to_string(),
-            Err(error) => format!("{error}: {}", innermost(&error)),
-        };
-        let _ = self.current.compare_exchange(index, index + 1, Relaxed, Relaxed);
-        Err(Error::Etcd(cause))
+            outcome => outcome,
+        }
+    }
+
+    async fn replace_token(
+        &self,
+        member: &Url,
+        refused: Option<HeaderValue>,
+    ) -> Result<Option<HeaderValue>, String> {
+        let advice = "it has authentication on; set `user` and `password_file` in [etcd]";
+        let login = self.login.as_ref().ok_or(advice)?;
+        let mut token = self.token.lock().await;
+        if *token == refused {
+            // If its authentication has been turned off, the next call must go without a token.
+            *token = None;
+            let request = login.request().map_err(|error| error.to_string())?;
+            let answer = self.post(member, AUTHENTICATE, &request, None).await?;
+            let fresh = answer["token"].as_str().and_then(|it| HeaderValue::try_from(it).ok());
+            token.insert(fresh.ok_or("it gave no token")?).set_sensitive(true);
+        }
+        Ok(token.clone())
+    }
+
+    async fn post(
+        &self,
+        member: &Url,
+        method: &str,
+        body: &Value,
+        token: Option<HeaderValue>,
+    ) -> Result<Value, String> {
+        let mut url = member.clone();
+        url.set_path(&format!("v3/{method}"));
+        let timeout = if method == AUTHENTICATE { LOGIN_TIMEOUT } else { REQUEST_TIMEOUT };
+        let headers = token.map(|token| (AUTHORIZATION, token)).into_iter().collect();
+        let request = self.http.post(url).headers(headers).timeout(timeout).json(body);
+        let unanswered = |error: reqwest::Error| innermost(&error).to_string();
+        let response = request.send().await.map_err(unanswered)?;
+        let (status, bytes) = (response.status(), response.bytes().await.map_err(unanswered)?);
+        match serde_json::from_slice::<Value>(&bytes) {
+            Ok(answer) if answer["header"].is_object() || answer["result"].is_object() => {
+                Ok(answer)
+            }
+            Ok(answer) => Err(explain_refusal(&answer)),
+            Err(_) => Err(explain_text(status, &String::from_utf8_lossy(&bytes))),
+        }
+    }
+}
+
+fn explain_refusal(answer: &Value) -> String {
+    // A call that streams, as a lease's renewal does, nests its error.
+    match answer["message"].as_str().or(answer["error"]["message"].as_str()) {
+        Some(message) if message.ends_with("permission denied") => {
+            format!("{message}; give `user` a role that may read and write the prefix `decant/`")
+        }
+        Some(message) => message.into(),
+        None => answer.to_string(),
+    }
+}
+
+/// For an answer that did not come from the gateway.
+fn explain_text(status: StatusCode, text: &str) -> String {
+    if status == StatusCode::NOT_FOUND {
+        "its JSON gateway is off, or it is not etcd; set `enable-grpc-gateway: true` in etcd's \
+         configuration file, which etcd 3.4 does not do by default"
+            .into()
+    } else if text.contains("CommonName") {
+        "with authentication on, its gateway takes no client certificate that has a common name; \
+         issue one without"
+            .into()
+    } else {
+        format!("{status}: {}", String::from_iter(text.trim().chars().take(200)))
     }
 }
 

@@ -7,6 +7,7 @@ mod embedded;
 mod etcd;
 mod gateway;
 mod lineage;
+mod login;
 
 use std::collections::BTreeMap;
 use std::path::Path;
