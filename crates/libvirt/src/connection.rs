@@ -6,6 +6,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -16,6 +17,7 @@ use crate::xdr::{Decoder, Encoder};
 use crate::{Domain, Error, Lifecycle, Uuid};
 
 const OPEN: Procedure = Procedure::remote(1);
+const CLOSE: Procedure = Procedure::remote(2);
 const AUTH_LIST: Procedure = Procedure::remote(66);
 const AUTH_POLKIT: Procedure = Procedure::remote(70);
 const LIFECYCLE_EVENT: Procedure = Procedure::remote(318);
@@ -26,6 +28,9 @@ pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 /// Shorter, so that a frozen virtlockd holds nothing up for long.
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a connection that is dropped waits to be let go.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// An open connection to `qemu:///system`.
 ///
 /// libvirt ties a migration to the connection that began it. When that closes, a source's job ends,
@@ -34,6 +39,8 @@ const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Connection {
     socket: UnixStream,
     serial: u32,
+    /// The socket's descriptor has been lent out, so another holder may keep the connection open.
+    is_shared: AtomicBool,
     /// An event came while a reply was awaited.
     has_event: bool,
     followed: Option<Uuid>,
@@ -42,7 +49,17 @@ pub struct Connection {
 
 impl AsFd for Connection {
     fn as_fd(&self) -> BorrowedFd<'_> {
+        self.is_shared.store(true, Relaxed);
         self.socket.as_fd()
+    }
+}
+
+/// libvirtd logs an error for each client that hangs up without saying so.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if !*self.is_shared.get_mut() && self.set_timeout(Some(CLOSE_TIMEOUT)).is_ok() {
+            _ = self.call(CLOSE, Encoder::default());
+        }
     }
 }
 
@@ -74,8 +91,14 @@ impl Connection {
     fn open_uri(socket: &Path, uri: &str, timeout: Duration) -> Result<Self, Error> {
         let socket = UnixStream::connect(socket)
             .map_err(|error| Error::Unreachable(socket.into(), error))?;
-        let mut this =
-            Self { socket, serial: 0, has_event: false, followed: None, history: Vec::new() };
+        let mut this = Self {
+            socket,
+            serial: 0,
+            is_shared: false.into(),
+            has_event: false,
+            followed: None,
+            history: Vec::new(),
+        };
         this.set_timeout(Some(timeout))?;
         let methods = this.call(AUTH_LIST, Encoder::default())?;
         if Decoder::new(&methods).array(Decoder::u32)?.contains(&POLKIT) {
@@ -130,7 +153,7 @@ impl Connection {
     }
 
     pub(crate) fn descriptor(&self) -> Result<OwnedFd, Error> {
-        self.socket.try_clone().map(Into::into).map_err(|error| self.close(error))
+        self.as_fd().try_clone_to_owned().map_err(|error| self.close(error))
     }
 
     pub(crate) fn call_with(
@@ -199,4 +222,34 @@ fn refusal(body: &[u8]) -> Result<Error, Error> {
     let (code, _module, has_message) = (error.i32()?, error.i32()?, error.u32()? != 0);
     let message = if has_message { error.bytes()? } else { b"an unknown error" };
     Ok(Error::Refused { code, message: String::from_utf8_lossy(message).into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+
+    use super::*;
+
+    /// The calls that a libvirtd gets from a connection that is opened, used by `act` and dropped.
+    fn calls(act: impl FnOnce(&Connection)) -> Vec<Procedure> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("sock");
+        let listener = UnixListener::bind(&path).unwrap();
+        let libvirtd = std::thread::spawn(move || {
+            let (client, mut calls) = (listener.accept().unwrap().0, Vec::new());
+            while let Ok(call) = Message::read(&client) {
+                calls.push(call.procedure);
+                _ = Message { kind: Message::REPLY, body: vec![0; 4], ..call }.write(&client);
+            }
+            calls
+        });
+        act(&Connection::open(&path).unwrap());
+        libvirtd.join().unwrap()
+    }
+
+    #[test]
+    fn a_connection_says_that_it_closes_unless_another_holder_may_keep_it_open() {
+        assert_eq!(calls(|_| ()), [AUTH_LIST, OPEN, CLOSE]);
+        assert_eq!(calls(|it| drop(it.descriptor())), [AUTH_LIST, OPEN]);
+    }
 }
