@@ -111,8 +111,10 @@ impl Vmms {
 impl Config {
     /// Reads a TOML file.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| format!("{error}; give `--config` a file that this user may read"));
+        let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {
+            std::io::ErrorKind::InvalidData => "it is not UTF-8; save it in that encoding".into(),
+            _ => format!("{error}; give `--config` a file that this user may read"),
+        });
         text.and_then(|text| Self::parse(&text))
             .map(|config| Self { term_file: path.with_extension("term"), ..config })
             .map_err(|cause| Error::Config { path: path.into(), cause })
@@ -151,7 +153,14 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self, String> {
-        let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let explain = |error: toml::de::Error| match table_without_kind(text) {
+            Some(name) => format!(
+                "[vmm.{name}] has no `kind`; for libvirt's domains the table is [vmm.{LIBVIRT}], and \
+                 any other needs `kind = \"qemu\"` or `kind = \"process\"`"
+            ),
+            None => error.to_string(),
+        };
+        let mut config: Self = toml::from_str(text).map_err(explain)?;
         if config.certs.is_some() == config.plaintext {
             return Err("give exactly one of `certs = \"DIR\"` and `plaintext = true`".into());
         }
@@ -173,6 +182,14 @@ impl Config {
         }
         Ok(config)
     }
+}
+
+/// Any name but `libvirt` makes a launcher's table, so a slip in that one looks like a missing key.
+fn table_without_kind(text: &str) -> Option<String> {
+    let file: toml::Table = toml::from_str(text).ok()?;
+    let lacks_kind = |it: &toml::Value| it.as_table().is_some_and(|it| !it.contains_key("kind"));
+    let mut tables = file.get("vmm")?.as_table()?.iter();
+    tables.find(|(name, it)| *name != LIBVIRT && lacks_kind(it)).map(|(name, _)| name.clone())
 }
 
 #[cfg(test)]
@@ -201,9 +218,19 @@ mod tests {
     }
 
     #[test]
+    fn a_file_in_utf_16_is_said_not_to_be_utf_8() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "\u{feff}name = 'a'".encode_utf16().flat_map(u16::to_le_bytes);
+        std::fs::write(&file, Vec::from_iter(text)).unwrap();
+        let error = Config::load(file.path()).unwrap_err().to_string();
+        assert!(error.ends_with("it is not UTF-8; save it in that encoding"), "{error}");
+    }
+
+    #[test]
     fn mistakes_are_named() {
         for (mistake, hint) in [
             ("", "exactly one"),
+            ("plaintext = true\n[vmm.libvrit]\ninject = true", "the table is [vmm.libvirt]"),
             ("plaintext = true\ncerts = '/c'", "exactly one"),
             ("plaintext = true\nbandwidth = '10GB'", "`10gbit`"),
             ("plaintext = true\ncapacity = 1", "unknown field `capacity`"),
