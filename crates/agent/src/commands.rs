@@ -54,6 +54,8 @@ pub struct Agent {
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
     scanned_us: Mutex<Option<u64>>,
+    /// See [`Report::cloud`].
+    cloud: Mutex<Option<String>>,
     /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
@@ -78,6 +80,7 @@ impl Agent {
         let (engine, engines) = (host.engine.clone(), Mutex::default());
         config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt, None));
         domains::unlock_definitions(&config, &host.inventory);
+        let cloud = config.vmm.libvirt.as_ref().and_then(|it| crate::cloud::of_host(it, &[]));
         let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {
@@ -98,6 +101,7 @@ impl Agent {
             leftovers: Default::default(),
             engines,
             scanned_us: Default::default(),
+            cloud: cloud.into(),
             is_primed: false.into(),
             vm_locks,
             memory_stats,
@@ -187,7 +191,7 @@ impl Agent {
             engine_refusals,
             refuses_starts,
             is_shutdown_scheduled: crate::shutdown::is_scheduled(),
-            cloud: None,
+            cloud: self.cloud.lock().clone(),
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -59,7 +59,7 @@ impl Baseline {
 }
 
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
-    let Found { name, memory_mib, settings, activity } = found;
+    let Found { name, memory_mib, settings, activity, .. } = found;
     let spec = settings.clone().into_spec(name, *memory_mib);
     let state = match activity {
         Activity::Starting => CopyState::Booting,

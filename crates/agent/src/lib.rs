@@ -6,6 +6,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod cloud;
 mod commands;
 mod config;
 mod discovery;

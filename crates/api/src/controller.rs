@@ -29,6 +29,9 @@ pub struct Host {
     pub unreachable_reason: Option<String>,
     /// Whether the host is closed to further VMs.
     pub cordoned: bool,
+    /// How it is known that a cloud places VMs on the host. The controller then puts none there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cloud: Option<String>,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// A higher capacity that the host reports. It counts once the host is added again.

@@ -49,6 +49,8 @@ pub struct Found {
     pub settings: DomainSettings,
     /// What the domain is doing.
     pub activity: Activity,
+    /// The cloud that runs the domain.
+    pub cloud: Option<&'static str>,
 }
 
 /// What a domain is doing.
@@ -72,6 +74,8 @@ pub struct Survey {
     /// Whether libvirt would migrate each domain that is left to it.
     answers: BTreeMap<Uuid, Answer>,
     recorder: Recorder,
+    /// See [`Self::for_callers`].
+    is_for_callers: bool,
     /// When a guest may last have been resumed, until a scan has begun [`RESUME_TIME`] after that.
     last_event: Option<Instant>,
 }
@@ -104,8 +108,16 @@ impl Survey {
             verdicts: BTreeMap::new(),
             answers: BTreeMap::new(),
             recorder: Recorder::default(),
+            is_for_callers: false,
             last_event: Some(Instant::now()),
         })
+    }
+
+    /// A survey of how each domain would move if a caller of the proxy asked for that.
+    pub fn for_callers(libvirt: &Libvirt) -> Result<Self, Error> {
+        let mut survey = Self::open(&Libvirt { proxy_socket: None, ..libvirt.clone() })?;
+        survey.is_for_callers = true;
+        Ok(survey)
     }
 
     /// Why the engine can bring no domain here, if libvirt would confine each.
@@ -195,7 +207,7 @@ impl Survey {
                 let why = Some(format!("{BUSY}; {error}").chars().take(MAX_REASON_CHARS).collect());
                 let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
                 let memory_mib = self.connection.memory_mib(domain)?;
-                return Ok(Some(Found { name, memory_mib, settings, activity }));
+                return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
             }
             xml => xml?,
         };
@@ -215,10 +227,10 @@ impl Survey {
                 let why = Some(format!("{why}; mend that, or move it with `virsh migrate`"));
                 let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
                 let memory_mib = self.connection.memory_mib(domain)?;
-                return Ok(Some(Found { name, memory_mib, settings, activity }));
+                return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
             }
         };
-        let (engine, why) = match cloud {
+        let (engine, why) = match cloud.filter(|_| !self.is_for_callers) {
             Some(cloud) => (
                 None,
                 Some(format!("{cloud} runs it and would lose track of it; have {cloud} move it")),
@@ -228,7 +240,7 @@ impl Survey {
         };
         let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
-        Ok(Some(Found { name, memory_mib, settings, activity }))
+        Ok(Some(Found { name, memory_mib, settings, activity, cloud }))
     }
 
     /// Also says why, unless it is decant's.

@@ -8,6 +8,7 @@
 
 mod calls;
 mod checkpoint;
+mod cloud;
 mod connection;
 mod cookie;
 pub mod disks;

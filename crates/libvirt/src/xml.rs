@@ -9,14 +9,6 @@ use crate::{Domain, Error};
 
 pub(crate) const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 
-/// What is in the namespace of each cloud's `<metadata>`, and the cloud's name.
-const CLOUDS: [(&str, &str); 4] = [
-    ("openstack.org", "OpenStack"),
-    ("ovirt.org", "oVirt"),
-    ("kubevirt.io", "KubeVirt"),
-    ("opennebula.org", "OpenNebula"),
-];
-
 /// A domain with 255 disks has about 5,000.
 const MAX_NODES: u32 = 100_000;
 
@@ -76,14 +68,6 @@ impl<'a> DomainXml<'a> {
     pub fn reads_disks_by_threads(&self) -> bool {
         self.all("devices/disk/driver")
             .all(|it| it.attribute("io").is_none_or(|io| io == "threads"))
-    }
-
-    /// The cloud that keeps its own record of where the domain is, if one has left its mark.
-    pub fn cloud(&self) -> Option<&'static str> {
-        let marks = self.all("metadata").flat_map(|metadata| metadata.children());
-        marks
-            .filter_map(|mark| mark.tag_name().namespace())
-            .find_map(|namespace| Some(CLOUDS.iter().find(|(site, _)| namespace.contains(site))?.1))
     }
 
     /// Whether its `<metadata>` has the operator's word that QEMU's own stream is to carry it.

@@ -38,18 +38,6 @@ fn facts_are_read() {
 }
 
 #[test]
-fn a_clouds_mark_is_told_from_other_metadata() {
-    for (namespace, cloud) in [
-        ("http://openstack.org/xmlns/libvirt/nova/1.1", Some("OpenStack")),
-        ("http://libosinfo.org/xmlns/libvirt/domain/1.0", None),
-    ] {
-        let xml =
-            edited("<vcpu ", &format!("<metadata><x:y xmlns:x='{namespace}'/></metadata><vcpu "));
-        assert_eq!(DomainXml::parse(&xml).unwrap().cloud(), cloud);
-    }
-}
-
-#[test]
 fn only_decants_own_mark_pins_a_domain_to_libvirts_migration() {
     for (namespace, word, is_pinned) in [
         ("urn:decant:engine", "libvirt", true),

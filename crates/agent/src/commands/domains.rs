@@ -81,6 +81,7 @@ impl Agent {
         survey.clear_up(|name| baseline.is_moving(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
+        *self.cloud.lock() = crate::cloud::of_host(libvirt, &found);
         if is_new {
             self.prime(libvirt);
         }

@@ -129,7 +129,7 @@ async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
         format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
     });
     match plan.blockers[..] {
-        [] => Ok(()),
+        [] => show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
         _ => Err(Error::Blocked(format!("a drain of host {name} would be blocked"))),
     }
 }
@@ -212,7 +212,9 @@ fn list(hosts: &[Host]) -> String {
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
             host.version.clone().unwrap_or("-".into()),
-            host.unreachable_reason.clone().or(show::unbelieved_room(host)).unwrap_or_default(),
+            (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
+                .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
+                .unwrap_or_default(),
         ]
     };
     let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "VERSION", "NOTE"];

@@ -112,7 +112,7 @@ impl Start {
             let plan = controller.dry_run(&request).await?;
             output.result(&plan, |it| forecast(it, &request));
             return match plan.blocked.len() {
-                0 => Ok(()),
+                0 => crate::show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
                 count => Err(Error::Blocked(format!("{count} of the hosts would not be patched"))),
             };
         }

@@ -190,6 +190,7 @@ impl Command {
                 let request = MigrateVm { destination: to, parameters: None };
                 let plan = controller.plan_move(&name, &request).await?;
                 output.result(&plan, |plan| planned(std::slice::from_ref(plan)));
+                crate::show::check_undoubted([&plan.doubt].into_iter())?;
             }
             Self::Migrate { name, to, parameters, wait, .. } => {
                 let is_meant = |vm: &Vm| {

@@ -85,20 +85,26 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
     findings
 }
 
-/// The moves that a dry run of each host's drain finds refused, as for a missing mount.
+/// What a dry run of each host's drain finds blocked, or refused as for a missing mount.
 async fn drains(controller: &ControllerClient, all: &[Host]) -> Vec<Finding> {
+    // While a host is out, or there is only one, a lack of room says nothing of the night.
+    let is_whole = all.len() > 1 && all.iter().all(|host| host.reachable && !host.cordoned);
+    let blocked = if is_whole { failed } else { warning };
     let check = async |host: &Host| {
         let outcomes = match controller.drain_plan(&host.name).await {
             Ok(plan) => {
                 let doubts = show::doubts(plan.moves.iter().map(|it| (&*it.vm, &it.doubt)));
                 let lines = doubts + &show::refusals(&plan.refusals);
-                lines.lines().skip(1).map(warning).collect()
+                let blockers = show::blockers(&plan.blockers, "\n");
+                let blockers = blockers.lines().map(|it| blocked(it.to_owned()));
+                blockers.chain(lines.lines().skip(1).map(warning)).collect()
             }
             Err(error) => vec![warning(format!("its dry run failed: {error}"))],
         };
         Vec::from_iter(outcomes.into_iter().map(|it| it.of(format!("drain of {}", host.name))))
     };
-    let occupied = all.iter().filter(|host| host.reachable && host.vms > 0);
+    // A cloud empties its own hosts.
+    let occupied = all.iter().filter(|host| host.reachable && host.vms > 0 && host.cloud.is_none());
     stream::iter(occupied).map(check).buffered(DRAINS_AT_ONCE).concat().await
 }
 
@@ -129,7 +135,6 @@ async fn revocations(
         match answer {
             Ok(list) if signed_number(&list) == Some(newest) => {}
             Err(decant_http::Error::Unanswered { .. }) => silent.push(name),
-            // A daemon of the first release refuses the question.
             Ok(_) | Err(decant_http::Error::Refused(_)) => behind.push(name),
         }
     }

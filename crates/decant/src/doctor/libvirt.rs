@@ -13,10 +13,13 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
     findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
-    match Survey::open(libvirt).and_then(|mut survey| survey.scan(|_| false)) {
+    let is_proxied = libvirt.proxy_socket.is_some();
+    let survey = if is_proxied { Survey::for_callers(libvirt) } else { Survey::open(libvirt) };
+    match survey.and_then(|mut survey| survey.scan(|_| false)) {
         Ok(found) => {
             findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
-            findings.extend(found.iter().map(|it| domain(it).of(format!("domain {}", it.name))));
+            let check = |it: &Found| domain(it, is_proxied).of(format!("domain {}", it.name));
+            findings.extend(found.iter().map(check));
         }
         Err(error) => {
             findings.push(failed(format!("{error}; start it, or set `socket`")).of("libvirtd"))
@@ -36,7 +39,7 @@ fn engine(libvirt: &Libvirt) -> Outcome {
     }
 }
 
-/// The package leaves the proxy running, and one of an earlier release has no move by libvirt checked.
+/// The package leaves the proxy running, so after an upgrade it lacks the latest checks.
 fn proxy(socket: &Path) -> Outcome {
     let is_current = decant_proxy::program_behind(socket)
         .and_then(|program| Ok(fs::read(program)? == fs::read("/proc/self/exe")?));
@@ -65,7 +68,7 @@ fn links(directory: &Path) -> Option<Outcome> {
     })
 }
 
-fn domain(Found { settings, activity, .. }: &Found) -> Outcome {
+fn domain(Found { settings, activity, .. }: &Found, is_proxied: bool) -> Outcome {
     let why = settings.why.as_deref();
     match (activity, settings.engine) {
         (Activity::Stopped(reason), _) => {
@@ -74,6 +77,10 @@ fn domain(Found { settings, activity, .. }: &Found) -> Outcome {
         (Activity::Starting | Activity::Incoming, _) => ok("it has not started yet"),
         (_, Some(MigrationEngine::Decant)) => ok("it would be moved by decant"),
         (_, Some(engine)) => warning(format!("it would be moved by {}", show::engine(engine, why))),
+        (_, None) if is_proxied => warning(format!(
+            "the proxy would leave its move to libvirt, or refuse it: {}",
+            why.unwrap_or_default()
+        )),
         (_, None) => failed(format!("it would block a drain: {}", why.unwrap_or_default())),
     }
 }

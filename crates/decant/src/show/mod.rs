@@ -13,7 +13,7 @@ use decant_api::controller::{Blocker, Host, ProposedMove, Refusal};
 pub use decant_api::word;
 use serde::Serialize;
 
-use crate::units;
+use crate::{Error, units};
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -89,6 +89,14 @@ pub fn doubts<'a>(moves: impl Iterator<Item = (&'a str, &'a Option<String>)>) ->
         format!("\nIt is not known whether {vms} would be let move: {doubt}")
     };
     by_doubt.into_iter().map(line).collect()
+}
+
+/// Fails a dry run that could not ask the hosts of every move.
+pub fn check_undoubted<'a>(doubts: impl Iterator<Item = &'a Option<String>>) -> Result<(), Error> {
+    match doubts.flatten().count() {
+        0 => Ok(()),
+        count => Err(Error::Unreachable(format!("{count} of the moves could not be checked"))),
+    }
 }
 
 pub fn refusal(Refusal { vm, destination, reason, is_of_engine }: &Refusal) -> String {

@@ -168,6 +168,7 @@ impl Fleet {
                 .map(|report| report.version.clone().unwrap_or_else(|| "0.1.0".into())),
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
+            cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),
             capacity_mib: host.capacity_mib(),
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),

@@ -1,5 +1,6 @@
 //! The whole system, in the lab. These tests need root, and `decant` built beside `decant-lab`.
 
+mod answers;
 mod chaos;
 mod checker;
 mod cli;
