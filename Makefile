@@ -66,7 +66,7 @@ check:
 	cargo test --workspace --locked --quiet --lib --bins \
 		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
 
-BESIDE := --beside '$(MAKE) -k lint doc-tests test-package' --beside '$(MAKE) -k lint-scripts deny'
+BESIDE := $(foreach check,lint lint-scripts deny doc-tests test-package,--beside '$(MAKE) $(check)')
 
 # Everything. For chosen tests, see scripts/test. To leave part of the machine free: make test CORES=8
 test: rust installed-packages
