@@ -1,5 +1,6 @@
 //! How a destination proves, before anything is started there, that it has the source's disks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,10 @@ pub enum Expected {
         id: String,
         /// Its size.
         bytes: u64,
+        /// For each name in `id` that other devices can have too: the iSCSI targets and portals that
+        /// serve it. Both hosts must have one of them.
+        #[serde(default)]
+        servers: BTreeMap<String, BTreeSet<String>>,
     },
     /// The host's own copy of a file that the VM only reads, with the same contents.
     Identical {

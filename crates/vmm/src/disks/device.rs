@@ -3,8 +3,13 @@
 //! Its path, its number and its locks are each host's own, and no marker fits on it. The names of
 //! logical volumes and partitions will not do alone, since hosts that were installed from one image
 //! have the same. So the name goes down to the hardware.
+//!
+//! Software makes up some of those names. Every `tgt` server gives its first LUN the same one, and every
+//! QEMU its first disk. So a name from iSCSI counts only with its target and portal, and one that no
+//! registered vendor has made unique does not count at all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::path::Path;
 use std::{fs, io};
 
@@ -16,26 +21,35 @@ const NAMES: [&[&str]; 4] = [
     &["device/cluster_fsid", "device/pool_id", "device/image_id", "device/snap_id"],
 ];
 
-/// The name of the device with that number.
-pub fn id(rdev: u64) -> io::Result<String> {
+/// For each name that does not tell a device from all others: the iSCSI targets and portals that serve it.
+pub type Servers = BTreeMap<String, BTreeSet<String>>;
+
+/// The name of the device with that number, and who serves the doubtful names in it.
+pub fn id(rdev: u64) -> io::Result<(String, Servers)> {
     let (major, minor) = (rustix::fs::major(rdev), rustix::fs::minor(rdev));
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    Ok(id_in(Path::new(&format!("/sys/dev/block/{major}:{minor}")), boot.trim()))
+    let (device, mut servers) = (format!("/sys/dev/block/{major}:{minor}"), Servers::new());
+    Ok((id_in(device.as_ref(), boot.trim(), &mut servers), servers))
+}
+
+/// A name that two hosts both have, and that may stand for another device on each.
+pub fn doubtful_name<'a>(ours: &'a Servers, theirs: &'a Servers) -> Option<&'a str> {
+    let has_common_server = |name: &String| {
+        ours.get(name).zip(theirs.get(name)).is_some_and(|(one, other)| !one.is_disjoint(other))
+    };
+    ours.keys().chain(theirs.keys()).find(|it| !has_common_server(it)).map(String::as_str)
 }
 
 /// `device` is its directory in sysfs.
-fn id_in(device: &Path, boot: &str) -> String {
-    let read = |name: &str| {
-        let text = fs::read_to_string(device.join(name)).ok()?;
-        Some(text.trim().to_owned()).filter(|it| !it.is_empty())
-    };
+fn id_in(device: &Path, boot: &str, servers: &mut Servers) -> String {
+    let read = |name: &str| read(&device.join(name));
     if let Some(start) = read("start") {
-        return format!("{start} of {}", id_in(&device.join(".."), boot));
+        return format!("{start} of {}", id_in(&device.join(".."), boot, servers));
     }
     if let Some(name) = read("dm/uuid").or_else(|| read("md/uuid")) {
         let below = fs::read_dir(device.join("slaves")).into_iter().flatten().flatten();
         // A set, since hosts have different numbers of paths to one LUN.
-        let below = BTreeSet::from_iter(below.map(|it| id_in(&it.path(), boot)));
+        let below = BTreeSet::from_iter(below.map(|it| id_in(&it.path(), boot, servers)));
         if !below.is_empty() {
             return format!("{name} on ({})", Vec::from_iter(below).join(", "));
         }
@@ -43,14 +57,41 @@ fn id_in(device: &Path, boot: &str) -> String {
     if let Some((file, offset)) = read("loop/backing_file").zip(read("loop/offset")) {
         return format!("{file} from {offset} of kernel {boot}");
     }
-    let name = NAMES.iter().find_map(|files| files.iter().map(|it| read(it)).collect());
-    name.map_or_else(
-        || {
-            let number = read("dev").unwrap_or_else(|| device.display().to_string());
-            format!("{number} of kernel {boot}")
-        },
-        |parts: Vec<_>| parts.join("/"),
-    )
+    let parts = NAMES.iter().find_map(|files| files.iter().map(|it| read(it)).collect());
+    let Some(name) = parts.map(|parts: Vec<_>| parts.join("/")) else {
+        let number = read("dev").unwrap_or_else(|| device.display().to_string());
+        return format!("{number} of kernel {boot}");
+    };
+    let portals = iscsi_portals(device, boot);
+    if portals.is_some() || name.starts_with("t10.") {
+        servers.entry(name.clone()).or_default().extend(portals.into_iter().flatten());
+    }
+    name
+}
+
+/// The target and portals of a SCSI disk's session, if it has one.
+///
+/// The disk is `sessionN/targetH:B:T/H:B:T:L`, and the session has `iscsi_session/sessionN` and
+/// `connectionN:0/iscsi_connection/connectionN:0`.
+fn iscsi_portals(device: &Path, boot: &str) -> Option<Vec<String>> {
+    let session = device.join("device").canonicalize().ok()?.parent()?.parent()?.to_owned();
+    let class = session.join("iscsi_session").join(session.file_name()?);
+    let target = class.exists().then(|| read(&class.join("targetname")))?;
+    let portal = |entry: fs::DirEntry| {
+        let connection = entry.path().join("iscsi_connection").join(entry.file_name());
+        let [address, port] =
+            ["persistent_address", "persistent_port"].map(|it| read(&connection.join(it)));
+        let (target, address, port) = (target.as_ref()?, address?, port?);
+        Some(match address.parse::<IpAddr>().is_ok_and(|it| it.is_loopback()) {
+            true => format!("{target} at port {port} of kernel {boot}"),
+            false => format!("{target} at {address}:{port}"),
+        })
+    };
+    Some(fs::read_dir(&session).into_iter().flatten().flatten().filter_map(portal).collect())
+}
+
+fn read(file: &Path) -> Option<String> {
+    Some(fs::read_to_string(file).ok()?.trim().to_owned()).filter(|it| !it.is_empty())
 }
 
 #[cfg(test)]
@@ -65,7 +106,50 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, format!("{text}\n")).unwrap();
         }
-        id_in(device.path(), boot)
+        id_in(device.path(), boot, &mut Servers::new())
+    }
+
+    /// The servers of a multipath device over one LUN, with a session to each of these portals.
+    fn servers_of(boot: &str, wwid: &str, portals: &[Option<&str>]) -> Servers {
+        let home = tempfile::tempdir().unwrap();
+        let write = |path: String, text: &str| {
+            let path = home.path().join(path);
+            fs::create_dir_all(path.parent().unwrap())
+                .and_then(|()| fs::write(path, text))
+                .unwrap();
+        };
+        write("map/dm/uuid".into(), "mpath-36");
+        for (n, portal) in portals.iter().enumerate() {
+            let (session, disk) = (format!("session{n}"), format!("session{n}/target{n}:0:0/lun"));
+            write(format!("{disk}/wwid"), wwid);
+            write(format!("map/slaves/sd{n}/dev"), "8:0");
+            let link = home.path().join(format!("map/slaves/sd{n}/device"));
+            std::os::unix::fs::symlink(home.path().join(disk), link).unwrap();
+            let Some(address) = portal else { continue };
+            write(format!("{session}/iscsi_session/{session}/targetname"), "iqn.2000-01.example:a");
+            let connection = format!("{session}/connection{n}:0/iscsi_connection/connection{n}:0");
+            write(format!("{connection}/persistent_address"), address);
+            write(format!("{connection}/persistent_port"), "3260");
+        }
+        let mut servers = Servers::new();
+        id_in(&home.path().join("map"), boot, &mut servers);
+        servers
+    }
+
+    #[test]
+    fn a_name_from_iscsi_counts_only_with_a_common_portal() {
+        let is_proven = |wwid, ours: &[_], theirs: &[_]| {
+            doubtful_name(&servers_of("a", wwid, ours), &servers_of("b", wwid, theirs)).is_none()
+        };
+        let [one, two, own] = ["10.0.0.1", "10.0.0.2", "127.0.0.1"].map(Some);
+        let (tgt, qemu) = ("naa.60000000000000000e00000000010001", "t10.ATA QEMU HARDDISK QM00001");
+        assert!(
+            is_proven(tgt, &[one, two], &[two]) && is_proven("t10.IET 00010001", &[one], &[one])
+        );
+        assert!(!is_proven(tgt, &[one], &[two]), "two servers give their disks one name");
+        assert!(!is_proven(tgt, &[own], &[own]), "each host serves its own");
+        assert!(!is_proven(tgt, &[one], &[None]) && !is_proven(tgt, &[None], &[one]));
+        assert!(is_proven("naa.600a0980", &[None], &[None]) && !is_proven(qemu, &[None], &[None]));
     }
 
     #[test]

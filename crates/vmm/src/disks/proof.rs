@@ -76,7 +76,8 @@ impl Marks {
         if stat.is_device() {
             let bytes = storage.size(storage.open(file, OFlags::RDONLY)?)?;
             check_open(&real, &stat)?;
-            return Ok(Expected::Device { id: device::id(stat.rdev)?, bytes });
+            let (id, servers) = device::id(stat.rdev)?;
+            return Ok(Expected::Device { id, bytes, servers });
         }
         let marker = self.put_marker(file, &real, &stat);
         // Only now: making the marker has made an NFS client check the names that it has cached.
@@ -262,8 +263,10 @@ fn compare(
 ) -> io::Result<Option<String>> {
     let (mut file, mut stat) = *image;
     let is_proven = match expected {
-        Expected::Device { id, bytes } if stat.is_device() => {
-            let (own_id, size) = (device::id(stat.rdev)?, storage.open(file, OFlags::RDONLY)?);
+        Expected::Device { id, bytes, servers } if stat.is_device() => {
+            let ((own_id, own_servers), size) =
+                (device::id(stat.rdev)?, storage.open(file, OFlags::RDONLY)?);
+            let doubtful = device::doubtful_name(&own_servers, servers).filter(|_| !is_vouched);
             let difference = match storage.size(size)? {
                 _ if own_id != *id => format!(
                     "is the device `{own_id}` here, and `{id}` on the source; \
@@ -272,7 +275,14 @@ fn compare(
                 own if own != *bytes => {
                     format!("has {own} bytes here, and {bytes} on the source; rescan it on both")
                 }
-                _ => return Ok(None),
+                _ => match doubtful {
+                    Some(name) => format!(
+                        "is named `{name}` on both hosts, but other disks can have that name too, and \
+                         no iSCSI target and portal is known to serve both; log in to the same \
+                         portal, or if it is one disk, list it in this host's `vouched_directories`"
+                    ),
+                    None => return Ok(None),
+                },
             };
             return Ok(Some(difference));
         }
@@ -444,7 +454,7 @@ pub fn find_image(storage: &Storage, path: &Path) -> io::Result<(Handle, Stat)> 
 /// Tells a file or device of this host from any other that has had its path.
 pub fn place_id(image: &Stat) -> io::Result<String> {
     match image.is_device() {
-        true => device::id(image.rdev),
+        true => Ok(device::id(image.rdev)?.0),
         false => Ok(format!("{} {}", image.inode, image.born)),
     }
 }
