@@ -1,6 +1,6 @@
 #!/bin/bash
 # usage: l6-mount-changes.sh [unheld].  Plays the controller. Once b has proven the shared disk, a copy is mounted at its path. b must not take the VM.
-# unheld: the proof names no file, so b holds none, as once it has given up waiting for the controller.
+# unheld: b holds no proof, as once it has given up waiting for the controller.
 . "$(dirname "$0")/lib.sh"
 start_fleet; boot web a
 cp "$W/vms/web" "$W/copy"
@@ -14,8 +14,11 @@ vm=$(decant vm list --json | python3 -c 'import json, sys; print(json.dumps(json
 attempt=$(printf '{"id":"1","ticket":"%032d","vm":%s,"epoch":%s,"source":"a","destination":"b","parameters":{}}' 1 "$vm" $(($(date +%s%3N) + 1000)))
 images=$(api a POST /v2/disks "$attempt") || setup_failed "no marks: $images"
 reason='has changed since it was proven'
-[ "$1" != unheld ] || images=[] reason='may not be the file that the VM has open'
-api b POST /v2/incoming-disks "{\"attempt\":$attempt,\"images\":$images}" || setup_failed "no proof"
+if [ "$1" = unheld ]; then
+    reason='nothing has proven'
+else
+    api b POST /v2/incoming-disks "{\"attempt\":$attempt,\"images\":$images}" || setup_failed "no proof"
+fi
 mount --bind "$W/copy" "$W/vms/web" || setup_failed "no mount"
 ! api b POST /v2/incoming "$attempt" >"$W/out" || bug "b awaits the guest with another file for its disk"
 grep "$reason" "$W/out" || setup_failed "it was refused for another reason: $(cat "$W/out")"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A domain leaves its local disk behind, and someone puts other data into that file. The domain must not come back over it.
+# A domain leaves its local disk behind, and someone gives that file its name back and puts other data into it. The domain must not come back over it.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 file=/var/lib/libvirt/images/web.qcow2
@@ -7,9 +7,8 @@ HOST=b disk $file >/dev/null
 boot a web "$(disk $file)"
 fleet a b; await 60 listed web || fail "web is not listed"
 decant vm migrate web --to b && await 60 listed web || fail "the first move"
-# An earlier release keeps no claims.
-claims=$W/a/var/lib/libvirt/decant/claims.json
-[ ! -e "$claims" ] || await 60 grep -q '"sealed": [0-9]' "$claims" || bug "the file is never sealed"
+await 60 compgen -G "$W/a$file.decant-old-*" || bug "the file is never set aside"
+mv "$W/a$file".decant-old-* "$W/a$file"
 on a qemu-io -c 'write -P 0xab 0 1M' $file >/dev/null || fail qemu-io
 migrate web a
 ! runs a web || bug "the other data was overwritten"

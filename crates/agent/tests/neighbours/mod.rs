@@ -80,7 +80,8 @@ async fn the_agent_starts_beside_a_vmm_that_has_closed_its_userfaultfd() {
     assert_eq!((&*listed.spec.name, listed.state), (EVIL, VmState::Running));
     assert!(listed.reason.unwrap().contains("it holds no userfaultfd"));
 
-    let refusal = site.a.api.outgoing(&site.offer(&evil).await).await.unwrap_err().to_string();
+    let outgoing = crate::plan(rand::random(), &evil, &site.a, &site.b);
+    let refusal = site.a.api.outgoing(&outgoing).await.unwrap_err().to_string();
     assert!(
         refusal.contains("no userfaultfd") && refusal.contains("decant vm destroy"),
         "{refusal}"

@@ -5,7 +5,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use decant_api::agent::Outgoing;
+use decant_api::agent::{IncomingDisks, Outgoing};
 use decant_api::{Phase, Vm, VmSpec, VmState};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -102,6 +102,10 @@ impl Site {
     /// Has `b` wait for a VM of `a`.
     pub async fn offer(&self, vm: &Vm) -> Outgoing {
         let outgoing = crate::plan(rand::random(), vm, &self.a, &self.b);
+        let attempt = outgoing.attempt.clone();
+        let images = self.a.api.mark_disks(&attempt).await.unwrap();
+        self.b.api.verify_disks(&IncomingDisks { attempt, images }).await.unwrap();
+        self.a.api.unmark_disks(outgoing.attempt.id).await.unwrap();
         self.b.api.incoming(&outgoing.attempt).await.unwrap();
         outgoing
     }
