@@ -20,6 +20,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
+- [Disks by descriptors](disks-by-descriptors.md): deny by default between Finish and Resume, and why a LUN's name is not enough.
+- [Copies overwrite nothing](copies-overwrite-nothing.md): old files are set aside, partial ones have decant's own name, and space is booked.
 
 ## Speed
 

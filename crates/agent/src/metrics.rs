@@ -205,6 +205,12 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
         "The limit on this host's VMs' RAM.",
         capacity,
     );
+    let set_aside = decant_domain::set_aside_files().unwrap_or_default();
+    scrape.gauge(
+        "decant_agent_set_aside_bytes",
+        "The space of the old files that decant has set aside here.",
+        set_aside.iter().map(|it| it.bytes).sum::<u64>() as f64,
+    );
 
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));

@@ -310,6 +310,9 @@ pub struct Needs {
     pub vm: VmSpec,
     /// What its source has marked.
     pub images: Vec<Image>,
+    /// The disks of other VMs that the same dry run would copy to the destination. The controller adds them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_copies: Vec<Image>,
     /// For a domain that decant's engine would move.
     pub offer: Option<Offer>,
     /// See [`FallbackOffer::images_with_bitmaps`].

@@ -18,6 +18,7 @@ impl Agent {
         let mut needs = Needs {
             vm: vm.clone(),
             images: Vec::new(),
+            other_copies: Vec::new(),
             offer: None,
             images_with_bitmaps: Vec::new(),
             overwritten_files: Vec::new(),
@@ -45,7 +46,8 @@ impl Agent {
     }
 
     pub fn rehearse_incoming(&self, needs: &Needs) -> Result<Consent, Problem> {
-        let Needs { vm, images, offer, images_with_bitmaps, overwritten_files } = needs;
+        let Needs { vm, images, other_copies, offer, images_with_bitmaps, overwritten_files } =
+            needs;
         if vm.vmm != LIBVIRT {
             let launcher = self.launcher(vm)?;
             if vm.may_have_disks() {
@@ -54,7 +56,7 @@ impl Agent {
             return Ok(Consent::default());
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
-        libvirt.rehearse_disks(&domain, images, &[]).map_err(conflict)?;
+        libvirt.rehearse_disks(&domain, images, other_copies).map_err(conflict)?;
         definition::check_no_managed_save(&domain).map_err(internal)?;
         let engine_refusal = match offer {
             Some(offer) => {

@@ -4,15 +4,16 @@ use std::fs;
 use std::path::Path;
 
 use decant_api::MigrationEngine;
-use decant_domain::{Activity, Found, Libvirt, Survey};
+use decant_domain::{Activity, Found, Libvirt, SetAside, Survey, set_aside_files};
 
 use super::{Finding, Outcome, failed, ok, warning};
-use crate::show;
+use crate::{show, units};
 
 pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
     findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
+    findings.extend(old_files().into_iter().map(|it| it.of("set-aside file")));
     let is_proxied = libvirt.proxy_socket.is_some();
     let survey = if is_proxied { Survey::for_callers(libvirt) } else { Survey::open(libvirt) };
     match survey.and_then(|mut survey| survey.scan(|_| false)) {
@@ -53,6 +54,18 @@ fn proxy(socket: &Path) -> Outcome {
         Err(error) => warning(format!(
             "cannot tell what listens on {socket}: {error}; see `systemctl status decant-proxy`"
         )),
+    }
+}
+
+/// decant removes no file that holds data, so an operator must.
+fn old_files() -> Vec<Outcome> {
+    let describe = |SetAside { path, bytes, .. }| {
+        let (size, path) = (units::bytes(bytes), path.to_string_lossy().replace('\'', r"'\''"));
+        warning(format!("an old file takes {size}; once nobody needs it, run: rm '{path}'"))
+    };
+    match set_aside_files() {
+        Ok(files) => files.into_iter().map(describe).collect(),
+        Err(error) => vec![warning(format!("cannot list them: {error}"))],
     }
 }
 

@@ -269,20 +269,27 @@ impl ArrivingDisks {
         images
             .extend(self.targets.iter().filter_map(|it| Some((it.wanted.path.clone(), it.found?))));
         let mut others = Vec::new();
-        for file in open.iter().filter(|it| it.is_storage) {
+        for file in &open {
             if images.iter().any(|it| it.1.is_same(&file.stat)) {
                 continue;
             }
-            // A hook may have given an image another path, to another mount of the same storage.
-            let mut unopened = images.iter_mut().zip(&self.expected).filter(|it| !is_open(&it.0.1));
-            if let Some((image, _)) = unopened.find(|it| self.is_image(connection, file, it.1)) {
-                *image = (file.path.clone(), file.stat);
-            } else if named.has(file) || self.libvirt.is_vouched_argument(&xml, &file.path) {
+            // Firmware is not locked yet, and will look like storage only after Finish.
+            if named.has(file) || self.libvirt.is_vouched_argument(&xml, &file.path) {
                 others.push(FileId::of(&file.stat));
-            } else if let Some((path, _)) = images.iter().find(|it| it.0 == file.path) {
-                return Err(changed(path).into());
-            } else {
-                return Err(unproven(&file.path));
+                continue;
+            } else if !file.is_storage {
+                continue;
+            }
+            // A hook may have given an image another path, to another mount of the same storage.
+            let is_it = |(image, expected): (&(PathBuf, Stat), _)| {
+                !is_open(&image.1) && self.is_image(connection, file, expected)
+            };
+            match images.iter().zip(&self.expected).position(is_it) {
+                Some(index) => images[index] = (file.path.clone(), file.stat),
+                None if images.iter().any(|it| it.0 == file.path) => {
+                    return Err(changed(&file.path).into());
+                }
+                None => return Err(unproven(&file.path)),
             }
         }
         // Any other image, as one that a wrapper adds, may be written.

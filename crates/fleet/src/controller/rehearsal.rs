@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use decant_api::agent::Rehearsal;
 use decant_api::controller::{DrainPlan, ProposedMove, Refusal};
+use decant_api::disks::{Expected, Image};
 use decant_api::rollout::{DryRun, Forecast};
 use decant_api::{MigrationId, ProblemKind};
 use decant_http::{Error, ErrorResponse};
@@ -38,7 +39,12 @@ struct Inquiry<'a> {
     /// Each question that has been put, and the doubt that is left.
     doubts: BTreeMap<Question, Option<String>>,
     refusals: Refusals,
+    /// By destination. Each is locked while its host is asked about one more VM's.
+    copies: parking_lot::Mutex<BTreeMap<String, Arc<Copies>>>,
 }
+
+/// The disks that a host has consented to have copied to it, by their VM's name. They share its space.
+type Copies = tokio::sync::Mutex<BTreeMap<String, Vec<Image>>>;
 
 impl Leader {
     pub async fn rehearse_drain(self: &Arc<Self>, host: &str) -> Result<DrainPlan, state::Error> {
@@ -101,7 +107,7 @@ impl Leader {
         }
     }
 
-    async fn rehearse(&self, (name, source, destination): &Question) -> Answer {
+    async fn rehearse(&self, (name, source, destination): &Question, copies: &Copies) -> Answer {
         let Some((vm, _)) = self.read(|fleet| fleet.for_rehearsal(name, source, destination))
         else {
             return Answer::Doubt(format!("it is not at rest on host `{source}`"));
@@ -120,12 +126,20 @@ impl Leader {
             _ => Answer::Doubt(error.to_string()),
         };
         let rehearsal = Rehearsal { id: MigrationId(rand::random()), vm };
-        let needs = match self.ask(source, async |it| it.rehearse_outgoing(&rehearsal).await).await
-        {
-            Ok(needs) => needs,
-            Err(error) => return judge(source, error),
-        };
+        let mut needs =
+            match self.ask(source, async |it| it.rehearse_outgoing(&rehearsal).await).await {
+                Ok(needs) => needs,
+                Err(error) => return judge(source, error),
+            };
+        let mut own = needs.images.clone();
+        own.retain(|it| matches!(it.expected, Expected::Vacant { .. }));
+        let copies = if own.is_empty() { None } else { Some(copies.lock().await) };
+        let others = copies.iter().flat_map(|it| it.iter()).filter(|it| it.0 != name);
+        needs.other_copies = others.flat_map(|it| it.1.clone()).collect();
         let consent = self.ask(destination, async |it| it.rehearse_incoming(&needs).await).await;
+        if let Some(mut copies) = copies.filter(|_| consent.is_ok()) {
+            copies.insert(name.clone(), own);
+        }
         if rehearsal.vm.may_have_disks() {
             // They also go by themselves, after a while.
             _ = self.ask(source, async |agent| agent.unmark_disks(rehearsal.id).await).await;
@@ -144,12 +158,19 @@ impl Leader {
 
 impl<'a> Inquiry<'a> {
     fn new(leader: &'a Arc<Leader>) -> Self {
-        let (doubts, refusals) = Default::default();
-        Self { leader, deadline: Instant::now() + TIMEOUT, doubts, refusals }
+        let (doubts, refusals, copies) = Default::default();
+        Self { leader, deadline: Instant::now() + TIMEOUT, doubts, refusals, copies }
     }
 
     /// Puts the questions that are new, and says whether the plan must be made again.
     async fn finds_refusals(&mut self, mut questions: BTreeSet<Question>) -> bool {
+        let planned = BTreeSet::from_iter(questions.iter().map(|it| (&it.0, &it.2)));
+        for (host, copies) in self.copies.get_mut() {
+            // A question that has timed out may still hold it.
+            if let Ok(mut copies) = copies.try_lock() {
+                copies.retain(|vm, _| planned.contains(&(vm, host)));
+            }
+        }
         questions.retain(|it| !self.doubts.contains_key(it));
         let this = &*self;
         let ask = async |it: Question| (it.clone(), this.ask(it).await);
@@ -179,7 +200,8 @@ impl<'a> Inquiry<'a> {
         }
         // A task of its own removes the marks, also if the caller has gone.
         let leader = self.leader.clone();
-        let task = tokio::spawn(async move { leader.rehearse(&question).await });
+        let copies = self.copies.lock().entry(question.2.clone()).or_default().clone();
+        let task = tokio::spawn(async move { leader.rehearse(&question, &copies).await });
         timeout_at(self.deadline, task).await.ok().and_then(Result::ok).unwrap_or_else(late)
     }
 

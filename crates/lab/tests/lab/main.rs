@@ -5,6 +5,7 @@ mod chaos;
 mod checker;
 mod cli;
 mod contents;
+mod disks;
 mod leaks;
 mod libvirt;
 mod links;

@@ -146,7 +146,7 @@ fn set_up(
 ) -> Result<(Named, u32), decant_libvirt::Error> {
     let floor_ms = if parameters.postcopy == Postcopy::Never { 1 } else { DEFAULT_DOWNTIME_MS };
     connection.set_max_downtime(domain, parameters.max_downtime_ms.max(floor_ms))?;
-    let mut named: Vec<_> = disks.copied().map(|it| ("migrate_disks", it.into())).collect();
+    let mut named = disks.copy_parameters(connection)?;
     let flag_if = |is_wanted, flags| if is_wanted { flags } else { 0 };
     let flags = flags::LIVE
         | flags::PEER2PEER

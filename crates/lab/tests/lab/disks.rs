@@ -1,0 +1,211 @@
+//! Local disks that a move copies: their space, their partial copies, and the files that they leave.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use decant_api::controller::MigrateVm;
+use decant_api::{MigrationId, Parameters, Phase};
+use decant_domain::set_aside_files;
+use decant_lab::libvirt::Rig;
+use decant_lab::testbed::{Libvirtd, Options};
+use serde_json::json;
+
+use crate::qemu::in_sandbox;
+
+const LOCAL: &str = "/var/lib/libvirt/images";
+const MIB: u64 = 1 << 20;
+
+/// Two hosts with local storage of these sizes. Their domains have no OS, and so write nothing.
+struct Hosts(Rig);
+
+impl Hosts {
+    fn start(options: Options, sizes: [&str; 2]) -> Result<Self> {
+        let rig = Rig::start(2, 10.0, options)?;
+        for (host, size) in rig.hosts().iter().zip(sizes) {
+            rig.run(host, &format!("mkdir -p {LOCAL}"))?;
+            rig.run(host, &format!("mount -n -t tmpfs -o size={size},mode=777 local {LOCAL}"))?;
+        }
+        Ok(Self(rig))
+    }
+
+    /// Makes a qcow2 image of 1 GiB on `a`, as `virt-install` does, with that much data.
+    fn make_disk(&self, name: &str, data_mib: u64) -> Result<()> {
+        let (path, data) = (format!("{LOCAL}/{name}"), "/run/data");
+        self.0.run("a", &format!("dd if=/dev/urandom of={data} bs=1M count={data_mib}"))?;
+        self.0
+            .run("a", &format!("qemu-img create -f qcow2 -o preallocation=metadata {path} 1G"))?;
+        self.0.run("a", &format!("qemu-img convert -n -f raw -O qcow2 {data} {path}")).map(drop)
+    }
+
+    /// Starts a domain on `a`. Its disk has its name, and `os` is added to that element.
+    fn boot_with(&self, name: &str, os: &str) -> Result<()> {
+        let xml = format!(
+            "<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory>
+               <os><type machine='pc-q35-10.0'>hvm</type>{os}</os><features><acpi/></features>
+               <devices>
+                 <disk type='file'>
+                   <driver type='qcow2'/><source file='{LOCAL}/{name}'/><target dev='vda' bus='virtio'/>
+                 </disk>
+               </devices>
+             </domain>"
+        );
+        let file = Libvirtd::shared_directory().join(name).with_extension("xml");
+        fs::write(&file, xml)?;
+        self.0.virsh("a", &format!("define {}", file.display()))?;
+        self.0.virsh("a", &format!("start {name}")).map(drop)
+    }
+
+    fn boot(&self, name: &str, data_mib: u64) -> Result<()> {
+        self.make_disk(name, data_mib)?;
+        self.boot_with(name, "")
+    }
+
+    fn start_agents(&self, names: &[&str]) -> Result<()> {
+        self.0.testbed.start_agents()?;
+        names.iter().try_for_each(|name| self.expect_on(name, "a"))
+    }
+
+    fn expect_on(&self, name: &str, host: &str) -> Result<()> {
+        let found = self.0.settle(name)?;
+        ensure!(found == Some(host), "{name} is on {found:?}, not on {host}");
+        Ok(())
+    }
+
+    fn send(&self, name: &str, to: &str, bandwidth: Option<u64>) -> Result<MigrationId> {
+        let parameters = Some(Parameters { bandwidth, ..Parameters::default() });
+        let request = MigrateVm { destination: Some(to.into()), parameters };
+        Ok(self.0.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id)
+    }
+
+    fn migrate(&self, name: &str, to: &str) -> Result<()> {
+        let ended = self.0.await_end(self.send(name, to, None)?)?;
+        ensure!(ended.phase == Phase::Completed, "{ended:?}");
+        self.expect_on(name, to)
+    }
+
+    /// The names of a host's local files.
+    fn files(&self, host: &str) -> Result<Vec<String>> {
+        Ok(self.0.run(host, &format!("ls -A {LOCAL}"))?.lines().map(String::from).collect())
+    }
+
+    fn space_of(&self, host: &str, name: &str) -> Result<u64> {
+        let path = format!("{LOCAL}/{name}");
+        self.0.testbed.host(host).enter(|| Ok(fs::metadata(path)?.blocks() * 512))
+    }
+
+    /// Waits until a host lists that many files as set aside, and gives their paths.
+    fn set_aside(&self, host: &str, count: usize) -> Result<Vec<String>> {
+        self.0.retry("files to be set aside", || {
+            let files = self.0.testbed.host(host).enter(|| Ok(set_aside_files()?))?;
+            ensure!(files.len() == count, "{host} has {files:?}");
+            Ok(files.iter().map(|it| it.path.display().to_string()).collect())
+        })
+    }
+
+    fn assert_same_image(&self, (host, path): (&str, &str), expected: &str) -> Result<()> {
+        self.0.run(host, &format!("qemu-img compare -U {path} {expected}")).map(drop)
+    }
+}
+
+#[test]
+fn a_disk_with_no_room_is_refused_by_the_dry_run_and_the_move_and_takes_none() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options, ["400M", "100M"])?;
+        hosts.boot("big", 120)?;
+        hosts.start_agents(&["big"])?;
+        let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
+        assert!(plan.moves.is_empty(), "{plan:?}");
+        let refusal = hosts.send("big", "b", None).unwrap_err().to_string();
+        for words in [&plan.refusals[0].reason, &refusal] {
+            assert!(
+                words.contains("not enough space") && words.contains("100 MiB free"),
+                "{words}"
+            );
+        }
+        assert_eq!(hosts.files("b")?, [""; 0]);
+        hosts.expect_on("big", "a")
+    });
+}
+
+#[test]
+fn disks_that_fit_only_one_at_a_time_are_not_both_promised_or_taken() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options, ["400M", "100M"])?;
+        ["one", "two"].iter().try_for_each(|name| hosts.boot(name, 60))?;
+        hosts.start_agents(&["one", "two"])?;
+        let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
+        assert_eq!((plan.moves.len(), plan.refusals.len()), (1, 1), "{plan:?}");
+
+        // At this rate it takes a minute, and has written next to nothing when the other asks.
+        hosts.send("one", "b", Some(MIB))?;
+        let refusal = hosts.send("two", "b", None).unwrap_err().to_string();
+        assert!(refusal.contains("booked for other disks"), "{refusal}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options, ["200M", "200M"])?;
+        let rig = &hosts.0;
+        hosts.make_disk("web", 8)?;
+        let (disk, vars) = (format!("{LOCAL}/web"), "/var/lib/libvirt/qemu/nvram/web.fd");
+        let original = Libvirtd::shared_directory().join("original").display().to_string();
+        rig.run("a", &format!("qemu-img convert -O qcow2 {disk} {original}"))?;
+        let uefi = format!(
+            "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
+             <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{vars}</nvram>"
+        );
+        hosts.boot_with("web", &uefi)?;
+        // As `virsh undefine --keep-nvram` leaves them.
+        rig.run("b", &format!("cp /usr/share/OVMF/OVMF_VARS_4M.ms.fd {vars}"))?;
+        hosts.start_agents(&["web"])?;
+
+        hosts.migrate("web", "b")?;
+        assert!(hosts.space_of("b", "web")? < 16 * MIB);
+        let left = hosts.set_aside("a", 1)?.remove(0);
+        assert_eq!(hosts.files("a")?.len(), 1);
+        // The image's name says whose it was.
+        assert!(left.starts_with(&format!("{disk}.decant-old-")), "{left}");
+
+        hosts.migrate("web", "a")?;
+        hosts.assert_same_image(("a", &left), &original)?;
+        hosts.assert_same_image(("a", &disk), &original)?;
+        rig.virsh("a", "destroy web")?;
+        rig.virsh("a", "start web").map(drop)
+    });
+}
+
+#[test]
+fn what_the_last_release_left_is_set_aside_unless_someone_has_written_to_it() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options, ["100M", "100M"])?;
+        hosts.0.testbed.host("b").enter(|| {
+            let claim = |name: &str, is_written_since: bool| {
+                let path = format!("{LOCAL}/{name}");
+                fs::write(&path, name)?;
+                let file = fs::metadata(&path)?;
+                let [born, modified] = [file.created()?, file.modified()?]
+                    .map(|it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64);
+                let (place, sealed) =
+                    (format!("{} {born}", file.ino()), modified - u64::from(is_written_since));
+                let origin = json!([name, 1]);
+                anyhow::Ok(json!({
+                    "path": path, "place": place, "uuid": "1", "sealed": sealed, "origin": origin,
+                }))
+            };
+            let claims = json!([claim("left", false)?, claim("reused", true)?]);
+            fs::create_dir_all("/var/lib/libvirt/decant")?;
+            Ok(fs::write("/var/lib/libvirt/decant/claims.json", claims.to_string())?)
+        })?;
+        hosts.boot("left", 1)?;
+        hosts.start_agents(&["left"])?;
+        hosts.migrate("left", "b")?;
+        assert_eq!(hosts.0.read("b", &hosts.set_aside("b", 1)?[0])?, "left");
+        assert_eq!(hosts.0.read("b", &format!("{LOCAL}/reused"))?, "reused");
+        Ok(())
+    });
+}
