@@ -24,6 +24,9 @@ use decant_vmm::Process;
 /// One QEMU that does not answer must not hide the other domains for long.
 const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A domain whose job has been held for this long is listed as busy. A call on it would wait 30 s.
+const STUCK_TIME: Duration = Duration::from_secs(5);
+
 /// A refusal may have a cause that passes, and a guest may begin to run guests of its own. So
 /// those are looked into again after this long.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(10);
@@ -191,6 +194,23 @@ impl Survey {
         {
             tracing::warn!(vm = domain.name, %error, "cannot protect its TPM's state");
         }
+        // A controller rejects a whole report for one such name.
+        let is_printable = !domain.name.contains(char::is_control);
+        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
+        let xml = match self.connection.is_stuck(domain, STUCK_TIME)? {
+            true => None,
+            false => match self.connection.xml(domain, XmlView::Live) {
+                Err(error) if error.is_timeout() => None,
+                xml => Some(xml?),
+            },
+        };
+        // It is still listed, so that its host is not taken for empty.
+        let Some(xml) = xml else {
+            let why = Some(BUSY.into());
+            let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
+            let memory_mib = self.connection.memory_mib(domain)?;
+            return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
+        };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
             && self.last_event.is_some()
@@ -198,19 +218,6 @@ impl Survey {
         {
             interrupts::repeat(&mut self.connection, domain)?;
         }
-        // A controller rejects a whole report for one such name.
-        let is_printable = !domain.name.contains(char::is_control);
-        let name = if is_printable { domain.name.clone() } else { domain.uuid.to_string() };
-        let xml = match self.connection.xml(domain, XmlView::Live) {
-            // It is still listed, so that its host is not taken for empty.
-            Err(error) if error.is_timeout() => {
-                let why = Some(format!("{BUSY}; {error}").chars().take(MAX_REASON_CHARS).collect());
-                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
-                let memory_mib = self.connection.memory_mib(domain)?;
-                return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
-            }
-            xml => xml?,
-        };
         if !matches!(activity, Activity::Starting | Activity::Incoming)
             && let Err(error) = self.recorder.look_at(&mut self.connection, domain)
         {

@@ -10,6 +10,7 @@ mod calls;
 mod checkpoint;
 mod cloud;
 mod connection;
+mod control;
 mod cookie;
 pub mod disks;
 pub mod files;
