@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -135,6 +135,10 @@ paging: test-packages nextest
 # The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
 simulate: build
 	target/release/decant-lab simulate --seed $$(shuf -i 1000000-999999999999 -n 1) --runs 1000000
+
+# Faults of five minutes in postcopy, and a source that dies for good, under the default settings. 11 minutes.
+long-cut: build
+	$(SUDO) checks/findings/outsider/paused-postcopy.py long
 
 # The link's scheduler in 2,000 fresh modelled fleets. It misses its bar: see journal/one-trial.md.
 simulate-link: rust

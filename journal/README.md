@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
+- [Silence pauses a postcopy](silence-pauses-a-postcopy.md): only evidence ends one, and who keeps the time.
 - [Silence closes no connection](silence-closes-no-connection.md): a batch of zero pages proves nothing, so only a full session closes one.
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
@@ -96,7 +97,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
 - [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
 - [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held. *Open.*
-- [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages. *Open.*
+- [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages.
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
 - [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page. *Open.*
@@ -132,7 +133,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
 - [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
-- [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh. *Open.*
+- [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh.
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
 - [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal. *Open.*
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM could not be opened never gave up.

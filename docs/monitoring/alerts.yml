@@ -13,7 +13,7 @@ groups:
         expr: decant_agent_migrations{phase="postcopy-paused"} > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} gets no pages through in postcopy. Unless the link returns within the postcopy timeout, the VM dies."
+          summary: "{{ $labels.instance }} gets no pages through in postcopy. The guest waits. Reboot neither host: mend the link or the agent. `decant migration list` says which VM; `decant host remove` a source that is off for good."
 
       - alert: DecantMigrationStalled
         expr: increase(decant_agent_stalls_total[5m]) > 0

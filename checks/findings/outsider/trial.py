@@ -32,7 +32,7 @@ def boot(fleet, host, mib=64, settings=QUIET):
 def in_postcopy(fleet, source, destination, timeout, streams=16, mib=64, settings=QUIET):
     """Returns a moment after the guest has resumed on the destination, with most of its pages missing."""
     vm = boot(fleet, source, mib, settings)
-    call = fleet.decant("vm", "migrate", vm, "--to", destination, "--postcopy-timeout", f"{timeout}s", "--streams", streams, "--bandwidth", "10mbit", "--no-wait")  # lifted at the pause
+    call = fleet.decant("vm", "migrate", vm, "--to", destination, *["--postcopy-timeout", f"{timeout}s"] * (timeout is not None), "--streams", streams, "--bandwidth", "10mbit", "--no-wait")  # lifted at the pause
     if call.rc:
         give_up(call.err)
     until(lambda: fleet.decant("migration", "show", vm).answer["phase"] == "active", 30, "precopy")

@@ -344,6 +344,22 @@ impl Agent {
         Ok(moving.migration())
     }
 
+    /// See [`decant_engine::Move::on_source_lost`].
+    pub fn source_lost(
+        &self,
+        id: MigrationId,
+        evidence: decant_api::agent::SourceLoss,
+    ) -> Result<Migration, Problem> {
+        self.steer(id, |_| {
+            self.engine
+                .moves()
+                .iter()
+                .filter(|it| it.id() == id)
+                .for_each(|it| it.on_source_lost(evidence));
+            Ok(())
+        })
+    }
+
     /// See [`decant_engine::Move::stop_waiting`].
     pub fn stop_waiting(&self, id: MigrationId) -> Result<Migration, Problem> {
         self.steer(id, |_| {

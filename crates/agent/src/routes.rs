@@ -12,7 +12,7 @@ use decant_api::agent::{
     Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Consent, Delta, DomainState, FEATURES_HEADER,
     FallbackOffer, FallbackOrder, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain,
     Needs, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Rehearsal, Report, Resolve,
-    START_LOCK_FEATURE, Tidy, Watermark,
+    START_LOCK_FEATURE, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -67,6 +67,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
         .on(route::STOP_WAITING, stop_waiting)
+        .on(route::SOURCE_LOST, source_lost)
         .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
         .on(METRICS, move |caller, agent| scrape(caller, agent, identity.clone()))
         .with_state(agent);
@@ -369,6 +370,14 @@ async fn tidy(
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
     access.run(move |agent| agent.steer(id, |it| it.cancel())).await
+}
+
+async fn source_lost(
+    access: CommandAccess,
+    Path(id): Path<MigrationId>,
+    Json(it): Json<SourceLost>,
+) -> Reply<Migration> {
+    access.run(move |agent| agent.source_lost(id, it.evidence)).await
 }
 
 async fn stop_waiting(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {

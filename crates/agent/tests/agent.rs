@@ -39,6 +39,7 @@ fn plan(id: u64, vm: &Vm, from: &Host, to: &Host) -> Outgoing {
         source: from.name.into(),
         destination: to.name.into(),
         parameters: Parameters { streams: 2, ..Parameters::default() },
+        timed_by_controller: false,
     };
     Outgoing { attempt, address: to.streams() }
 }

@@ -69,8 +69,8 @@ pub struct Report {
     pub stream_port: u16,
     /// The stream features that the agent supports.
     pub features: Vec<String>,
-    /// Which migration parameters the agent knows; it refuses any other. The first release is 0,
-    /// and 1 adds `max_brownout_ms` and `max_throttle_percent`.
+    /// Which migration parameters the agent knows, and what they mean to it. 39a7c91 is 1. With 2 the
+    /// postcopy timeout defaults to 10 minutes, and the controller may keep it.
     #[serde(default, alias = "goals_version")]
     pub parameters_version: u8,
     /// Whether the agent marks and verifies [disks](crate::disks). Earlier releases do not.
@@ -233,6 +233,31 @@ pub struct Attempt {
     /// The migration's parameters.
     #[serde(alias = "goals")]
     pub parameters: Parameters,
+    /// Whether the controller says when the source is lost. The destination then ends no guest for
+    /// silence by itself. An agent of 39a7c91 ignores this, and a controller of 39a7c91 leaves it out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub timed_by_controller: bool,
+}
+
+/// Why a controller holds the source of a postcopy to be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum SourceLoss {
+    /// Nothing has answered at its address for the postcopy timeout.
+    Silent,
+    /// It has a new boot ID.
+    Rebooted,
+    /// It no longer has the copy, or the migration's record.
+    PagesGone,
+    /// An operator has removed it, and so vouched that it is off.
+    Removed,
+}
+
+/// Tells a destination that no more pages will come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceLost {
+    /// What the controller has seen.
+    pub evidence: SourceLoss,
 }
 
 impl Attempt {

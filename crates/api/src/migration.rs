@@ -81,7 +81,9 @@ pub struct Parameters {
     /// is left out, since the first release refuses parameters that it does not know.
     #[serde(skip_serializing_if = "is_default_brownout")]
     pub max_brownout_ms: u64,
-    /// How long a host waits for a silent peer after the commit. `null` is for ever.
+    /// For how long a guest in postcopy waits for a source that neither its destination nor the
+    /// controller hears. A source that does not hear its destination holds its copy after as long.
+    /// `null` is for ever.
     #[serde(alias = "grace_ms")]
     pub postcopy_timeout_ms: Option<u64>,
     /// The number of parallel connections for pages, like QEMU's multifd channels: from 1 to 64.
@@ -103,10 +105,11 @@ impl Default for Parameters {
             // switchover. Choose it when the drain's time matters more. See journal/switchover.md
             // and journal/brownout-goal.md.
             max_brownout_ms: 100,
-            // For ever (`None`) outlasts a cut of any length; the gain was not measured. Off
-            // because a guest whose source is lost then hangs, and is never reported. Choose it
-            // only for a move that someone watches. See journal/bug-x1-lost-host-never-reported.md.
-            postcopy_timeout_ms: Some(30_000),
+            // Ten minutes outlast a switch's reboot. For ever (`None`) outlasts a cut of the source
+            // of any length; the gain was not measured. Off because a guest whose source has lost
+            // its power then hangs until that host is back or removed. Choose it only for a move
+            // that someone watches. See journal/silence-pauses-a-postcopy.md.
+            postcopy_timeout_ms: Some(600_000),
             streams: 16,
             // Leaves the rest of the link to other traffic; what that gains was not measured. Off
             // because the move is then longer, and a busy guest converges less. Set it for a move
@@ -117,9 +120,15 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// Rises with each release that adds a parameter. See
+    /// Rises with each release that adds a parameter, or changes one. See
     /// [`crate::agent::Report::parameters_version`].
-    pub const VERSION: u8 = 1;
+    pub const VERSION: u8 = 2;
+
+    /// The first version whose agents let the controller keep the postcopy timeout.
+    pub const TIMED_BY_CONTROLLER: u8 = 2;
+
+    /// The default postcopy timeout of 39a7c91, which it wrote into every VM's parameters.
+    pub(crate) const OLD_POSTCOPY_TIMEOUT_MS: Option<u64> = Some(30_000);
 
     /// The most bulk streams that a migration may have.
     pub const MAX_STREAMS: u8 = 64;
@@ -140,12 +149,12 @@ impl Parameters {
     /// A guest always gets some time to run.
     pub const MAX_THROTTLE_PERCENT: u8 = 99;
 
-    /// These parameters, with the default for each that an agent of that version would refuse.
-    pub fn known_to(self, version: u8) -> Self {
-        let Self { max_brownout_ms, max_throttle_percent, .. } = Self::default();
-        match version {
-            0 => Self { max_brownout_ms, max_throttle_percent, ..self },
-            _ => self,
+    /// For a VM's own parameters as 39a7c91 had them: replaces that release's default postcopy
+    /// timeout with today's. It cannot be told from 30 s that an operator chose, and the longer
+    /// timeout is the one that loses no VM.
+    pub fn renew_default_timeout(&mut self) {
+        if self.postcopy_timeout_ms == Self::OLD_POSTCOPY_TIMEOUT_MS {
+            self.postcopy_timeout_ms = Self::default().postcopy_timeout_ms;
         }
     }
 }
@@ -510,13 +519,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_limit_on_throttling_is_below_100_and_never_reaches_the_first_release() {
+    fn a_limit_on_throttling_is_below_100_and_its_default_is_left_out() {
         let read =
             |percent| serde_json::from_str(&format!(r#"{{"max_throttle_percent": {percent}}}"#));
         let parameters: Parameters = read(50).unwrap();
         assert!(read(100).is_err_and(|error| error.to_string().contains("0 to 99")));
         let is_sent = |parameters| serde_json::to_string(&parameters).unwrap().contains("throttle");
-        assert!(is_sent(parameters.known_to(Parameters::VERSION)));
-        assert!(!is_sent(parameters.known_to(0)) && !is_sent(Parameters::default()));
+        assert!(is_sent(parameters) && !is_sent(Parameters::default()));
     }
 }

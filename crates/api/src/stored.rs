@@ -112,6 +112,9 @@ storable! {
 struct LaterGoals {
     max_throttle_percent: Option<u8>,
     max_brownout_ms: Option<u64>,
+    /// A VM's postcopy timeout of 30 s was chosen, and is not the default of 39a7c91.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_timeout_chosen: bool,
 }
 
 trait HasGoals {
@@ -122,11 +125,14 @@ trait HasGoals {
 
 impl HasGoals for Parameters {
     fn take_later_goals(&mut self) -> LaterGoals {
-        let all = std::mem::replace(self, self.known_to(0));
+        let (all, default) = (*self, Self::default());
+        self.max_throttle_percent = default.max_throttle_percent;
+        self.max_brownout_ms = default.max_brownout_ms;
         LaterGoals {
             max_throttle_percent: Some(all.max_throttle_percent)
                 .filter(|it| !is_default_throttle(it)),
             max_brownout_ms: Some(all.max_brownout_ms).filter(|it| !is_default_brownout(it)),
+            is_timeout_chosen: false,
         }
     }
 
@@ -138,10 +144,15 @@ impl HasGoals for Parameters {
 
 impl HasGoals for VmSpec {
     fn take_later_goals(&mut self) -> LaterGoals {
-        self.parameters.take_later_goals()
+        let is_timeout_chosen =
+            self.parameters.postcopy_timeout_ms == Parameters::OLD_POSTCOPY_TIMEOUT_MS;
+        LaterGoals { is_timeout_chosen, ..self.parameters.take_later_goals() }
     }
 
     fn put_later_goals(&mut self, later: LaterGoals) {
+        if !later.is_timeout_chosen {
+            self.parameters.renew_default_timeout();
+        }
         self.parameters.put_later_goals(later);
     }
 }
@@ -277,6 +288,8 @@ struct StoredAttempt {
     destination: String,
     #[serde(flatten, with = "goals")]
     parameters: Parameters,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    timed_by_controller: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -547,14 +560,44 @@ mod tests {
     }
 
     #[test]
+    fn a_vm_that_39a7c91_stored_with_its_default_timeout_gets_todays_and_a_chosen_one_is_kept() {
+        let timeout_of = |record: Value| {
+            from_value::<Stored<Vm>>(record).unwrap().0.spec.parameters.postcopy_timeout_ms
+        };
+        let of_39a7c91 = |grace_ms: Option<u64>| {
+            let goals = serde_json::json!({
+                "postcopy": "auto", "max_pause_ms": 50, "grace_ms": grace_ms, "streams": 16,
+            });
+            serde_json::json!({
+                "spec": { "name": "web", "memory_mib": 128, "vmm": "qemu", "goals": goals },
+                "host": "a", "epoch": 1, "state": "running", "reason": null,
+            })
+        };
+        let loaded = [Some(30_000), Some(9000), None].map(|it| timeout_of(of_39a7c91(it)));
+        assert_eq!(loaded, [Some(600_000), Some(9000), None]);
+
+        let Stored::<Vm>(mut vm) = from_value(of_39a7c91(None)).unwrap();
+        vm.spec.parameters.postcopy_timeout_ms = Some(30_000);
+        assert_eq!(timeout_of(to_value(Stored(vm)).unwrap()), Some(30_000));
+    }
+
+    #[test]
     fn later_goals_are_kept_where_the_first_release_does_not_look() {
         let parameters =
             Parameters { max_brownout_ms: 7, max_throttle_percent: 0, ..Default::default() };
         let own = Parameters { max_brownout_ms: 8, ..parameters };
         let vm = VmSpec { parameters: own, ..VmSpec::new("vm", 1, "vmm") };
         let (ticket, source, destination) = Default::default();
-        let attempt =
-            Attempt { id: MigrationId(1), ticket, vm, epoch: 1, source, destination, parameters };
+        let attempt = Attempt {
+            id: MigrationId(1),
+            ticket,
+            vm,
+            epoch: 1,
+            source,
+            destination,
+            parameters,
+            timed_by_controller: false,
+        };
         let migration = attempt.unstarted(Stats::default());
 
         let record = to_value(Stored(attempt.clone())).unwrap();

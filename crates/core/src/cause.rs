@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use decant_api::FailureKind;
+use decant_api::agent::SourceLoss;
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::Reason;
 
@@ -25,6 +26,14 @@ pub enum Cause {
     /// The peer has been silent for this long. With the last connection error, if there was one.
     #[error("the other host was silent for {0:.0?}{cause}", cause = .1.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
     Silent(Duration, Option<Box<Cause>>),
+    /// The controller has evidence that the source's pages are gone.
+    #[error("pages were missing when its source {}", match .0 {
+        SourceLoss::Silent => "fell silent for the whole postcopy timeout, to the controller too",
+        SourceLoss::Rebooted => "rebooted",
+        SourceLoss::PagesGone => "lost its copy or its records, as in a reboot",
+        SourceLoss::Removed => "was removed",
+    })]
+    SourceLost(SourceLoss),
     /// The peer answers pings, but no page has got through for this long.
     #[error(
         "no page reached the destination for {0:.0?}, though small messages did; either the path \
@@ -97,6 +106,7 @@ impl Cause {
             Self::Refused(Refusal::Unknown | Refusal::Session)
             | Self::Connection(_)
             | Self::Silent(..)
+            | Self::SourceLost(_)
             | Self::Stalled(_)
             | Self::StreamStalled(_)
             | Self::NotCommitted(_) => FailureKind::PeerLost,

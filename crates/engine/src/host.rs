@@ -60,8 +60,7 @@ impl Host {
         std::fs::create_dir_all(&settings.records).map_err(Error::Record)?;
         let listener =
             net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
-        let format =
-            Format { caps_rto: *crate::net::CAN_CAP_RTO, ..Format::ours(settings.zero_pages) };
+        let format = Format::ours(settings.zero_pages);
         Ok(Self {
             format: if settings.compression { format } else { format.without_compression() },
             cpus: Cpus::new(&settings.cpus)?,

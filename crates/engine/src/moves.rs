@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use decant_api::agent::Attempt;
+use decant_api::agent::{Attempt, SourceLoss};
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Stats, Warning, WarningKind};
 use decant_core::recovery::{Marker, Step};
@@ -18,13 +18,9 @@ use decant_protocol::handshake::Lane;
 use decant_protocol::message::Reason;
 use decant_protocol::pages::Builder;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::record::{Files, Record, Silence};
+use crate::record::{Files, Record};
 use crate::{Error, Guest, marker};
-
-/// A silence is recorded whenever it has grown by this much.
-const SILENCE_STEP_MS: u64 = 200;
 
 /// The wait before a VMM that could not resume its guest is asked again.
 const RESUME_RETRY: Duration = Duration::from_millis(200);
@@ -38,6 +34,9 @@ pub trait Cancel: Send + Sync {
 
     /// See [`Move::stop_waiting`].
     fn stop_waiting(&self) {}
+
+    /// See [`Move::on_source_lost`].
+    fn on_source_lost(&self, _evidence: SourceLoss) {}
 }
 
 /// A handle on one attempt, in or out.
@@ -107,6 +106,12 @@ impl Move {
     pub fn stop_waiting(&self) {
         let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
         machine.inspect(|machine| machine.stop_waiting());
+    }
+
+    /// Has a destination end a guest that waits for its pages, unless it hears the source itself.
+    pub fn on_source_lost(&self, evidence: SourceLoss) {
+        let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
+        machine.inspect(|machine| machine.on_source_lost(evidence));
     }
 
     /// Asks the source to switch over now, even if postcopy was forbidden.
@@ -412,27 +417,6 @@ impl Move {
         }
     }
 
-    /// The silence that was last recorded, and when.
-    pub(crate) fn silence(&self) -> Option<(Duration, Instant)> {
-        let Silence { length_ms, at_ms } = self.0.state.lock().record.silence?;
-        let age = Duration::from_millis(monotonic_ms().checked_sub(at_ms)?);
-        Some((Duration::from_millis(length_ms), Instant::now().checked_sub(age)?))
-    }
-
-    /// Records for how long the source has been silent, rounded down, whenever that changes.
-    /// Says whether the record now has a silence.
-    pub(crate) fn set_silence(&self, silence: Duration) -> bool {
-        let length_ms = micros(silence) / 1000 / SILENCE_STEP_MS * SILENCE_STEP_MS;
-        let mut state = self.0.state.lock();
-        let record = &mut state.record;
-        if record.silence.map_or(0, |it| it.length_ms) != length_ms {
-            record.silence = (length_ms > 0).then(|| Silence { length_ms, at_ms: monotonic_ms() });
-            drop(state);
-            self.save();
-        }
-        length_ms > 0
-    }
-
     /// Whether a source may yet ask for the outcome.
     pub(crate) fn is_awaited(&self) -> bool {
         let state = self.0.state.lock();
@@ -507,9 +491,4 @@ fn mark(migration: &mut Migration, milestone: Milestone) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         migration.timeline.push(Mark { milestone, at_us: micros(now) });
     }
-}
-
-/// Unlike an `Instant`, this means the same to the next agent.
-fn monotonic_ms() -> u64 {
-    micros(clock_gettime(ClockId::Monotonic).try_into().expect("it is not negative")) / 1000
 }

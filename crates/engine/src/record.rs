@@ -41,16 +41,6 @@ pub struct Record {
     /// Higher than in any record that this host had when the attempt began. A clock can be set back.
     #[serde(default)]
     pub sequence: u64,
-    /// For how long the destination's guest has had a silent source.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub silence: Option<Silence>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Silence {
-    pub length_ms: u64,
-    /// When that was so, by `CLOCK_MONOTONIC`.
-    pub at_ms: u64,
 }
 
 impl Record {
@@ -66,7 +56,6 @@ impl Record {
             migration,
             acknowledged: false,
             sequence: 0,
-            silence: None,
         }
     }
 
@@ -115,17 +104,8 @@ impl Files {
 
     pub fn write_status(&self, record: &Record) -> io::Result<()> {
         let draft = self.json.with_extension("draft");
-        let write = || {
-            private(&draft, true)?.write_all(&serde_json::to_vec(record)?)?;
-            fs::rename(&draft, &self.json)
-        };
-        let written = write();
-        // The old status may have a silence that has ended, for which the next agent would kill the guest.
-        // A second byte in the step file says so, and needs neither room nor a descriptor.
-        if let Some(step) = &*self.step.lock() {
-            _ = if written.is_ok() { step.set_len(1) } else { step.set_len(2) };
-        }
-        written
+        private(&draft, true)?.write_all(&serde_json::to_vec(record)?)?;
+        fs::rename(&draft, &self.json)
     }
 
     pub fn remove(&self) {
@@ -135,12 +115,8 @@ impl Files {
     }
 
     fn load(&self) -> io::Result<(Record, Step)> {
-        let mut record: Record = serde_json::from_slice(&fs::read(&self.json)?)?;
+        let record: Record = serde_json::from_slice(&fs::read(&self.json)?)?;
         let step = fs::read(self.json.with_extension("step"))?;
-        let is_status_stale = step.len() > 1;
-        if is_status_stale {
-            record.silence = None;
-        }
         let step = step.first().and_then(|&byte| Step::from_byte(byte));
         let step = step.filter(|&step| record.is_possible(step));
         Ok((record, step.ok_or(io::ErrorKind::InvalidData)?))
@@ -207,25 +183,17 @@ mod tests {
     }"#;
 
     #[test]
-    fn k25_a_silence_whose_end_could_not_be_saved_is_not_passed_on() {
+    fn a_record_that_39a7c91_wrote_in_a_silence_loads() {
         let directory = tempfile::tempdir().unwrap();
-        let heard: Record = serde_json::from_str(FROM_C4D8218).unwrap();
-        let silence = Some(Silence { length_ms: 8000, at_ms: 1 });
-        let silent = Record { address: None, silence, ..heard.clone() };
+        let mut record: Value = serde_json::from_str(FROM_C4D8218).unwrap();
+        record["address"] = Value::Null;
+        record["silence"] = serde_json::json!({ "length_ms": 8000, "at_ms": 1 });
         let step = Step::Destination(decant_protocol::handover::destination::Step::Running);
-        let files = create(directory.path(), &silent, step).unwrap();
-        let loaded = || {
-            let (record, loaded_step, _) = load_all(directory.path()).unwrap().remove(0);
-            assert_eq!(loaded_step, step);
-            record.silence.map(|it| it.length_ms)
-        };
-        let draft = files.json.with_extension("draft");
-        fs::create_dir(&draft).unwrap();
-        files.write_status(&heard).unwrap_err();
-        assert_eq!(loaded(), None);
-        fs::remove_dir(draft).unwrap();
-        files.write_status(&silent).unwrap();
-        assert_eq!(loaded(), Some(8000));
+        fs::write(directory.path().join("1.json"), record.to_string()).unwrap();
+        // That release added a byte while it could not save the status.
+        fs::write(directory.path().join("1.step"), [step.byte(), 0]).unwrap();
+        let (record, loaded_step, _) = load_all(directory.path()).unwrap().remove(0);
+        assert_eq!((loaded_step, record.attempt.timed_by_controller), (step, false));
     }
 
     #[test]

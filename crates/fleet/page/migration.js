@@ -11,6 +11,9 @@ const RATE_MS = 250;
 
 const PHASES = { setup: "setup", queued: "queued", active: "precopy", handover: "pause", "postcopy-active": "postcopy", "postcopy-paused": "cut off" };
 const STALLS = { disks: " The guest's disk I/O does not finish.", vmm: " Its VMM does not answer." };
+const pausedAdvice = (source) =>
+  `The guest waits for its pages. Reboot neither host: mend the link between them, its MTU, or the agent that is down. ` +
+  `If ${source} is off for good, "decant host remove ${source}" ends the wait, and the VM.`;
 const VM_OUTCOMES = { stayed: "The VM stayed on its source.", "in-doubt": "It is not known where the VM is.", lost: "The VM is lost." };
 
 const MISSES = {
@@ -49,6 +52,7 @@ export function showMigration(migration, samples) {
     brownout(migration),
     resume_error ? make("p", {}, word("blocked", "The VM is paused."), ` Cause: ${resume_error}.`) : "",
     stalled_s ? make("p", {}, word("blocked", "Stalled."), ` No progress for ${stalled_s} s.${STALLS[stall_cause] ?? ""}`) : "",
+    phase === "postcopy-paused" && !stall_cause ? make("p", {}, pausedAdvice(source)) : "",
     failure ? make("p", {}, word("failed", VM_OUTCOMES[failure.vm_outcome]), ` Cause: ${failure.message}.`) : "",
     throttle(stats),
     faint(`decant migration show ${id}`),

@@ -55,9 +55,6 @@ pub struct Format {
     pub requires: BTreeSet<String>,
     /// Optional features that the host can use.
     pub offers: BTreeSet<String>,
-    /// Whether the host's kernel caps TCP's backoff. It is no feature, since hosts need not agree on it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub caps_rto: bool,
     /// Whether the host, as a destination, takes no VM without some proof of its disks. Every supported
     /// release says so, and a host that does not is refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -76,7 +73,6 @@ impl Format {
                 .chain(Codec::ALL.map(Codec::feature))
                 .map(String::from)
                 .collect(),
-            caps_rto: false,
             checks_disks: true,
         }
     }

@@ -4,7 +4,8 @@
 //! was down or frozen, a VMM or disk hung, or no connection worked and none could be made. Once there has
 //! been a way for [`RECOVERY`] with no new fault, nothing may fail for lack of one.
 //!
-//! That excuses no death. Only a silence as long as the whole postcopy timeout does.
+//! That excuses no death. Only a silence as long as the whole postcopy timeout does, in which the destination
+//! got no byte, and the controller, if it keeps the time, did not hear the source either.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,9 +24,6 @@ pub const RECOVERY: Duration = ms(8_000);
 
 /// Two silences count as one if pages had a way between them for less than this.
 pub const SILENCE_GAP: Duration = ms(3_000);
-
-/// A destination's agent that was down for longer than this must begin the postcopy timeout afresh.
-const QUICK_RESTART: Duration = ms(2_000);
 
 /// A promise that was broken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -46,6 +44,7 @@ pub struct Checker {
     pub truth: Vec<u32>,
     pub allows_postcopy: bool,
     postcopy_timeout: Option<Duration>,
+    is_timed_by_controller: bool,
 
     pub is_committed: bool,
     pub is_cancelled: bool,
@@ -53,6 +52,11 @@ pub struct Checker {
     pub outcomes: [Option<Option<VmOutcome>>; 2],
     pub page_placed_at: Time,
     pub source_heard_at: Time,
+    /// When each side's agent last got any bytes.
+    pub got_bytes_at: [Time; 2],
+    /// For how long a leader that reached the destination has found nothing at the source's address.
+    pub source_unheard_for: Duration,
+    pub killed_at: Option<Time>,
 
     /// When a fault last struck, or pages last had no way through.
     pub disturbed_at: Time,
@@ -60,7 +64,6 @@ pub struct Checker {
     silence: Option<(Time, Time)>,
     /// The longest since a page last became final.
     longest_silence: Duration,
-    pub destination_died_at: Time,
     /// Whether a side has lost its guest or its records to a fault.
     pub has_lost_data: [bool; 2],
     /// Whether a fault has killed its guest.
@@ -81,8 +84,8 @@ pub struct Checker {
 #[derive(Clone, Copy, Default)]
 struct End {
     was_disturbed: bool,
-    /// The time since a page last became final.
-    idle: Duration,
+    /// For how long neither the destination nor a controller that keeps the time had heard the source.
+    unheard: Duration,
     silence: Duration,
 }
 
@@ -92,6 +95,7 @@ impl Checker {
             truth: scenario.first_ram(),
             allows_postcopy: scenario.parameters.postcopy != Postcopy::Never,
             postcopy_timeout: scenario.parameters.postcopy_timeout_ms.map(ms),
+            is_timed_by_controller: scenario.is_timed_by_controller,
             may_stay: !scenario.formats_match,
             ..Self::default()
         }
@@ -131,10 +135,9 @@ impl Checker {
         self.longest_silence = self.longest_silence.max(now - began);
     }
 
-    pub fn on_destination_restart(&mut self, now: Time) {
-        if now - self.destination_died_at > QUICK_RESTART {
-            (self.silence, self.longest_silence) = (None, Duration::ZERO);
-        }
+    /// Each agent begins the postcopy timeout afresh.
+    pub fn on_destination_restart(&mut self) {
+        (self.silence, self.longest_silence) = (None, Duration::ZERO);
     }
 
     pub fn on_page_placed(&mut self, now: Time) {
@@ -154,9 +157,13 @@ impl Checker {
     }
 
     pub fn on_end(&mut self, side: Side, now: Time) {
-        let (was_disturbed, idle) = (now - self.disturbed_at < RECOVERY, now - self.page_placed_at);
+        let was_disturbed = now - self.disturbed_at < RECOVERY;
+        let mut unheard = now - self.got_bytes_at[Side::Destination as usize];
+        if self.is_timed_by_controller {
+            unheard = unheard.min(self.source_unheard_for);
+        }
         let silence = self.longest_silence;
-        self.ends[side as usize].get_or_insert(End { was_disturbed, idle, silence });
+        self.ends[side as usize].get_or_insert(End { was_disturbed, unheard, silence });
     }
 
     pub fn on_status(&mut self, side: Side, status: &Status) {
@@ -176,7 +183,7 @@ impl Checker {
     }
 
     fn is_excused(&self, side: Side, outcome: VmOutcome, cause: &Cause) -> bool {
-        let End { was_disturbed, idle, silence } = self.ends[side as usize].unwrap_or_default();
+        let End { was_disturbed, unheard, silence } = self.ends[side as usize].unwrap_or_default();
         let has_peer_failed = self.outcomes[side.other() as usize].flatten().is_some();
         // An agent that dies between recording the end and showing it takes the cause with it.
         // So does one that dies between killing the guest and recording that.
@@ -191,9 +198,8 @@ impl Checker {
             (Side::Source, VmOutcome::InDoubt) => may_be_timeout && was_disturbed,
             (Side::Source, VmOutcome::Lost) => false,
             (Side::Destination, VmOutcome::InDoubt) => self.was_rolled_back[side as usize],
-            // An idle timer starts at a tick, which may come just before the last page.
             (Side::Destination, VmOutcome::Lost) => {
-                let has_waited = |timeout| idle + ms(250) >= timeout;
+                let has_waited = |timeout| unheard > timeout;
                 // Promise 4: a shorter silence costs only time. It is sampled every 100 ms.
                 let was_silent = |timeout| !silence.is_zero() && silence + ms(200) >= timeout;
                 may_be_timeout

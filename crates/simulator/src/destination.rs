@@ -1,7 +1,7 @@
 //! The destination host. Its agent is a runner for the real [`Destination`], as the engine's is.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use decant_core::destination::{Action, ConnectionId, Destination, Input};
 use decant_core::recovery::Step;
@@ -26,8 +26,6 @@ pub struct DestinationHost {
     /// The page that the guest, or the VMM that loads it, waits for.
     pub waiting: Option<Page>,
     is_loading: bool,
-    /// What the record says of the source's silence.
-    silence: Option<(Duration, Instant)>,
     pub is_up: bool,
     /// `None` if the agent knows no attempt.
     pub agent: Option<Agent>,
@@ -55,7 +53,6 @@ impl DestinationHost {
             finals: PageSet::empty(pages),
             waiting: None,
             is_loading: false,
-            silence: None,
             is_up: true,
             agent: None,
         };
@@ -66,7 +63,7 @@ impl DestinationHost {
 
     pub fn restart(&mut self, env: &mut Environment) {
         (self.is_up, self.is_loading) = (true, false);
-        env.checker.on_destination_restart(env.now);
+        env.checker.on_destination_restart();
         let Found::Record(Step::Destination(step), has_guest) = self.host.recover(env) else {
             return;
         };
@@ -77,9 +74,8 @@ impl DestinationHost {
         let failure = (takes_over && is_dead).then_some(Cause::GuestExited);
         let versions = (takes_over && !is_dead)
             .then(|| PageVersions::recovered(self.finals.runs(self.finals.bounds())));
-        let mut machine =
+        let machine =
             Destination::recover(env.scenario.parameters, step, has_guest, failure, env.instant());
-        machine.resume_silence(self.silence);
         self.start(env, machine, versions);
     }
 
@@ -89,6 +85,7 @@ impl DestinationHost {
         machine: Destination,
         versions: Option<PageVersions>,
     ) {
+        let machine = machine.timed_by_controller(env.scenario.is_timed_by_controller);
         let machine = machine.carried_by(env.scenario.carrier);
         let versions = versions.filter(|_| env.scenario.carrier == Carrier::Engine);
         self.agent = Some(Agent { machine, versions, sockets: BTreeMap::new(), has_joined: false });
@@ -133,7 +130,6 @@ impl DestinationHost {
                     }
                 }
                 agent.machine.on_tick(now);
-                self.silence = Some((agent.machine.silence(), now));
                 if !agent.machine.is_finished() {
                     self.host.wake(env, TICK, Wakeup::Timer);
                 }
@@ -142,15 +138,14 @@ impl DestinationHost {
             Wakeup::Done(call) => self.on_done(env, call),
             Wakeup::PageFault => self.fetch(env, self.waiting),
             Wakeup::Cancel => env.checker.on_cancel(agent.machine.cancel().is_ok()),
+            Wakeup::SourceLost(evidence) => agent.machine.on_source_lost(evidence, now),
             Wakeup::DialTimeout(_)
+            | Wakeup::StopWaiting
             | Wakeup::Dequeued
             | Wakeup::Streamed(_)
             | Wakeup::ForcePostcopy => {}
         }
         let agent = self.agent.as_mut().expect("it is awake");
-        if agent.machine.silence().is_zero() {
-            self.silence = None;
-        }
         for id in agent.machine.take_closed() {
             if let Some(socket) = agent.socket(id) {
                 // A destination that has told its outcome need not keep connections for ever.
@@ -233,9 +228,6 @@ impl DestinationHost {
             greeting
         });
         if let Some(id) = joined {
-            if !env.scenario.is_rto_capped {
-                agent.machine.on_uncapped_rto();
-            }
             agent.sockets.insert(socket, id);
             agent.has_joined = lane != Lane::Control;
             agent.machine.on_greeted(id, greeting.as_ref());
@@ -317,6 +309,7 @@ impl DestinationHost {
                     env.checker.violate(4, "a running guest that had all its pages was killed");
                 }
                 env.checker.on_end(Side::Destination, env.now);
+                env.checker.killed_at.get_or_insert(env.now);
                 host.call(env, Call::Kill);
             }
             Action::DefineGuest => agent.machine.handle(Input::Defined(None), env.instant()),

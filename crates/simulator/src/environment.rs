@@ -34,8 +34,11 @@ impl Environment {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
-        // By the seed and not by a draw, so that the seeds which the tests name keep their stories.
         let scenario = if seed % 10 == 4 { scenario.streamed() } else { scenario };
+        Self::with(scenario, rng, is_traced)
+    }
+
+    pub fn with(scenario: Scenario, rng: Rng, is_traced: bool) -> Self {
         Self {
             network: Network::new(scenario.latency, scenario.frame_time, scenario.is_rto_capped),
             checker: Checker::new(&scenario),

@@ -92,6 +92,9 @@ pub enum Wakeup {
     PageFault,
     Cancel,
     ForcePostcopy,
+    /// The controller's orders to a source and to a destination that wait in vain.
+    StopWaiting,
+    SourceLost(decant_api::agent::SourceLoss),
 }
 
 #[derive(Clone, Debug)]

@@ -43,6 +43,9 @@ pub enum Kind {
     Slow(Duration),
     /// No new connection can be made.
     NoConnect,
+    /// The host's whole link is down, so the controller does not hear it either.
+    Isolate(Side),
+    KillController,
     FreezeAgent(Side),
     KillAgent(Side, Records),
     /// The agent, the guest and its RAM are lost.
@@ -126,7 +129,7 @@ fn draw_network_fault(rng: &mut impl Rng) -> Kind {
 fn draw_host_fault(rng: &mut impl Rng) -> Kind {
     let side = pick(rng, &[Side::Source, Side::Destination]);
     let records = pick(rng, &[Records::Kept, Records::RolledBack, Records::Lost]);
-    match rng.random_range(0..16) {
+    match rng.random_range(0..20) {
         0..4 => Kind::FreezeAgent(side),
         4..7 => Kind::KillAgent(side, Records::Kept),
         7 | 8 => Kind::KillAgent(side, records),
@@ -136,6 +139,8 @@ fn draw_host_fault(rng: &mut impl Rng) -> Kind {
         12 => Kind::HangDisks,
         13 => Kind::Preempt,
         14 => Kind::Cancel(side),
+        15..18 => Kind::Isolate(side),
+        18 => Kind::KillController,
         _ => Kind::ForcePostcopy,
     }
 }

@@ -6,6 +6,7 @@
 //! docs/simulator.md says what is modelled, and what each check demands.
 
 mod checker;
+mod controller;
 mod destination;
 mod environment;
 mod event;
@@ -15,6 +16,8 @@ mod network;
 mod outbox;
 mod scenario;
 mod source;
+#[cfg(test)]
+mod stories;
 mod summary;
 mod world;
 

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub is_domain: bool,
     /// Whether the kernel has `TCP_RTO_MAX_MS`.
     pub is_rto_capped: bool,
+    /// If not, the move is a proxy's, or the controller is of 39a7c91 and only resolves held copies.
+    pub is_timed_by_controller: bool,
     pub faults: Vec<Fault>,
 }
 
@@ -69,6 +71,7 @@ impl Scenario {
             formats_match: rng.random_bool(0.99),
             is_domain: rng.random_bool(0.3),
             is_rto_capped: rng.random_bool(0.8),
+            is_timed_by_controller: rng.random_bool(0.6),
             faults: Vec::new(),
         };
         this.faults = faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms));

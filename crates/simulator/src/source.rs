@@ -51,7 +51,6 @@ enum Dial {
     Session(u64, Time),
     Member(StreamId),
     Outcome(ToDestination),
-    Knock,
 }
 
 impl SourceHost {
@@ -161,7 +160,8 @@ impl SourceHost {
                 env.checker.allows_postcopy = true;
                 agent.machine.handle(Input::AllowPostcopy, now);
             }
-            Wakeup::Timer | Wakeup::PageFault => {}
+            Wakeup::StopWaiting => agent.machine.stop_waiting(now),
+            Wakeup::Timer | Wakeup::PageFault | Wakeup::SourceLost(_) => {}
         }
         let machine = &mut self.agent.as_mut().expect("it is awake").machine;
         let timeout = machine.on_timer(env.scenario.ping_interval, now);
@@ -274,8 +274,7 @@ impl SourceHost {
                 agent.dial(env, host, Lane::Control, Dial::Outcome(outcome))
             }
             (Action::Dial(id, lane), _) => agent.dial(env, host, lane, Dial::Member(id)),
-            (Action::Knock | Action::StartWorkers(_), None) => {}
-            (Action::Knock, Some(_)) => agent.dial(env, host, Lane::Bulk(StreamId(0)), Dial::Knock),
+            (Action::StartWorkers(_), None) => {}
             (Action::StartWorkers(finals), outbox) => {
                 let outbox = outbox.as_mut().expect("no session opens without an outbox");
                 outbox.backlog.retransmit(|_| true);
@@ -314,7 +313,6 @@ impl Agent {
         let session = match dial {
             Dial::Session(..) | Dial::Outcome(_) => self.next_session,
             Dial::Member(_) => self.session,
-            Dial::Knock => u64::MAX,
         };
         self.next_session += u64::from(lane == Lane::Control);
         let (socket, is_connected) = env.network.connect(lane, env.now);
@@ -329,7 +327,7 @@ impl Agent {
             None => return,
             Some(Dial::Session(..)) => _ = self.machine.on_session(Err(cause), env.instant()),
             Some(Dial::Member(id)) => _ = self.machine.on_dialed(id, Err(cause), env.instant()),
-            Some(Dial::Outcome(_) | Dial::Knock) => {}
+            Some(Dial::Outcome(_)) => {}
         }
         env.close(socket, Side::Source);
     }
@@ -354,8 +352,8 @@ impl Agent {
             }
             (Packet::ToSource(ToSource::Step(peer, reason)), &Dial::Session(session, began)) => {
                 self.dials.remove(&socket);
-                let (is_rto_capped, setup) = (env.scenario.is_rto_capped, env.now - began);
-                let opened = Opened { peer, reason, is_rto_capped, setup };
+                let setup = env.now - began;
+                let opened = Opened { peer, reason, setup };
                 let Some(id) = self.machine.on_session(Ok(opened), env.instant()) else {
                     return env.close(socket, Side::Source);
                 };

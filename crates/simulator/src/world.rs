@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use decant_api::VmOutcome;
+use decant_api::agent::SourceLoss;
+use decant_api::{Phase, VmOutcome};
 use decant_core::LocalState;
-use decant_core::timeout::{BEFORE_COMMIT, SEARCH};
+use decant_core::timeout::{BEFORE_COMMIT, STALL, SourceState};
 use decant_protocol::handshake::Lane;
 use decant_protocol::{Span, StreamId};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use crate::checker::RECOVERY;
+use crate::controller::{self, Controller};
 use crate::destination::DestinationHost;
 use crate::environment::Environment;
 use crate::event::{Event, Packet, Side, Socket, Time, Wakeup, ms};
@@ -22,7 +24,7 @@ use crate::source::SourceHost;
 const WATCH_INTERVAL: Duration = ms(100);
 
 /// A guest whose source is silent may outlive the postcopy timeout by this much.
-const KILLING: Duration = ms(3000);
+const KILLING: Duration = ms(5500);
 
 /// With a way for its pages and no new fault, a move must end within this.
 const COMPLETION: Duration = ms(20_000);
@@ -31,6 +33,7 @@ pub struct World {
     pub env: Environment,
     source: SourceHost,
     destination: DestinationHost,
+    controller: Controller,
     pub faults_fired: u32,
     /// Until when each side's agent is down or frozen.
     away_until: [Time; 2],
@@ -38,14 +41,19 @@ pub struct World {
     faults_end: Time,
     /// Since when the guest has waited for its page.
     waiting_since: Time,
-    /// When the destination's agent last got any bytes.
-    destination_heard_at: Time,
+    /// When the controller last lacked the evidence that the source has rebooted, or could not pass it on.
+    lacked_evidence_at: Time,
+    /// When part of a frame was last on its way to the destination.
+    trickled_at: Time,
     is_over: bool,
 }
 
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
-        let mut env = Environment::new(seed, is_traced);
+        Self::in_environment(Environment::new(seed, is_traced))
+    }
+
+    pub fn in_environment(mut env: Environment) -> Self {
         let (source, destination) = (SourceHost::new(&mut env), DestinationHost::new(&mut env));
         env.after(Time::ZERO, Event::Access);
         env.after(WATCH_INTERVAL, Event::Watch);
@@ -63,7 +71,9 @@ impl World {
             away_until,
             faults_end,
             waiting_since,
-            destination_heard_at: Time::ZERO,
+            controller: Controller::default(),
+            lacked_evidence_at: Time::ZERO,
+            trickled_at: Time::ZERO,
             is_over: false,
         }
     }
@@ -141,8 +151,9 @@ impl World {
         }
         if let Wakeup::Packet(socket, packet) = &wakeup {
             self.env.log(format_args!("{side:?} gets on {}: {packet:?}", socket.0));
-            if side == Side::Destination {
-                self.destination_heard_at = self.env.now;
+            // The end of a connection says nothing of the peer's agent.
+            if !matches!(packet, Packet::Closed) {
+                self.env.checker.got_bytes_at[side as usize] = self.env.now;
             }
         }
         match side {
@@ -243,6 +254,11 @@ impl World {
             Kind::NoConnect => {
                 self.env.network.no_connect_until = until.max(self.env.network.no_connect_until)
             }
+            Kind::Isolate(side) => self.take_link_down(side, until),
+            Kind::KillController => {
+                self.controller.fail(until);
+                self.env.checker.source_unheard_for = Duration::ZERO;
+            }
             // Not at the instant of a restart, which it would cancel.
             Kind::FreezeAgent(side)
                 if now > self.away_until[side as usize]
@@ -258,14 +274,8 @@ impl World {
                 self.host(side).discard();
                 self.env.checker.has_lost_data[side as usize] = true;
                 self.env.checker.has_lost_guest[side as usize] = true;
-                let (sockets, later) = (Vec::new(), (Socket(0), Lanes::ALL));
-                self.env.network.losses.push(Loss {
-                    sockets,
-                    later,
-                    towards: None,
-                    only_large: false,
-                    until,
-                });
+                self.controller.has_source_rebooted |= side == Side::Source;
+                self.take_link_down(side, until);
                 self.kill_agent(side, records, false, until);
             }
             Kind::HangVmm(side) => {
@@ -288,6 +298,19 @@ impl World {
         }
     }
 
+    fn take_link_down(&mut self, side: Side, until: Time) {
+        let (sockets, later) = (Vec::new(), (Socket(0), Lanes::ALL));
+        self.env.network.losses.push(Loss {
+            sockets,
+            later,
+            towards: None,
+            only_large: false,
+            until,
+        });
+        let unheard_until = &mut self.controller.unheard_until[side as usize];
+        *unheard_until = until.max(*unheard_until);
+    }
+
     fn kill_agent(&mut self, side: Side, records: Records, has_kernel: bool, until: Time) {
         let Self { env, source, destination, .. } = self;
         env.network.close_all(side, has_kernel, env.now);
@@ -301,7 +324,6 @@ impl World {
             source.host.on_agent_died(env, records);
         } else {
             (destination.agent, destination.is_up) = (None, false);
-            env.checker.destination_died_at = env.now;
             destination.host.on_agent_died(env, records);
             if env.scenario.is_domain && !destination.host.has_run {
                 destination.host.process = Process::Dead;
@@ -391,12 +413,20 @@ impl World {
         if !self.has_way() {
             self.env.checker.disturbed_at = now;
         }
-        if self.is_silent() {
+        // With only old connections, a silence lasts until TCP next tries.
+        let network = &self.env.network;
+        if self.is_silent()
+            || network.is_backed_off() && !network.can_connect(Lane::Control, false, now)
+        {
             self.env.checker.on_silence(now);
         }
         let are_awake = self.away_until.iter().all(|&until| now > until + WATCH_INTERVAL);
-        if are_awake {
+        let are_reached = [Side::Source, Side::Destination].map(|side| self.is_reached(side));
+        if are_reached == [true; 2] {
             self.resolve_held_copy();
+        }
+        if self.env.scenario.is_timed_by_controller {
+            self.end_waits(are_reached);
         }
         self.check_lingering();
         let (env, is_running) = (&mut self.env, self.destination.host.process == Process::Running);
@@ -425,9 +455,8 @@ impl World {
         let crawl = 16 * env.scenario.pages * env.network.slow.0;
         let deadline = self.faults_end
             + 4 * timeout.unwrap_or_default()
-            + SEARCH
             + BEFORE_COMMIT
-            + COMPLETION
+            + 2 * COMPLETION
             + crawl
             + if env.scenario.is_rto_capped { Duration::ZERO } else { ms(120_000) };
         let has_ended = self.source.is_finished() && self.destination.is_finished();
@@ -447,30 +476,97 @@ impl World {
             if shows_end(&self.source.host) && shows_end(&self.destination.host) {
                 // A held copy waits for its destination, or for an operator.
                 self.check_end();
-            } else if timeout.is_some()
-                || !env.checker.is_committed
-                || (undisturbed > COMPLETION && has_source)
-            {
-                env.checker.violate(8, "the move has not ended");
+            } else if (undisturbed > COMPLETION && has_source) || !self.may_go_on_waiting() {
+                self.env.checker.violate(8, "the move has not ended");
             }
             self.is_over = true;
         }
     }
 
-    /// A guest that has lost its source must not wait for much longer than the postcopy timeout.
+    /// With no way for its pages, a committed move must say that it is paused. A source that hears
+    /// nothing must hold its copy in time.
+    fn may_go_on_waiting(&self) -> bool {
+        let Environment { checker, scenario, now, .. } = &self.env;
+        let shows = |host: &Host, is_right: fn(Phase) -> bool| {
+            host.status.as_ref().is_none_or(|status| is_right(status.phase))
+        };
+        let is_paused_or_over = |phase: Phase| phase == Phase::PostcopyPaused || phase.is_over();
+        let silence = *now - checker.got_bytes_at[Side::Source as usize];
+        let timeout = scenario.parameters.postcopy_timeout_ms.map(ms);
+        checker.is_committed
+            && (shows(&self.source.host, is_paused_or_over)
+                || shows(&self.destination.host, is_paused_or_over))
+            && (shows(&self.source.host, Phase::is_over)
+                || timeout.is_none_or(|it| silence < it + KILLING))
+    }
+
+    /// A guest must not wait for long once its source is known to have rebooted, or has been unheard for
+    /// the postcopy timeout.
     fn check_lingering(&mut self) {
         let Environment { network, checker, scenario, now, .. } = &mut self.env;
+        let side = Side::Destination as usize;
         if *now < network.slow.1 && network.sockets().any(|it| network.is_trickling(it, *now)) {
-            self.destination_heard_at = *now;
+            self.trickled_at = *now;
         }
-        let since = self.destination_heard_at.max(self.away_until[Side::Destination as usize]);
-        let backoff = if scenario.is_rto_capped { 1 } else { 2 };
-        let limit = scenario.parameters.postcopy_timeout_ms.map(|it| backoff * ms(it) + KILLING);
-        if self.destination.host.process == Process::Running
-            && !self.destination.is_whole()
-            && limit.is_some_and(|limit| *now > since + limit)
-        {
+        if self.destination.host.process != Process::Running || self.destination.is_whole() {
+            self.lacked_evidence_at = *now;
+            checker.source_unheard_for = Duration::ZERO;
+            return;
+        }
+        let heard_at = checker.got_bytes_at[side].max(self.trickled_at);
+        let mut unheard = now.saturating_sub(heard_at.max(self.away_until[side]));
+        if scenario.is_timed_by_controller {
+            if unheard.min(*now - self.lacked_evidence_at) > STALL + ms(500) {
+                checker.violate(4, "the guest waits for a source that has rebooted");
+            }
+            unheard = unheard.min(checker.source_unheard_for);
+        }
+        if scenario.parameters.postcopy_timeout_ms.is_some_and(|it| unheard > ms(it) + KILLING) {
             checker.violate(4, "the guest has outlived its postcopy timeout");
+        }
+    }
+
+    /// Whether a leader has a report of this side's agent.
+    fn is_reached(&self, side: Side) -> bool {
+        let Controller { down_until, unheard_until, .. } = self.controller;
+        let since = self.away_until[side as usize].max(unheard_until[side as usize]);
+        self.env.now > since.max(down_until) + WATCH_INTERVAL
+    }
+
+    /// The controller tells either side when it waits in vain.
+    fn end_waits(&mut self, [has_source, has_destination]: [bool; 2]) {
+        let (now, here) = (self.env.now, &self.source.host);
+        let has_no_pages = self.source.agent.is_none()
+            || !here.is_alive() && here.status.as_ref().is_some_and(|it| it.phase.is_over());
+        let source = match has_source {
+            true if self.controller.has_source_rebooted => SourceState::Lost(SourceLoss::Rebooted),
+            true if has_no_pages => SourceState::Lost(SourceLoss::PagesGone),
+            _ if now < self.controller.unheard_until[Side::Source as usize] => SourceState::Unheard,
+            _ => SourceState::Heard,
+        };
+        if !(has_destination && source == SourceState::Lost(SourceLoss::Rebooted)) {
+            self.lacked_evidence_at = now;
+        }
+        let unheard_for = &mut self.env.checker.source_unheard_for;
+        match source {
+            SourceState::Unheard if has_destination => *unheard_for += WATCH_INTERVAL,
+            SourceState::Unheard => {}
+            _ => {
+                *unheard_for = Duration::ZERO;
+                self.controller.on_source_heard();
+            }
+        }
+        let Some(there) = self.destination.host.status.as_ref().filter(|_| has_destination) else {
+            return;
+        };
+        let parameters = &self.env.scenario.parameters;
+        let must_stop = here.status.as_ref().is_some_and(|it| controller::waits_in_vain(it, there));
+        if let Some(loss) = self.controller.watch_source(there, source, WATCH_INTERVAL, parameters)
+        {
+            self.wake(Side::Destination, Wakeup::SourceLost(loss));
+        }
+        if has_source && must_stop {
+            self.wake(Side::Source, Wakeup::StopWaiting);
         }
     }
 

@@ -94,6 +94,7 @@ impl Agent {
             source: self.config.name.clone(),
             destination: String::new(),
             parameters: parameters(order, max_downtime_ms, timeout_ms),
+            timed_by_controller: false,
         };
         let file = {
             let host = self.fresh_host();

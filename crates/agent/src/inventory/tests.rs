@@ -26,6 +26,7 @@ fn attempt(id: u64, epoch: u64) -> Attempt {
         source,
         destination,
         parameters,
+        timed_by_controller: false,
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::{Duration, Instant};
 
+use decant_api::agent::SourceLoss;
 use decant_api::{Parameters, Phase};
 use decant_protocol::Page;
 use decant_protocol::handover::destination::Step;
@@ -26,10 +27,6 @@ const LINGER: Duration = timeout::BEFORE_COMMIT;
 /// below another is from the same agent, and so is older, whatever the clock has done.
 const SAME_AGENT: u64 = 1000;
 
-/// An agent that is back within this goes on with the silence that the last one saw. Even one that had
-/// been running could not be sure to hear a source that came back for no longer.
-const QUICK_RESTART: Duration = Duration::from_secs(2);
-
 /// See the [module](super).
 pub struct Destination {
     parameters: Parameters,
@@ -48,14 +45,8 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
-    /// The part of the idle time in which frames were on their way in.
-    trickled: Duration,
-    /// The silence that a restarted agent goes on with, until it hears the source.
-    unheard: Option<Duration>,
-    /// Until the first tick: the last agent's [`silence`](Self::silence), and when it noted that.
-    last_silence: Option<(Duration, Instant)>,
-    /// Whether both kernels cap TCP's backoff. It does not matter until there is a connection.
-    is_rto_capped: bool,
+    /// See [`Attempt::timed_by_controller`](decant_api::agent::Attempt::timed_by_controller).
+    is_timed_by_controller: bool,
     /// How many pages were missing after the last frame.
     missing: u32,
     /// The first page of each frame that has come since one last made a page final.
@@ -83,10 +74,7 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
-            trickled: Duration::ZERO,
-            unheard: None,
-            last_silence: None,
-            is_rto_capped: true,
+            is_timed_by_controller: false,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
             resumed_at: None,
@@ -116,12 +104,22 @@ impl Destination {
         Self { carrier, handover: self.handover.carried_by(carrier), ..self }
     }
 
-    /// Gives a recovered attempt what the last agent had as [`silence`](Self::silence), and when.
-    /// Otherwise each restart would begin the timeout afresh. One that is not quick must: the source may
-    /// have come back meanwhile, and been cut off anew.
-    pub fn resume_silence(&mut self, silence: Option<(Duration, Instant)>) {
-        self.unheard = (self.handover.step() == Step::Running).then_some(Duration::ZERO);
-        self.last_silence = silence;
+    /// If so, silence ends a running guest only through [`on_source_lost`](Self::on_source_lost).
+    pub fn timed_by_controller(self, is_timed_by_controller: bool) -> Self {
+        Self { is_timed_by_controller, ..self }
+    }
+
+    /// The controller holds the source to be lost. That ends a guest that waits for its pages, unless this
+    /// host has heard the source itself: lately, or within the timeout if silence is the only `evidence`.
+    pub fn on_source_lost(&mut self, evidence: SourceLoss, now: Instant) {
+        let is_silent_here = match evidence {
+            SourceLoss::Silent => self.idle.has_outlasted(&self.parameters),
+            _ => self.idle.silence() >= timeout::STALL,
+        };
+        let is_waiting = self.handover.step() == Step::Running && !self.handover.is_independent();
+        if is_waiting && is_silent_here && !self.was_heard {
+            self.handle(Input::Failed(Cause::SourceLost(evidence)), now);
+        }
     }
 
     /// Takes an event for the handover: a failure, the last page, or an answer of the VMM.
@@ -145,12 +143,9 @@ impl Destination {
         self.handover.cancel()
     }
 
-    /// A page has `waited` this long for memory, and fails with `cause` if it may wait no longer.
-    pub fn on_out_of_memory(&mut self, waited: Duration, cause: Cause, now: Instant) {
-        // After the commit giving up kills the VM, so memory is waited for like a source that is heard.
-        let may_wait = self.handover.step() == Step::Running
-            && self.postcopy_timeout().is_none_or(|limit| waited < limit + timeout::SEARCH);
-        if !may_wait {
+    /// There is no memory for a page. After the commit giving up would kill the VM, so the page waits.
+    pub fn on_out_of_memory(&mut self, cause: Cause, now: Instant) {
+        if self.handover.step() != Step::Running {
             self.handle(Input::Failed(cause), now);
         }
     }
@@ -182,15 +177,7 @@ impl Destination {
 
     /// This host has had no thread for a caller. That may have been the source, so no guest dies for it.
     pub fn on_caller_dropped(&mut self) {
-        if self.handover.step() == Step::Running {
-            self.was_heard = true;
-            self.idle.restart();
-        }
-    }
-
-    /// A connection has a kernel at one end that cannot cap TCP's backoff.
-    pub fn on_uncapped_rto(&mut self) {
-        self.is_rto_capped = false;
+        self.was_heard |= self.handover.step() == Step::Running;
     }
 
     /// The first message of a control connection, and whether the bitmap of final pages must follow.
@@ -306,46 +293,30 @@ impl Destination {
             return;
         }
         self.check_urgent(now);
-        if let Some((silence, _)) =
-            self.last_silence.take().filter(|it| now - it.1 <= QUICK_RESTART)
-        {
-            self.unheard = self.unheard.and(Some(silence));
-        }
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
-            self.unheard = None;
         }
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
         }
-        let gap = self.idle.on_tick(now);
+        self.idle.on_tick(now);
         let (step, idle) = (self.handover.step(), self.idle.idle());
-        let is_trickling = self.session.as_ref().is_some_and(|it| it.is_trickling(now));
-        self.trickled = idle.min(self.trickled + if is_trickling { gap } else { Duration::ZERO });
         let is_overdue = match step {
-            Step::Running => self.postcopy_timeout().is_some_and(|limit| {
-                // Each agent gives the source its time to be heard, unless many have not lived that long.
-                let has_listened = idle > timeout::TIME_TO_BE_HEARD;
-                let grace = if has_listened { timeout::TIME_TO_BE_HEARD } else { timeout::SEARCH };
-                (self.unheard() > limit + grace && !self.handover.is_independent())
-                    || self.idle.has_outlasted(limit)
-                    || idle - self.trickled > limit + timeout::SEARCH
-            }),
+            Step::Running => {
+                !self.is_timed_by_controller && self.idle.has_outlasted(&self.parameters)
+            }
             _ => idle > timeout::before_commit(&self.parameters),
         };
         if is_overdue {
             let cause = match self.idle.is_peer_alive(now) {
+                _ if step == Step::Running => Cause::Silent(self.idle.silence(), None),
                 true if step == Step::Loaded => Cause::NotCommitted(idle),
                 true => Cause::Stalled(idle),
                 false => Cause::Silent(idle, None),
             };
             self.handle(Input::Failed(cause), now);
         }
-    }
-
-    fn postcopy_timeout(&self) -> Option<Duration> {
-        timeout::after_commit(&self.parameters, self.is_rto_capped)
     }
 
     fn are_pings_progress(&self) -> bool {
@@ -400,7 +371,7 @@ impl Destination {
     /// The status, which may be shown when [`poll_action`](Self::poll_action) has nothing more.
     pub fn status(&self) -> Status {
         let (handover, failure) = (&self.handover, self.handover.failure());
-        let stall = Stall::after(self.idle.stall(), None).filter(|_| !handover.is_concluded());
+        let stall = Stall::after(self.idle.idle(), None).filter(|_| !handover.is_concluded());
         let is_connected = self.session.as_ref().and_then(Session::control).is_some();
         let phase = match handover.step() {
             _ if handover.is_concluded() => final_phase(failure.as_ref()),
@@ -441,23 +412,6 @@ impl Destination {
         self.handover.is_finished()
             && !self.has_action()
             && self.session.as_ref().is_none_or(|session| session.connections().next().is_none())
-    }
-
-    /// The silence of a source that this restarted agent has never heard, with what it took over.
-    fn unheard(&self) -> Duration {
-        let earlier = self.unheard.filter(|_| !self.was_heard);
-        earlier.map_or(Duration::ZERO, |earlier| earlier + self.idle.idle())
-    }
-
-    /// For how long the guest's source is known to have been silent, by this agent and earlier ones.
-    /// A runner that records this must record its end before it answers the source, or places a page.
-    pub fn silence(&self) -> Duration {
-        let silence = match self.handover.step() {
-            Step::Running if !self.was_heard => self.idle.silence(),
-            _ => Duration::ZERO,
-        };
-        // Half of it may have been TCP's backoff, which the next agent will not know of.
-        self.unheard().max(if self.is_rto_capped { silence } else { silence / 2 })
     }
 
     /// Whether the guest runs here, and no page has come for a while.

@@ -19,9 +19,6 @@ use crate::MAX_CONNECTIONS;
 /// Above TCP's minimum RTO, so that one lost packet replaces nothing.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A frame is still on its way in if its latest bytes came within this, which is the capped RTO.
-const TRICKLE_GAP: Duration = Duration::from_secs(1);
-
 pub struct Session {
     pub id: u64,
     /// What the source wants of the link, if it has said.
@@ -103,11 +100,6 @@ impl Session {
         let has_risen = member.bytes.replace(total).is_some_and(|before| before != total);
         member.trickled_at = has_risen.then_some(now).or(member.trickled_at);
         has_risen
-    }
-
-    /// Whether a frame is on its way in, however slowly.
-    pub fn is_trickling(&self, now: Instant) -> bool {
-        self.open.values().any(|it| it.trickled_at.is_some_and(|at| now - at < TRICKLE_GAP))
     }
 
     /// A connection has been through its greetings, and may carry messages.

@@ -56,8 +56,6 @@ pub enum Action {
     CloseSession,
     /// Open another connection for the session.
     Dial(StreamId, Lane),
-    /// Open a connection that belongs to no session. The destination refuses it, but has heard this host.
-    Knock,
     /// Send a message on a connection.
     Send(StreamId, ToDestination),
     /// Send again, on other connections, the batches that are in flight on this one.

@@ -29,10 +29,6 @@ const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 /// Until this long after the VMM has given the device state, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
-/// How often a committed source that hears nothing knocks. Its other dials may all be stuck in handshakes,
-/// whose timeout is longer than the destination gives it to be heard.
-const KNOCK_INTERVAL: Duration = Duration::from_secs(1);
-
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -75,8 +71,6 @@ pub struct Opened {
     pub peer: Peer,
     /// Why the destination gave up, if it has.
     pub reason: Option<Reason>,
-    /// Whether both kernels cap TCP's backoff.
-    pub is_rto_capped: bool,
     /// How long the handshake took.
     pub setup: Duration,
 }
@@ -131,8 +125,6 @@ pub struct Source {
     idle: IdleTimer,
     /// The part of [`Readings::disk_wait`] for which this host was awake.
     disk_wait: Duration,
-    is_rto_capped: bool,
-    knocked_at: Instant,
     /// A pong has come since the last readings, while some connection could have carried pages.
     has_pong: bool,
     /// Why there is no control connection.
@@ -198,8 +190,6 @@ impl Source {
             early_phase: Phase::Setup,
             idle: IdleTimer::new(now),
             disk_wait: Duration::ZERO,
-            is_rto_capped: true,
-            knocked_at: now,
             has_pong: false,
             connection_error: None,
             stall: None,
@@ -254,18 +244,12 @@ impl Source {
         self.advance(now);
     }
 
-    /// This host's kernel cannot cap TCP's backoff. A restarted agent must know that before it has a
-    /// session, or it would give up while its destination still waits.
-    pub fn on_uncapped_rto(&mut self) {
-        self.is_rto_capped = false;
-    }
-
     /// Ends the attempt with the guest still here, unless it has been committed.
     pub fn cancel(&mut self, now: Instant) -> Result<(), TooLate> {
         self.handover.cancel().map(|()| self.advance(now))
     }
 
-    /// Lets the postcopy timeout expire now, since the destination is known to be gone for good.
+    /// Lets the postcopy timeout expire now, since the destination is gone for good, or has ended the move.
     pub fn stop_waiting(&mut self, now: Instant) {
         if self.handover.step() == Step::Committed {
             let error = self.connection_error.clone().map(Box::new);
@@ -289,7 +273,7 @@ impl Source {
     pub fn on_streamed(&mut self, paused_for: Duration, now: Instant) {
         if self.handover.step() == Step::Precopy {
             // The stream may have kept pings from getting through, and no longer does.
-            self.idle.restart();
+            self.idle.on_progress();
             (self.paused_at, self.paused_earlier) = (Some(now), paused_for);
             self.handle(Input::Switchover, now);
         }
@@ -301,7 +285,7 @@ impl Source {
         if !self.sessions.on_open_ended(now) {
             return None;
         }
-        let Opened { peer, reason, is_rto_capped, setup } = match result {
+        let Opened { peer, reason, setup } = match result {
             Ok(opened) => opened,
             Err(cause) => {
                 if self.sessions.pool().is_none_or(|pool| !pool.is_control_up()) {
@@ -311,7 +295,6 @@ impl Source {
             }
         };
         self.idle.on_heard(now);
-        self.is_rto_capped = is_rto_capped;
         self.handle(Input::Heard(peer, reason), now);
         if peer.is_over() {
             return None;
@@ -454,11 +437,6 @@ impl Source {
             self.idle.on_progress();
         }
         let gap = self.idle.on_tick(now);
-        let is_awaited = self.handover.is_committed() && self.handover.needs_session();
-        if is_awaited && self.idle.silence().min(now - self.knocked_at) >= KNOCK_INTERVAL {
-            self.knocked_at = now;
-            self.actions.push_back(Action::Knock);
-        }
         let is_precopy = self.handover.step() == Step::Precopy;
         if let Some(goal) = readings.max_downtime_ms.filter(|_| is_precopy) {
             // Precopy may have decided by the earlier goal.
@@ -515,18 +493,15 @@ impl Source {
         let idle = self.idle.idle();
         let is_overdue = match self.handover.step() {
             Step::Pausing => idle > self.downtime_goal().max(MIN_PAUSE_TIMEOUT),
-            // A destination that is heard ends the search for a connection itself, and says so.
-            Step::Committed => {
-                let limit = timeout::after_commit(&self.parameters, self.is_rto_capped)?;
-                self.idle.has_outlasted(limit)
-            }
+            Step::Committed => self.idle.has_outlasted(&self.parameters),
             // A short postcopy timeout does not cut short the search for a connection that works.
             _ => {
                 self.idle.silence() > timeout::before_commit(&self.parameters)
                     || idle > timeout::BEFORE_COMMIT
             }
         };
-        is_overdue.then(|| match self.idle.is_peer_alive(now) {
+        let is_stalled = self.handover.step() != Step::Committed && self.idle.is_peer_alive(now);
+        is_overdue.then(|| match is_stalled {
             true => Cause::Stalled(idle),
             false => Cause::Silent(idle, self.connection_error.clone().map(Box::new)),
         })

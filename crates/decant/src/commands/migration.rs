@@ -180,6 +180,7 @@ mod tests {
             source: source.into(),
             destination: destination.into(),
             parameters: Default::default(),
+            timed_by_controller: false,
         };
         let vm = Vm { spec, host: source.into(), epoch: 1, state: VmState::Leaving, reason: None };
         (attempt.unstarted(Default::default()), vm)

@@ -135,7 +135,7 @@ pub struct ParameterArgs {
     // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
     max_brownout: Option<u64>,
-    /// How long to wait for a silent host in postcopy before the VM is killed, or `forever` [a new VM's: 30s]
+    /// How long a VM in postcopy waits for a source that nobody hears, before it is killed; or `forever` [a new VM's: 10m]
     // `forever` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
     postcopy_timeout: Option<PostcopyTimeout>,

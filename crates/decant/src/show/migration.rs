@@ -60,6 +60,11 @@ pub fn headline(migration: &Migration) -> String {
                 "the guest's disk I/O does not finish; check its storage".into()
             }
             Some(StallCause::Vmm) => format!("its VMM on {source} does not answer"),
+            None if *phase == Phase::PostcopyPaused => format!(
+                "the guest waits for its pages. Reboot neither host: mend the link between them, \
+                 its MTU, or the agent that is down. If {source} is off for good, \
+                 `decant host remove {source}` ends the wait, and the VM"
+            ),
             None => format!("check the link to {destination}, its MTU and its agent"),
         };
         line += &format!(": no progress for {stalled_s} s; {advice}");

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use decant_core::destination::{ConnectionId, Input};
-use decant_core::timeout::{self, TICK};
+use decant_core::timeout::TICK;
 use decant_protocol::compression::Decompressor;
 use decant_protocol::delta::Hasher;
 use decant_protocol::pages::{Fill, Pages};
@@ -73,9 +73,6 @@ pub struct Arrival {
     prealloc: Mutex<Prealloc>,
     /// When the device state arrived, which is just after the source paused the guest.
     paused_at: OnceLock<Instant>,
-    /// When the wait for room began, and when a thread last found none. Threads come and go with
-    /// their connections, so no one of them can time it.
-    full: Mutex<Option<(Instant, Instant)>>,
     closed: AtomicBool,
 }
 
@@ -102,7 +99,6 @@ impl Arrival {
             later,
             prealloc: Mutex::default(),
             paused_at: OnceLock::new(),
-            full: None.into(),
             closed: false.into(),
         });
         let work = |thread: Reserved, work: fn(&Self) -> Result<(), decant_memory::Error>| {
@@ -267,14 +263,10 @@ impl Arrival {
         let is_wanted = || !self.is_closed() && id.is_none_or(|id| self.machine.is_open(id));
         let mut result = work();
         while result.as_ref().is_err_and(&is_full) && is_wanted() {
-            let (now, mut full) = (Instant::now(), self.full.lock());
-            let ongoing = full.filter(|&(_, last)| now - last < 4 * timeout::CONNECTION);
-            let (since, _) = *full.insert((ongoing.map_or(now, |(since, _)| since), now));
-            drop(full);
             let cause = crate::Error::from(decant_memory::Error::Full).into();
-            self.machine.with(|it| it.on_out_of_memory(now - since, cause, now));
+            self.machine.with(|it| it.on_out_of_memory(cause, Instant::now()));
             std::thread::sleep(TICK);
-            result = work().inspect(|_| *self.full.lock() = None);
+            result = work();
         }
         result
     }

@@ -47,7 +47,6 @@ impl Incoming {
         sender: &Sender,
     ) -> Result<Self, Refusal> {
         let id = machine.join(hello, sender);
-        machine.record_end_of_silence(&this);
         Ok(Self {
             id: id?,
             lane: hello.lane,
@@ -141,7 +140,6 @@ impl Incoming {
             destination.on_message(self.id, message, Instant::now());
             destination.demand()
         });
-        self.machine.record_end_of_silence(&self.this);
         if is_ping {
             sender.tell(&match demand {
                 Some(it) => ToSource::PongWith(self.link.advise(&self.this.attempt().source, it)),
@@ -167,7 +165,6 @@ impl Incoming {
     /// one that has to tell the source why.
     fn place(&self, header: Header, body: &[u8]) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
-        self.machine.record_end_of_silence(&self.this);
         match self.place_in(&arrival, header, body) {
             Ok(()) => {}
             Err(stage::Error::Frame(malformed)) => return Err(malformed),

@@ -63,6 +63,7 @@ mod tests {
             source: "a".into(),
             destination: "b".into(),
             parameters: Parameters::default(),
+            timed_by_controller: false,
         };
         // It is never opened, so no timeout runs.
         let engine = Engine::start(settings).unwrap();

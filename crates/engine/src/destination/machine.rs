@@ -1,10 +1,10 @@
 //! The [`Destination`] state machine under its lock, with the sockets that its connection ids stand for.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded};
+use decant_api::agent::SourceLoss;
 use decant_core::TooLate;
 use decant_core::destination::{ConnectionId, Destination, Input};
 use decant_protocol::Page;
@@ -12,17 +12,14 @@ use decant_protocol::handshake::{Hello, Refusal};
 use decant_protocol::message::ToSource;
 use parking_lot::Mutex;
 
-use crate::moves::{Cancel, Move};
-use crate::net::{CAN_CAP_RTO, Sender};
+use crate::moves::Cancel;
+use crate::net::Sender;
 
 /// Any thread may pass it events. Only the runner carries out its actions.
 pub struct Machine {
     state: Mutex<State>,
     wake: crossbeam_channel::Sender<()>,
     woken: Receiver<()>,
-    /// Held from reading a silence until it is saved, so that none is saved after its end.
-    recording: Mutex<()>,
-    may_have_recorded_silence: AtomicBool,
 }
 
 struct State {
@@ -35,23 +32,7 @@ impl Machine {
     pub fn new(destination: Destination) -> Self {
         let (wake, woken) = bounded(1);
         let state = State { destination, senders: BTreeMap::new(), reads_large_message: None };
-        let (recording, may_have_recorded_silence) = (Mutex::new(()), true.into());
-        Self { state: state.into(), wake, woken, recording, may_have_recorded_silence }
-    }
-
-    /// Saves for the next agent how long the source has been silent.
-    pub fn record_silence(&self, this: &Move) {
-        let _turn = self.recording.lock();
-        let silence = self.with(|it| it.silence());
-        self.may_have_recorded_silence.store(this.set_silence(silence), SeqCst);
-    }
-
-    /// The machine has just heard the source. Were that saved only at the next tick, an agent that died
-    /// before then would leave the silence to the next, which might kill the guest for it.
-    pub fn record_end_of_silence(&self, this: &Move) {
-        if self.may_have_recorded_silence.load(SeqCst) {
-            self.record_silence(this);
-        }
+        Self { state: state.into(), wake, woken }
     }
 
     /// For the runner: waits until there may be something to do, or until `deadline`.
@@ -74,9 +55,6 @@ impl Machine {
         self.update(|state| {
             let id = state.destination.on_hello(hello.session, hello.lane)?;
             state.senders.insert(id, sender.clone());
-            if !(hello.format.caps_rto && *CAN_CAP_RTO) {
-                state.destination.on_uncapped_rto();
-            }
             Ok(id)
         })
     }
@@ -162,6 +140,10 @@ impl Machine {
 impl Cancel for Machine {
     fn cancel(&self) -> Result<(), TooLate> {
         self.with(Destination::cancel)
+    }
+
+    fn on_source_lost(&self, evidence: SourceLoss) {
+        self.with(|destination| destination.on_source_lost(evidence, Instant::now()));
     }
 
     fn abandon(&self, cause: decant_core::Cause) {

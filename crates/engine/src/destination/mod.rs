@@ -47,7 +47,8 @@ pub fn start(
     guest: Guest,
 ) -> Result<Move, Error> {
     let threads = Threads::reserve()?;
-    let destination = Destination::new(attempt.parameters, Instant::now());
+    let destination = Destination::new(attempt.parameters, Instant::now())
+        .timed_by_controller(attempt.timed_by_controller);
     let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
     let (stage, record) = match guest.vmm.invitation() {
         Some(_) => (None, Record::of_stream(attempt, None)),
@@ -81,9 +82,9 @@ pub fn recover(
         Err(error) => (None, Some(error.into())),
     };
     let (parameters, now) = (this.attempt().parameters, Instant::now());
-    let mut destination = Destination::recover(parameters, step, guest.is_some(), failure, now)
-        .carried_by(this.carrier());
-    destination.resume_silence(this.silence());
+    let destination = Destination::recover(parameters, step, guest.is_some(), failure, now)
+        .carried_by(this.carrier())
+        .timed_by_controller(this.attempt().timed_by_controller);
     if destination.is_finished() {
         this.publish(&destination.status());
         this.save();

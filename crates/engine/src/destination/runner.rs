@@ -217,7 +217,6 @@ impl Runner {
         // While a restarted agent is still recovering its other VMs, no source can be heard.
         if self.is_open.load(Relaxed) {
             self.machine.with(|destination| destination.on_tick(Instant::now()));
-            self.machine.record_silence(&self.this);
         }
         self.update_stats();
     }

@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::poller::Poller;
 use self::reader::SocketReader;
-pub use self::socket::{CAN_CAP_RTO, listen};
+pub use self::socket::listen;
 use self::socket::{Socket, Traffic, Wait};
 use self::writer::Writer;
 use crate::link::SocketQueues;

@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -73,12 +72,6 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     rustix::net::listen(&socket, 4096)?;
     Ok(socket.into())
 }
-
-/// Whether this kernel has `TCP_RTO_MAX_MS`.
-pub static CAN_CAP_RTO: LazyLock<bool> = LazyLock::new(|| {
-    let sockets = [([0; 4], 0).into(), ([0_u16; 8], 0).into()].map(create);
-    sockets.iter().flatten().any(|socket| setsockopt(socket, MaxRto, &MAX_RTO_MS).is_ok())
-});
 
 fn create(address: SocketAddr) -> io::Result<OwnedFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_core::{Carrier, timeout};
-use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
@@ -39,8 +38,6 @@ pub struct Opening {
     pub session: u64,
     pub control: Connection,
     pub features: BTreeSet<String>,
-    /// Whether both kernels cap TCP's backoff.
-    pub is_rto_capped: bool,
     pub peer: Peer,
     pub reason: Option<Reason>,
     /// From a destination that waits for QEMU's own stream.
@@ -78,7 +75,7 @@ impl Dialer {
     pub fn open_session(&self) -> Result<Opening, Error> {
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let began = Instant::now();
-        let (control, features, is_rto_capped) = self.dial(session, Lane::Control)?;
+        let (control, features) = self.dial(session, Lane::Control)?;
         let mut control = control.with_deadline(Instant::now() + timeout::CONNECTION);
         let unexpected =
             || net::Error::from(Malformed::Invalid("a session began with the wrong message"));
@@ -94,16 +91,7 @@ impl Dialer {
             invitation = Some(Invitation { cookie, port });
         }
         control.receiver.allow_messages_of(message::max_finals_bytes(self.this.pages()));
-        Ok(Opening {
-            session,
-            control,
-            features,
-            is_rto_capped,
-            peer,
-            reason,
-            invitation,
-            setup: began.elapsed(),
-        })
+        Ok(Opening { session, control, features, peer, reason, invitation, setup: began.elapsed() })
     }
 
     /// Tells the destination the outcome, if it can be reached at the first try. Gives the step
@@ -118,17 +106,8 @@ impl Dialer {
         Ok(peer)
     }
 
-    /// Lets the destination hear this host, by asking to join a session that it cannot have.
-    pub fn knock(&self) {
-        _ = self.dial(u64::MAX, Lane::Bulk(StreamId(0)));
-    }
-
-    /// Also gives the features agreed, and whether both kernels cap TCP's backoff.
-    pub fn dial(
-        &self,
-        session: u64,
-        lane: Lane,
-    ) -> Result<(Connection, BTreeSet<String>, bool), Error> {
+    /// Also gives the features agreed.
+    pub fn dial(&self, session: u64, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
         let (attempt, format) = (self.this.attempt(), self.host.format_for(&self.this));
         let hello = Hello {
             format: format.clone(),
@@ -156,6 +135,6 @@ impl Dialer {
         }
         let local = connection.sender.local_address().map_err(net::Error::from)?;
         self.this.add_connection(lane, local);
-        Ok((connection, features, format.caps_rto && theirs.caps_rto))
+        Ok((connection, features))
     }
 }

@@ -136,11 +136,7 @@ fn start_from(
     guest: Option<Guest>,
 ) -> Result<(), Error> {
     let parameters = this.attempt().parameters;
-    let mut source =
-        Source::recover(parameters, this.pages(), step, guest.is_some(), Instant::now());
-    if !*crate::net::CAN_CAP_RTO {
-        source.on_uncapped_rto();
-    }
+    let source = Source::recover(parameters, this.pages(), step, guest.is_some(), Instant::now());
     if source.is_finished() {
         this.publish(&source.status());
         this.save();

@@ -283,13 +283,6 @@ impl Runner {
                     move |result| Event::Dialed(id, lane, result),
                 );
             }
-            // A source that has no pages to serve must not keep the guest waiting.
-            Action::Knock if self.outbox.is_none() => {}
-            Action::Knock => {
-                let dialer = self.dialer.clone();
-                // With no thread to spare, it must not queue ahead of the dials that matter more.
-                _ = decant_threads::spawn("dial", self.reporting(move |_| dialer.knock()));
-            }
             Action::Send(id, message) => self.session().send(id, &message),
             Action::Retransmit(id) => {
                 self.outbox.iter().for_each(|outbox| outbox.retransmit(|stream| stream == id))
@@ -350,12 +343,8 @@ impl Runner {
 
     fn on_opened(&mut self, mut opening: Opening) {
         self.invitation = opening.invitation.take().or(self.invitation.take());
-        let opened = Opened {
-            peer: opening.peer,
-            reason: opening.reason.clone(),
-            is_rto_capped: opening.is_rto_capped,
-            setup: opening.setup,
-        };
+        let opened =
+            Opened { peer: opening.peer, reason: opening.reason.clone(), setup: opening.setup };
         let control = self.machine.lock().source.on_session(Ok(opened), Instant::now());
         if let Some(id) = control {
             self.close_session();

@@ -175,6 +175,7 @@ fn held_move(home: &Path, destination: SocketAddr) -> (Arc<Host>, Move) {
         source: "a".into(),
         destination: "b".into(),
         parameters: decant_api::Parameters::default(),
+        timed_by_controller: false,
     };
     let step = recovery::Step::Source(Step::InDoubt);
     let record = Record::new(attempt, Some(destination), chunk(0).bytes().len() as u64);

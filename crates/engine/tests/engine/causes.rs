@@ -5,14 +5,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
-use decant_engine::LocalState;
 use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::pages::{Builder, Fill, Run};
 use decant_protocol::{BatchId, Page, Round, Span};
 
 use crate::pair::{Flag, Pair, SHORT_POSTCOPY_TIMEOUT_MS, until};
 use crate::peer::{POISON, Peer, hand_over, poison};
-use crate::progress::{LAST, start_in_postcopy, with_every_page_missing};
 use crate::wiretap::Fate;
 
 const PAGE: Page = 7;
@@ -73,19 +71,4 @@ fn a_source_that_was_frozen_does_not_blame_its_peer() {
         Fate::Pass
     }));
     pair.assert_differs_in(&[]);
-}
-
-/// The answer to the guest's fetch is large too, and holds up the pings that follow it.
-#[test]
-fn a_postcopy_that_dies_of_dropped_large_packets_names_the_mtu() {
-    let pair = with_every_page_missing();
-    let moves =
-        start_in_postcopy(&pair, |frame| if frame.has_data() { Fate::Stall } else { Fate::Pass });
-    until("the guest runs", || pair.new.is_running());
-    let guest = pair.new.clone();
-    thread::spawn(move || guest.read(LAST));
-    until("the destination gives up", || moves.into.local_state() == LocalState::Dead);
-    until("the source gives up", || moves.out.migration().phase.is_over());
-    let causes = [&moves.out, &moves.into].map(|side| side.migration().failure.unwrap().message);
-    assert!(causes.iter().all(|cause| cause.contains("MTU")), "{causes:?}");
 }

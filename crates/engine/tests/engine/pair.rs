@@ -117,6 +117,7 @@ impl Pair {
                 max_downtime_ms: 5000,
                 ..Parameters::default()
             },
+            timed_by_controller: false,
         };
         Self {
             old,

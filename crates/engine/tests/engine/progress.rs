@@ -232,16 +232,23 @@ fn a_precopy_that_makes_no_progress_says_so_and_ends_without_a_pause() {
 }
 
 #[test]
-fn a_postcopy_that_makes_no_progress_says_so_and_ends_after_the_grace() {
+fn a_postcopy_that_makes_no_progress_says_so_and_waits_past_the_timeout_for_a_source_that_it_hears()
+{
     let mut pair = with_every_page_missing();
-    pair.attempt.parameters.postcopy_timeout_ms = Some(5000);
-    let moves = start_in_postcopy(&pair, drop_data);
+    pair.attempt.parameters.postcopy_timeout_ms = Some(0);
+    let mended = Flag::default();
+    let moves = start_in_postcopy(&pair, {
+        let mended = mended.clone();
+        move |frame| if mended.is_raised() { Fate::Pass } else { drop_data(frame) }
+    });
+    let past_the_timeout = Some(decant_core::timeout::TIME_TO_BE_HEARD.as_secs() + 2);
     for side in [&moves.out, &moves.into] {
-        until("the status shows it", || side.migration().stalled_s.is_some());
-        until("it is paused", || side.migration().phase == Phase::PostcopyPaused);
+        until("the status shows it", || side.migration().stalled_s >= past_the_timeout);
+        assert_eq!(side.migration().phase, Phase::PostcopyPaused);
     }
-    until("the destination gives up", || moves.into.local_state() == LocalState::Dead);
-    until("the source gives up", || moves.out.migration().phase.is_over());
+    mended.raise();
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
 }
 
 /// The guest writes all the time, so every round ends with a batch on its way.

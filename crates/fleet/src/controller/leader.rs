@@ -75,6 +75,7 @@ impl Leader {
         }
         leader.spawn(leader.clone().keep_publishing());
         leader.spawn(leader.clone().keep_hearing_hooks());
+        leader.spawn(leader.clone().keep_probing());
         if leader.term.leadership.is_contested() {
             leader.spawn(leader.clone().keep_hearing_posts());
         }

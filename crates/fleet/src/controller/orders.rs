@@ -39,6 +39,10 @@ impl Leader {
                     Repair::RefuseStarts(false) => agent.allow_starts().await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::StopWaiting(id) => agent.stop_waiting(*id).await.map(drop),
+                    Repair::SourceLost(id, evidence) => agent
+                        .source_lost(*id, &decant_api::agent::SourceLost { evidence: *evidence })
+                        .await
+                        .map(drop),
                     Repair::Resolve(vm, release) => agent.resolve_vm(vm, release).await,
                 });
                 let error = outcome.await.err();

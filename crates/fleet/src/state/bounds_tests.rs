@@ -22,7 +22,16 @@ fn small(name: &str) -> VmSpec {
 /// A move from `a` to `b` that nobody ordered.
 fn invented(id: u64) -> Attempt {
     let (source, destination, (ticket, parameters)) = ("a".into(), "b".into(), Default::default());
-    Attempt { id: MigrationId(id), ticket, vm: spec(), epoch: 1, source, destination, parameters }
+    Attempt {
+        id: MigrationId(id),
+        ticket,
+        vm: spec(),
+        epoch: 1,
+        source,
+        destination,
+        parameters,
+        timed_by_controller: false,
+    }
 }
 
 fn after_report(vms: Vec<Vm>, migrations: Vec<Migration>) -> Script {

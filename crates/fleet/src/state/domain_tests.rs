@@ -138,6 +138,7 @@ fn a_move_that_libvirts_caller_ordered_is_not_cancelled_before_its_source_report
             source: "a".into(),
             destination: "b".into(),
             parameters: Default::default(),
+            timed_by_controller: false,
         };
         let report = script.report("b", None, Some(attempt.unstarted(Default::default())));
         script.fleet.handle_report(Report { vms: vec![Vm { epoch: 2, ..copy }], ..report });

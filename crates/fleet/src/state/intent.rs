@@ -127,7 +127,16 @@ impl Outcome {
             sent_bytes,
         } = summary.unwrap_or_default();
         let (ticket, vm) = (String::new(), VmSpec::new(&vm, 0, ""));
-        let attempt = Attempt { id, ticket, vm, epoch, source, destination, parameters };
+        let attempt = Attempt {
+            id,
+            ticket,
+            vm,
+            epoch,
+            source,
+            destination,
+            parameters,
+            timed_by_controller: false,
+        };
         let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
         let marks = [(Milestone::Started, started_us), (Milestone::Ended, ended_us)];
         Migration {

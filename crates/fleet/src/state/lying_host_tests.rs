@@ -12,7 +12,16 @@ use VmState::{Failed, Held, Running};
 fn forged(epoch: u64) -> Attempt {
     let (source, destination) = ("a".into(), "c".into());
     let (id, ticket, parameters) = (MigrationId(7), String::new(), Default::default());
-    Attempt { id, ticket, vm: spec(), epoch, source, destination, parameters }
+    Attempt {
+        id,
+        ticket,
+        vm: spec(),
+        epoch,
+        source,
+        destination,
+        parameters,
+        timed_by_controller: false,
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod names;
 mod old_store;
 mod orders;
 mod overview;
+mod paused_postcopy;
 mod quota;
 #[cfg(test)]
 mod random_tests;

@@ -58,7 +58,10 @@ pub(super) struct MoveRecord {
     /// libvirt's destination was silent for as long, in precopy.
     is_deserted: bool,
     /// An operator has vouched that the destination is off for good.
-    destination_removed: bool,
+    pub destination_removed: bool,
+    /// The same of the source.
+    pub source_removed: bool,
+    pub watch: super::paused_postcopy::Watch,
     /// The final outcome. Once it is set, no report changes it.
     settled: Option<Outcome>,
     /// The outcome has yet to be passed to the backoff and the rollout.
@@ -296,13 +299,6 @@ impl MoveRecord {
         matches!(phase, Some(Phase::Setup | Phase::Queued | Phase::Active))
     }
 
-    /// Whether the source says that it has committed, and waits for its destination with no timeout.
-    pub fn waits_for_ever(&self) -> bool {
-        self.source.as_ref().is_some_and(|view| {
-            view.phase == Phase::PostcopyPaused && view.parameters.postcopy_timeout_ms.is_none()
-        })
-    }
-
     pub fn involves(&self, host: &str) -> bool {
         host == self.attempt.source || host == self.attempt.destination
     }
@@ -348,7 +344,9 @@ impl MoveRecord {
         let knows_more =
             |it: &Failure| matches!(it.kind, FailureKind::Host | FailureKind::GuestExited);
         let overruled = match source.as_ref().map(|it| it.kind) {
-            Some(FailureKind::PeerLost) => destination.as_ref().is_some_and(knows_more),
+            Some(FailureKind::PeerLost) => destination.as_ref().is_some_and(|it| {
+                knows_more(it) || self.source_lost && it.vm_outcome == VmOutcome::Lost
+            }),
             Some(FailureKind::Cancelled) => self.is_abandoned && destination.is_some(),
             _ => false,
         };
@@ -587,6 +585,8 @@ impl MoveRecords {
                 is_deserted: false,
                 is_word_overdue: false,
                 destination_removed: false,
+                source_removed: false,
+                watch: Default::default(),
                 settled,
                 outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
@@ -666,6 +666,12 @@ impl MoveRecords {
     pub fn host_removed(&mut self, host: &str) {
         let arrivals = self.all.values_mut().filter(|it| it.attempt.destination == host);
         arrivals.for_each(|record| record.destination_removed = true);
+        self.for_each_open(|record| record.source_removed |= record.attempt.source == host);
+    }
+
+    /// The source's boot ID when a controller ordered the move, until the outcome is final.
+    pub fn source_boot(&self, id: MigrationId) -> Option<&str> {
+        self.orders.get(&id).map(|order| &*order.boots[0])
     }
 
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.

@@ -142,10 +142,7 @@ impl Fleet {
     ) -> Option<(VmSpec, bool)> {
         let host = self.hosts.get(source).filter(|_| self.hosts.contains_key(destination))?;
         let copy = host.live_copy(vm).filter(|copy| copy.state == VmState::Running)?;
-        let version =
-            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.parameters_version);
-        let parameters = copy.spec.parameters.known_to(version(source).min(version(destination)));
-        let spec = VmSpec { parameters, ..self.as_sent(&copy.spec, source, destination) };
+        let spec = self.as_sent(&copy.spec, source, destination);
         Some((spec, host.engines().can_fall_back))
     }
 
@@ -171,22 +168,17 @@ impl Fleet {
         // faster clock.
         let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
         let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
-        let version =
-            |host: &str| self.hosts[host].report.as_ref().map_or(0, |it| it.parameters_version);
-        let version = version(source).min(version(destination));
         let parameters = parameters
             .unwrap_or_else(|| self.parameters_for(copy.spec.parameters, &self.hosts[source]));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
-            vm: VmSpec {
-                parameters: copy.spec.parameters.known_to(version),
-                ..self.as_sent(&copy.spec, source, destination)
-            },
+            vm: self.as_sent(&copy.spec, source, destination),
             epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),
-            parameters: parameters.known_to(version),
+            parameters,
+            timed_by_controller: true,
         };
         let (view, hosts) = (ordered(&attempt), [source, destination]);
         let mut summary = Summary::of(&view);

@@ -63,7 +63,16 @@ impl Chaos {
             let [source, destination] = self.pick(&[[host, other], [other, host]]).map(Into::into);
             let (id, vm, epoch) = (MigrationId(self.number()), self.spec(), self.number());
             let (ticket, parameters) = Default::default();
-            self.attempts.push(Attempt { id, ticket, vm, epoch, source, destination, parameters });
+            self.attempts.push(Attempt {
+                id,
+                ticket,
+                vm,
+                epoch,
+                source,
+                destination,
+                parameters,
+                timed_by_controller: false,
+            });
             self.attempts.last().unwrap().clone()
         } else {
             self.pick(&own)

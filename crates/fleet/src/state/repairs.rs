@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use decant_api::agent::{Resolve, Tidy};
+use decant_api::agent::{Resolve, SourceLoss, Tidy};
 use decant_api::{MigrationEngine, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
@@ -17,8 +17,10 @@ const MAX_REPAIRS: usize = 32;
 pub enum Repair {
     /// Cancel an attempt: one that only its destination knows of, or one that is redirected.
     Cancel(MigrationId),
-    /// Tell a source with no postcopy timeout that its destination has been removed.
+    /// Tell a committed source that its destination has been removed, or has ended the move.
     StopWaiting(MigrationId),
+    /// Tell the destination of a paused postcopy that no more pages will come.
+    SourceLost(MigrationId, SourceLoss),
     /// Resolve this VM's held copy, or remove a dead one.
     Resolve(String, Resolve),
     /// Tell a source whose QEMU ended in a domain's move what became of the VM.
@@ -31,6 +33,7 @@ impl Fleet {
     /// The repairs that are called for and not under way.
     pub(super) fn order_repairs(&mut self) -> Vec<Order> {
         self.moves.for_each_open(|it| it.note_abandonment());
+        let ends_of_waits = self.ends_of_waits();
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.is_reachable(&it.attempt.source))
             .filter(|it| !self.is_proxied(it))
@@ -38,9 +41,7 @@ impl Fleet {
         let redirected = (self.moves.open())
             .filter(|it| it.redirected && it.is_in_precopy() || it.is_unattended())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
-        let waiting = (self.moves.open())
-            .filter(|it| it.waits_for_ever() && !self.hosts.contains_key(&it.attempt.destination))
-            .map(|it| (&it.attempt.source, Repair::StopWaiting(it.attempt.id)));
+        let waiting = ends_of_waits.iter().map(|(host, repair)| (host, repair.clone()));
         let held = self.copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,

@@ -112,11 +112,9 @@ fn a_failed_move_is_retried_elsewhere_with_a_new_epoch_and_ticket() {
 }
 
 #[test]
-fn a_drains_brownout_goal_comes_before_a_rollouts_and_neither_reaches_the_first_release() {
-    let ordered = |of_drain, of_rollout, parameters_version| {
+fn a_drains_brownout_goal_comes_before_a_rollouts() {
+    let ordered = |of_drain, of_rollout| {
         let mut script = Script::new();
-        let report = script.report("b", None, None);
-        script.fleet.handle_report(Report { parameters_version, ..report });
         let mut rollout = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
         rollout.policy.max_brownout_ms = of_rollout;
         script.fleet.start_rollout(rollout, 0).unwrap();
@@ -125,10 +123,8 @@ fn a_drains_brownout_goal_comes_before_a_rollouts_and_neither_reaches_the_first_
         script.drain("a");
         script.expect_move()
     };
-    let goal = |of_drain, of_rollout| ordered(of_drain, of_rollout, 1).parameters.max_brownout_ms;
+    let goal = |of_drain, of_rollout| ordered(of_drain, of_rollout).parameters.max_brownout_ms;
     assert_eq!([goal(None, None), goal(None, Some(500)), goal(Some(0), Some(500))], [100, 500, 0]);
-    let for_old_agent = serde_json::to_string(&ordered(Some(0), Some(500), 0)).unwrap();
-    assert!(!for_old_agent.contains("brownout"), "{for_old_agent}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, Delta, DomainState, FallbackOffer, FallbackOrder,
     FencingToken, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer,
-    Outgoing, Rehearsal, Report, Resolve, Tidy, Watermark,
+    Outgoing, Rehearsal, Report, Resolve, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -115,10 +115,14 @@ routes! {
     CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
     /// End precopy now
     POSTCOPY = POST "/v2/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
-    /// Stop waiting for a destination that has been removed
+    /// Stop waiting for a destination that has been removed, or has ended the move
     /// A source that has committed holds its copy, as at the postcopy timeout.
     STOP_WAITING = POST "/v2/migrations/{id}/stop-waiting",
         fn stop_waiting(id: MigrationId) gives Migration;
+    /// End a postcopy whose source is lost
+    /// The destination kills a guest that waits for its pages, unless it hears the source itself.
+    SOURCE_LOST = POST "/v2/migrations/{id}/source-lost",
+        fn source_lost(id: MigrationId; takes SourceLost) gives Migration;
 
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;

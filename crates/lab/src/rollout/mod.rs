@@ -132,9 +132,7 @@ fn fleet(hosts: usize, random: &mut Generator) -> Fleet {
         warmup_s: 0.0,
         settle_s: 0.0,
         deadline_s: DEADLINE,
-        postcopy_timeout_ms: Parameters::default()
-            .postcopy_timeout_ms
-            .expect("the default postcopy timeout has an end"),
+        postcopy_timeout_ms: 30_000,
         vms,
         faults: Vec::new(),
     }

@@ -194,6 +194,14 @@ impl Link {
         drop_packets(&format!("chain heard {{ type filter hook input priority 0; {rule}; }}"))
     }
 
+    /// Leaves the controller no way to the host. A machine with no power refuses no connection, as the
+    /// kernel that all of the lab's hosts share would.
+    pub(super) fn hide_from_controller(&self) -> Result<Heal<'static>> {
+        let rule = format!("priority {} iif lo to {} unreachable", 1000 + serial(), self.address);
+        ip(&format!("rule add {rule}"))?;
+        Ok(Box::new(move || ip(&format!("rule delete {rule}"))))
+    }
+
     /// Drops every packet of those connections, or else their data in one direction. TCP's bare
     /// ACKs then pass, so that the other direction goes on working.
     pub fn cut_flows(&self, flows: &Flows, direction: Option<Direction>) -> Result<Heal<'_>> {

@@ -9,19 +9,22 @@ use std::ops::Range;
 use decant_api::{FailureKind, VmOutcome};
 
 use super::Violation;
-use super::silence::{gaps, outages, silences};
+use super::silence::{gaps, merge, outages, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
 use crate::workload::Fleet;
 
-/// How long after the postcopy timeout a guest may take to be killed and found gone. Of that, 3 s are for
+/// How long after the postcopy timeout a guest may take to be killed and found gone. Of that, 6 s are for
 /// a source that is on its way back.
-const KILLING: Seconds = 8.0;
+const KILLING: Seconds = 11.0;
 
-/// How long a guest may outlive its source. An old kernel's backoff doubles the postcopy timeout.
-pub(super) fn longest_silence(fleet: &Fleet, history: &History) -> Seconds {
-    fleet.postcopy_timeout() * if history.is_rto_uncapped { 2.0 } else { 1.0 } + KILLING
+/// How long a guest may take to be killed and found gone, once its source is back from a reboot.
+const KILLING_ON_EVIDENCE: Seconds = 8.0;
+
+/// How long a guest may outlive its source.
+pub(super) fn longest_silence(fleet: &Fleet) -> Seconds {
+    fleet.postcopy_timeout() + KILLING
 }
 
 /// How long a guest that has had a fatal signal may take to be found gone.
@@ -123,29 +126,48 @@ fn is_thrown_away(history: &History, vm: &VmHistory, last: &Copy, name: &str) ->
     !killed && !given_up && !history.stopped.contains(name)
 }
 
-/// The violation, if a guest outlived its source by much more than the postcopy timeout.
+/// The violation, if a guest outlived a source that nobody heard by much more than the postcopy timeout,
+/// or was not killed soon after its source was back from a reboot.
 pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violation> {
     let vm = history.vms.get(name)?;
     let copy = vm.lineage().next_back()?;
     let handover =
         arrival(vm, copy).filter(|_| vm.arrival(copy).is_some_and(|it| it.completed.is_none()))?;
     let [source, destination] = handover.hosts;
-    let harmed = |host| history.outages.iter().filter(move |outage| outage.host == host);
-    let crash =
-        harmed(source).find(|it| it.harm == Harm::Crashed && handover.span.contains(&it.from))?;
-    // The destination counts only while it is awake.
-    let asleep = harmed(destination).filter(|it| matches!(it.harm, Harm::AgentDown | Harm::Frozen));
-    let since = asleep
-        .filter(|it| it.from < handover.span.end)
-        .fold(crash.from, |since, it| since.max(it.until));
-    let limit = since + longest_silence(fleet, history);
-    (since.is_finite() && handover.span.end > limit).then(|| {
-        Violation::new(
-            4,
-            name,
-            format!("it was not stopped within the postcopy timeout after {source} was lost"),
-        )
-    })
+    let span = handover.span;
+    let blows = history.outages.iter().filter(|it| it.host == source && span.contains(&it.from));
+    let mut blows = blows.filter(|it| matches!(it.harm, Harm::Crashed | Harm::Cut));
+    // The timeout counts only while the controller is at work, and reaches a destination that is awake.
+    let absences = [Harm::AgentDown, Harm::Frozen, Harm::Cut, Harm::NoConnect, Harm::Crashed];
+    let mut blind = outages(history, &[destination], &absences);
+    blind.extend(control_faults(fleet, history));
+    let after = |spans: &[Range<Seconds>], from: Seconds| {
+        spans.iter().filter(|it| it.start < span.end).fold(from, |since, it| since.max(it.end))
+    };
+    let detail = blows.find_map(|blow| {
+        let timed_out = after(&blind, blow.from) + longest_silence(fleet);
+        let is_back = after(&blind, after(&outages(history, &[source], &absences), blow.until));
+        if timed_out < span.end.min(blow.until) {
+            Some(format!("it was not stopped within the postcopy timeout after {source} was lost"))
+        } else if blow.harm == Harm::Crashed && is_back + KILLING_ON_EVIDENCE < span.end {
+            Some(format!("it was not stopped when {source} came back from a reboot"))
+        } else {
+            None
+        }
+    });
+    detail.map(|detail| Violation::new(4, name, detail))
+}
+
+/// When a fault of the control plane may have left the fleet with no leader.
+fn control_faults(fleet: &Fleet, history: &History) -> Vec<Range<Seconds>> {
+    let faults = fleet.faults.iter().zip(&history.faults);
+    let spans = faults.filter(|(fault, _)| fault.kind.is_of_control_plane()).filter_map(
+        |(fault, state)| {
+            let end = state.finished.filter(|_| fault.for_s.is_some());
+            Some(state.fired?..end.unwrap_or(f64::INFINITY))
+        },
+    );
+    spans.collect()
 }
 
 fn arrival<'a>(vm: &'a VmHistory, copy: &'a Copy) -> Option<Handover<'a>> {
@@ -175,14 +197,18 @@ fn silence_at_source(fleet: &Fleet, history: &History, handover: &Handover) -> S
     reaching.map(|silence| silence.end - silence.start).fold(0.0, f64::max)
 }
 
-/// The longest silence that the destination's agent can have counted before its guest died.
+/// The longest silence that the destination's agent can have counted before its guest died, and in which
+/// the controller could not reach the source's machine either.
 /// Time in which that agent was down or frozen is left out, since the source still has the pages.
 fn silence_at_destination(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
     let Handover { hosts, span } = handover;
     let asleep = outages(history, &[hosts[1]], &[Harm::AgentDown, Harm::Frozen]);
-    let counted = silences(history, *hosts, fleet.postcopy_timeout()).into_iter().map(|silence| {
-        let within = silence.start.max(span.start)..silence.end.min(span.end);
-        gaps(within, asleep.clone()).iter().sum()
+    let silences = silences(history, *hosts, fleet.postcopy_timeout());
+    let unheard = merge(outages(history, &[hosts[0]], &[Harm::Cut, Harm::NoConnect]));
+    let both = silences.iter().flat_map(|a| unheard.iter().map(move |b| (a, b)));
+    let counted = both.map(|(silence, unheard)| {
+        let start = silence.start.max(unheard.start).max(span.start);
+        gaps(start..silence.end.min(unheard.end).min(span.end), asleep.clone()).iter().sum()
     });
     counted.fold(0.0, f64::max)
 }

@@ -17,9 +17,6 @@ use crate::workload::Fleet;
 /// Enough for two connections to time out one after the other, and to be dialled again.
 const RECOVERY: Seconds = 10.0;
 
-/// How long past the postcopy timeout a source that is heard may look for a connection that carries pages.
-const SEARCH: Seconds = 20.0;
-
 /// The most that a fetched page should find queued ahead of it, however large the guest.
 const QUEUED_MIB: u64 = 16;
 
@@ -28,10 +25,10 @@ const SUSTAINED_GBIT: f64 = 1.0;
 
 /// The migrations that an agent still has under way at `now`, and should have ended.
 ///
-/// Silence is no excuse, since it ends a move after the postcopy timeout.
+/// Silence is no excuse before the guest has resumed. After that it pauses the move, and
+/// [`lingering`](super::loss::lingering) says when it must end it.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
-    let limit =
-        longest_silence(fleet, history) + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
+    let limit = longest_silence(fleet) + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
     let violations = attempts.filter_map(|attempt| {
         let Migration { id, vm, source, destination, .. } = attempt.view();
@@ -43,9 +40,10 @@ pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation>
         let mut excuses = outages(history, &[source, destination], &[Harm::Slowed, Harm::Full]);
         excuses.extend(outages(history, &[host], &[Harm::AgentDown, Harm::Frozen]));
         let span = attempt.at(Milestone::Started)?..now;
-        let may_search = attempt.at(Milestone::Postcopy).is_some()
-            && !outages(history, &[source, destination], &[Harm::DropLarge]).is_empty();
-        (longest_gap(span, excuses) > limit + if may_search { SEARCH } else { 0.0 })
+        if attempt.at(Milestone::Postcopy).is_some() {
+            excuses.extend(silences(history, [source, destination], fleet.postcopy_timeout()));
+        }
+        (longest_gap(span, excuses) > limit)
             .then(|| Violation::new(8, vm, format!("migration {id} does not end on {host}")))
     });
     violations.collect()

@@ -58,7 +58,7 @@ pub fn backoffs(
 }
 
 /// Sorts spans, and joins those that overlap or nearly touch.
-fn merge(mut spans: Vec<Range<Seconds>>) -> Vec<Range<Seconds>> {
+pub fn merge(mut spans: Vec<Range<Seconds>>) -> Vec<Range<Seconds>> {
     spans.sort_by(|a, b| a.start.total_cmp(&b.start));
     let mut merged: Vec<Range<Seconds>> = Vec::new();
     for span in spans {

@@ -160,25 +160,24 @@ fn a_destination_may_load_the_state_as_its_crash_lands() {
 }
 
 #[test]
-fn in_postcopy_a_crash_or_silence_past_the_grace_is_an_excuse() {
+fn in_postcopy_only_a_crash_or_a_source_that_nobody_hears_is_an_excuse() {
     let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
     assert_eq!(lost().broken(), [4]);
     assert_eq!(lost().harmed("a", Harm::Cut, 25.0, 45.0).broken(), [4]);
     assert_eq!(lost().harmed("a", Harm::Slowed, 25.0, FOREVER).broken(), [4]);
-    assert!(
-        lost()
-            .harmed("a", Harm::Cut, 25.0, 45.0)
-            .harmed("a", Harm::Frozen, 44.0, 60.0)
-            .broken()
-            .is_empty()
-    );
+    let cut = || lost().harmed("a", Harm::Cut, 25.0, 45.0);
+    assert!(cut().harmed("a", Harm::Cut, 44.0, 60.0).broken().is_empty());
+    assert_eq!(cut().harmed("a", Harm::Frozen, 44.0, 60.0).broken(), [4]);
+    for (host, harm) in [("a", Harm::AgentDown), ("a", Harm::Frozen), ("b", Harm::Cut)] {
+        assert_eq!(lost().harmed(host, harm, 25.0, FOREVER).broken(), [4]);
+    }
     assert!(lost().harmed("a", Harm::Crashed, 25.0, FOREVER).broken().is_empty());
 }
 
 #[test]
-fn the_loss_of_large_packets_is_silence_only_on_the_way_to_the_destination() {
+fn the_loss_of_large_packets_excuses_no_death() {
     let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
-    assert!(lost().harmed("b", Harm::DropLarge, 25.0, FOREVER).broken().is_empty());
+    assert_eq!(lost().harmed("b", Harm::DropLarge, 25.0, FOREVER).broken(), [4]);
     assert_eq!(lost().harmed("b", Harm::DropLarge, 25.0, 45.0).broken(), [4]);
     assert_eq!(lost().harmed("a", Harm::DropLarge, 25.0, FOREVER).broken(), [4]);
 }
@@ -186,7 +185,7 @@ fn the_loss_of_large_packets_is_silence_only_on_the_way_to_the_destination() {
 #[test]
 fn a_block_on_new_connections_is_silence_only_once_the_old_ones_are_closed() {
     let lost = || Story::until(25.0).dies(DESTINATION, 56.0);
-    let blocked = || lost().harmed("b", Harm::NoConnect, 24.0, 60.0);
+    let blocked = || lost().harmed("a", Harm::NoConnect, 24.0, 60.0);
     assert_eq!(blocked().broken(), [4]);
     assert_eq!(blocked().harmed("a", Harm::Cut, 25.0, 26.0).broken(), [4]);
     assert_eq!(blocked().harmed("a", Harm::Reset, 40.0, 40.1).broken(), [4]);
@@ -195,14 +194,14 @@ fn a_block_on_new_connections_is_silence_only_once_the_old_ones_are_closed() {
     assert_eq!(blocked().harmed("a", Harm::Cut, 25.0, 30.0).broken(), [4]);
     assert_eq!(blocked().harmed("a", Harm::Frozen, 25.0, 47.0).broken(), [4]);
     let mended = lost().harmed("a", Harm::Reset, 22.0, 22.1);
-    assert_eq!(mended.harmed("b", Harm::NoConnect, 24.0, 60.0).broken(), [4]);
+    assert_eq!(mended.harmed("a", Harm::NoConnect, 24.0, 60.0).broken(), [4]);
 }
 
 #[test]
 fn a_block_that_follows_a_cut_is_silence_if_the_connections_were_reset_in_the_cut() {
     let lost = || {
         let cut = Story::until(25.0).harmed("a", Harm::Cut, 25.0, 35.0);
-        cut.harmed("b", Harm::NoConnect, 34.0, 60.0).dies(DESTINATION, 56.0)
+        cut.harmed("a", Harm::NoConnect, 34.0, 60.0).dies(DESTINATION, 56.0)
     };
     assert_eq!(lost().broken(), [4]);
     assert!(lost().harmed("a", Harm::Reset, 26.0, 26.1).broken().is_empty());
@@ -224,13 +223,13 @@ fn neither_an_old_kernel_nor_the_last_second_makes_a_shorter_cut_an_excuse() {
     let cut = |until| {
         let mut story = Story::until(25.0).dies(DESTINATION, 56.0);
         story.history.is_rto_uncapped = true;
-        story.harmed("b", Harm::Cut, 25.0, until)
+        story.harmed("a", Harm::Cut, 25.0, until)
     };
     assert!(cut(55.0).broken().is_empty());
     assert_eq!(cut(54.9).broken(), [4]);
-    assert_eq!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
-    assert_eq!(cut(38.0).harmed("b", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
-    assert_eq!(cut(47.0).harmed("b", Harm::NoConnect, 24.0, 50.0).broken(), [4]);
+    assert_eq!(cut(47.0).harmed("a", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
+    assert_eq!(cut(38.0).harmed("a", Harm::NoConnect, 24.0, 84.0).broken(), [4]);
+    assert_eq!(cut(47.0).harmed("a", Harm::NoConnect, 24.0, 50.0).broken(), [4]);
     assert_eq!(cut(47.0).broken(), [4]);
 }
 
@@ -243,7 +242,7 @@ fn a_guest_may_be_killed_only_once_its_agent_has_waited_out_the_grace() {
     for asleep in [Harm::Frozen, Harm::AgentDown] {
         let woken = |killed_at| killed(killed_at).harmed("b", asleep.clone(), 25.0, 65.0);
         assert_eq!(woken(66.0).broken(), [4]);
-        assert!(woken(95.0).harmed("b", Harm::NoConnect, 60.0, FOREVER).broken().is_empty());
+        assert!(woken(95.0).harmed("a", Harm::NoConnect, 60.0, FOREVER).broken().is_empty());
     }
 }
 
@@ -324,6 +323,18 @@ fn a_guest_may_not_outlive_its_source_by_more_than_the_grace() {
     let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, FOREVER).dies(SOURCE, 25.1);
     assert_eq!(orphan().broken(), [4]);
     assert_eq!(orphan().dies(DESTINATION, 70.0).broken(), [4]);
+    let cut_off = |until| Story::until(25.0).harmed("a", Harm::Cut, 25.0, until);
+    assert_eq!(cut_off(FOREVER).dies(DESTINATION, 70.0).broken(), [4]);
+    assert!(cut_off(FOREVER).dies(DESTINATION, 65.0).broken().is_empty());
+    let is_unreachable = orphan().harmed("b", Harm::Cut, 30.0, 40.0);
+    assert!(is_unreachable.dies(DESTINATION, 80.0).broken().is_empty());
+}
+
+#[test]
+fn a_guest_may_not_wait_out_the_timeout_for_a_source_that_has_rebooted() {
+    let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, 27.0).dies(SOURCE, 25.1);
+    assert!(orphan().dies(DESTINATION, 30.0).broken().is_empty());
+    assert_eq!(orphan().dies(DESTINATION, 36.0).broken(), [4]);
 }
 
 #[test]

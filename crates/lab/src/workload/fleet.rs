@@ -145,9 +145,8 @@ impl Fleet {
             warmup_s: file.warmup_s,
             settle_s: file.settle_s,
             deadline_s: file.deadline_s,
-            postcopy_timeout_ms: Parameters::default()
-                .postcopy_timeout_ms
-                .expect("the default postcopy timeout has an end"),
+            // Shorter than the product's, so that a run in which a host dies soon ends.
+            postcopy_timeout_ms: 30_000,
             hosts: file.host,
             vms: Vec::new(),
             faults: Vec::new(),

@@ -15,6 +15,9 @@ const SAVE: Trigger = Trigger::Step(Step::Save);
 const LOAD: Trigger = Trigger::Step(Step::Load);
 const RESUME: Trigger = Trigger::Step(Step::Resume);
 
+/// Longer than the postcopy timeout of `slow_fleet`, and the time to be heard that follows it.
+const PAST_THE_TIMEOUT: f64 = 18.0;
+
 /// Precopy and postcopy each take over two seconds.
 fn slow_fleet() -> Fleet {
     Fleet {
@@ -101,7 +104,7 @@ fn moves_when_the_sources_agent_dies_after_the_commit() {
 
 #[test]
 fn moves_when_the_destinations_agent_comes_back_after_the_grace() {
-    strike((AgentCrash, Destination, Trigger::Postcopy), Some(14.0), MOVED);
+    strike((AgentCrash, Destination, Trigger::Postcopy), Some(PAST_THE_TIMEOUT), MOVED);
 }
 
 /// The source's new agent finds a copy that is held already.
@@ -120,7 +123,7 @@ fn moves_when_both_agents_come_back_after_the_grace() {
                 for_s: Some(for_s),
             }
         };
-        let faults = vec![crash(Destination, 0.0, 16.0), crash(Source, 13.0, 1.0)];
+        let faults = vec![crash(Destination, 0.0, 19.0), crash(Source, 16.0, 1.0)];
         let report = run_ok(Fleet { faults, ..slow_fleet() });
         assert_eq!((report.vms[0].outcome, report.vms[0].moves), MOVED, "{report}");
     });
@@ -170,8 +173,37 @@ fn fails_when_the_destination_dies_in_postcopy() {
 }
 
 #[test]
-fn fails_when_the_link_is_cut_past_the_grace_in_postcopy() {
-    strike((Cut, Destination, Trigger::Postcopy), None, FAILED_THERE);
+fn fails_when_the_source_is_cut_off_for_good_in_postcopy() {
+    strike((Cut, Source, Trigger::Postcopy), None, FAILED_THERE);
+}
+
+#[test]
+fn moves_when_the_destination_is_cut_off_past_the_timeout_in_postcopy() {
+    strike((Cut, Destination, Trigger::Postcopy), Some(PAST_THE_TIMEOUT), MOVED);
+}
+
+#[test]
+fn moves_when_the_sources_agent_is_down_past_the_timeout_in_postcopy() {
+    strike((AgentCrash, Source, Trigger::Postcopy), Some(PAST_THE_TIMEOUT), MOVED);
+}
+
+#[test]
+fn moves_when_the_source_is_frozen_past_the_timeout_in_postcopy() {
+    strike((Freeze, Source, Trigger::Postcopy), Some(PAST_THE_TIMEOUT), MOVED);
+}
+
+/// The verdict allows it a few seconds from the source's return.
+#[test]
+fn fails_at_once_when_the_source_reboots_in_postcopy() {
+    sandboxed(|| {
+        let (when, vm, for_s) = (Trigger::Postcopy, Some("vm".into()), Some(0.5));
+        let fault =
+            Fault { kind: Crash, target: Source, direction: None, when, vm, after_s: 0.0, for_s };
+        let fleet = Fleet { faults: vec![fault], postcopy_timeout_ms: 600_000, ..slow_fleet() };
+        let report = run_ok(fleet);
+        assert_eq!((report.vms[0].outcome, report.vms[0].moves), FAILED_THERE, "{report}");
+        assert!(report.vms[0].error.as_ref().unwrap().contains("reboot"), "{report}");
+    });
 }
 
 #[test]

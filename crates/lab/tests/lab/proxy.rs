@@ -352,6 +352,7 @@ fn refuses_a_peer_with_only_a_certificate(rig: &Rig) -> Result<()> {
         source: "a".into(),
         destination: "b".into(),
         parameters: Parameters::default(),
+        timed_by_controller: false,
     };
     let xml = rig.virsh("a", &format!("dumpxml --migratable {NAME}"))?;
     let (cookie, definition, autostart, checkpoints, regions, small_blocks) = Default::default();

@@ -252,7 +252,11 @@ fn losing_the_source_in_postcopy_ends_the_vm() {
     in_sandbox(|options| {
         let rig = Rig::start(TWO_HOSTS, SLOW_GBIT, options)?;
         let _linux = Linux::boot(&rig, 512)?;
-        let id = rig.send("b", Postcopy::Force)?;
+        let (postcopy, postcopy_timeout_ms) = (Postcopy::Force, Some(30_000));
+        let id = rig.send_with(
+            "b",
+            decant_api::Parameters { postcopy, postcopy_timeout_ms, ..Default::default() },
+        )?;
         rig.until(id, in_postcopy)?;
         let _for_good = rig.testbed.host("a").power_off(Harm::Crashed, None)?;
         assert_eq!(outcome(&rig, id)?, (Phase::Failed, Some(VmOutcome::Lost)));

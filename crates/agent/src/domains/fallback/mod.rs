@@ -247,8 +247,16 @@ mod tests {
         let vm: VmSpec =
             decant_api::DomainSettings { uuid, engine: None, why: None }.into_spec("web", 1);
         let (ticket, source, destination, parameters) = Default::default();
-        let attempt =
-            Attempt { id: MigrationId(id), ticket, vm, epoch: id, source, destination, parameters };
+        let attempt = Attempt {
+            id: MigrationId(id),
+            ticket,
+            vm,
+            epoch: id,
+            source,
+            destination,
+            parameters,
+            timed_by_controller: false,
+        };
         let fallback = fallbacks
             .create(&attempt, Stage::Source(source::Stage::Sending), Notes::default())
             .unwrap();

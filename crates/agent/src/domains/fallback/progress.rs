@@ -103,6 +103,7 @@ mod tests {
             source: "a".into(),
             destination: "b".into(),
             parameters: Default::default(),
+            timed_by_controller: false,
         };
         let (start, total) = (Instant::now(), memory_mib * MIB);
         let mut migration = attempt.unstarted(Stats { total_bytes: total, ..Stats::default() });

@@ -331,6 +331,7 @@ mod tests {
             source: "a".into(),
             destination: "b".into(),
             parameters: Default::default(),
+            timed_by_controller: false,
         };
         let domain = Domain { name: "web".into(), uuid: decant_libvirt::Uuid([1; 16]) };
         let start = (Stage::Source(source::Stage::Sending), Notes::default());

@@ -19,14 +19,14 @@ struct Rig {
 }
 
 impl Rig {
-    fn in_precopy(parameters: Parameters, is_rto_capped: bool) -> Self {
+    fn in_precopy(parameters: Parameters) -> Self {
         let now = Instant::now();
         let (source, (readings, dead, narrow, states)) =
             (Source::new(parameters, 1, now), Default::default());
         let mut rig = Self { source, now, readings, dead, narrow, drops_large: false, states };
         rig.run(20);
         let (peer, setup) = (Peer::Receiving, Duration::ZERO);
-        let opened = Opened { peer, reason: None, is_rto_capped, setup };
+        let opened = Opened { peer, reason: None, setup };
         assert_eq!(rig.source.on_session(Ok(opened), rig.now), Some(CONTROL));
         rig.run(100);
         rig
@@ -97,7 +97,7 @@ impl Rig {
 fn a_guest_may_stay_paused_for_as_long_as_its_goal_allows_even_if_that_was_raised_later() {
     for (at_first, later) in [(20_000, None), (50, Some(20_000))] {
         let parameters = Parameters { max_downtime_ms: at_first, ..Parameters::default() };
-        let mut rig = Rig::in_precopy(parameters, true);
+        let mut rig = Rig::in_precopy(parameters);
         rig.readings.max_downtime_ms = later;
         rig.run(20);
         rig.pause();
@@ -110,7 +110,7 @@ fn a_guest_may_stay_paused_for_as_long_as_its_goal_allows_even_if_that_was_raise
 
 #[test]
 fn the_device_state_goes_again_when_the_control_connection_fails_in_the_pause() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.dead = vec![CONTROL];
     rig.pause();
     // The destination's VMM takes its time.
@@ -126,7 +126,7 @@ fn a_stream_that_turns_slow_in_a_pause_without_postcopy_is_relieved_once_the_goa
     for (max_downtime_ms, relieved_ms) in [(50, 320), (900, 920)] {
         let (postcopy, stream) = (Postcopy::Never, StreamId(2));
         let parameters = Parameters { postcopy, max_downtime_ms, streams: 1, ..Default::default() };
-        let mut rig = Rig::in_precopy(parameters, true);
+        let mut rig = Rig::in_precopy(parameters);
         rig.pause();
         // Its pongs wait behind its batches, of which one gets through every 200 ms.
         rig.dead = vec![stream];
@@ -145,7 +145,7 @@ fn a_stream_that_turns_slow_in_a_pause_without_postcopy_is_relieved_once_the_goa
 
 #[test]
 fn a_paused_guest_whose_connections_have_all_failed_resumes_after_a_second() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.cut();
     rig.pause();
     rig.run(1100);
@@ -154,22 +154,31 @@ fn a_paused_guest_whose_connections_have_all_failed_resumes_after_a_second() {
 
 #[test]
 fn a_source_is_not_in_doubt_until_its_destination_has_had_time_to_be_heard() {
-    for (is_rto_capped, patience_ms) in [(true, 32_000), (false, 62_000)] {
-        let mut rig = Rig::in_precopy(Parameters::default(), is_rto_capped);
-        rig.pause();
-        rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
-        rig.cut();
-        rig.run(patience_ms);
-        assert_eq!(rig.outcome(), None);
-        rig.run(500);
-        assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
-    }
+    let mut rig = Rig::in_precopy(Parameters::default());
+    rig.pause();
+    rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
+    rig.cut();
+    rig.run(604_800);
+    assert_eq!(rig.outcome(), None);
+    rig.run(500);
+    assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
+}
+
+#[test]
+fn a_source_that_hears_its_destination_waits_for_as_long_as_no_page_gets_through() {
+    let mut rig =
+        Rig::in_precopy(Parameters { postcopy_timeout_ms: Some(0), ..Default::default() });
+    rig.pause();
+    rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
+    rig.readings.has_unacknowledged = true;
+    rig.run(1_000_000);
+    assert_eq!((rig.outcome(), rig.source.status().phase), (None, Phase::PostcopyPaused));
 }
 
 #[test]
 fn c22_a_source_that_would_wait_for_ever_is_in_doubt_once_it_is_told_to_stop() {
     let parameters = Parameters { postcopy_timeout_ms: None, ..Parameters::default() };
-    let mut rig = Rig::in_precopy(parameters, true);
+    let mut rig = Rig::in_precopy(parameters);
     rig.source.stop_waiting(rig.now);
     rig.pause();
     rig.source.on_message(CONTROL, ToSource::Step(Peer::Loaded, None), rig.now).unwrap();
@@ -181,32 +190,8 @@ fn c22_a_source_that_would_wait_for_ever_is_in_doubt_once_it_is_told_to_stop() {
 }
 
 #[test]
-fn a_committed_source_knocks_each_second_while_its_handshake_is_stuck() {
-    let start = Instant::now();
-    let mut source = Source::recover(Parameters::default(), 1, Step::Committed, true, start);
-    let knocks = |ms: &u64| {
-        let now = start + Duration::from_millis(*ms);
-        source.on_readings(&Readings::default(), now);
-        source.on_timer(TICK, now);
-        Vec::from_iter(std::iter::from_fn(|| source.poll_action(now))).contains(&Action::Knock)
-    };
-    assert_eq!(Vec::from_iter((0..3500).step_by(20).filter(knocks)), [1000, 2000, 3000]);
-}
-
-#[test]
-fn a_restarted_source_on_an_old_kernel_waits_as_long_as_its_destination() {
-    let mut rig = Rig::in_precopy(Parameters::default(), false);
-    rig.source = Source::recover(Parameters::default(), 1, Step::Committed, true, rig.now);
-    rig.source.on_uncapped_rto();
-    rig.run(62_000);
-    assert_eq!(rig.outcome(), None);
-    rig.run(500);
-    assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
-}
-
-#[test]
 fn a_large_device_state_goes_again_too() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.dead = vec![CONTROL];
     rig.source.on_converged(rig.now);
     rig.source.handle(Input::Paused(Ok(vec![0; 8 << 20])), rig.now);
@@ -216,7 +201,7 @@ fn a_large_device_state_goes_again_too() {
 
 #[test]
 fn a_device_state_that_is_getting_through_slowly_is_not_sent_again() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.dead = vec![CONTROL];
     rig.pause();
     for _ in 0..8 {
@@ -231,7 +216,7 @@ fn a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_w
     // Either every connection is behind the same queue, or all but the state's answer pings.
     for (is_cut, copies) in [(true, 1), (false, 2)] {
         for (draining_ms, pause_ms) in [(4000, 5000), (60_000, 10_000)] {
-            let mut rig = Rig::in_precopy(Parameters::default(), true);
+            let mut rig = Rig::in_precopy(Parameters::default());
             rig.narrow = Some(StreamId(u32::MAX));
             if is_cut {
                 rig.cut();
@@ -254,7 +239,7 @@ fn a_device_state_that_shares_a_full_link_goes_twice_at_most_and_is_waited_for_w
 #[test]
 fn the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try() {
     for save_ms in [0, 2000] {
-        let mut rig = Rig::in_precopy(Parameters::default(), true);
+        let mut rig = Rig::in_precopy(Parameters::default());
         (rig.narrow, rig.drops_large) = (Some(StreamId(17)), true);
         rig.source.on_converged(rig.now);
         rig.run(save_ms);
@@ -268,7 +253,7 @@ fn the_pause_finds_the_one_connection_that_passes_large_packets_at_the_first_try
 
 #[test]
 fn slow_batches_in_precopy_leave_the_pause_its_time_for_a_failover() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.source.on_sent(StreamId(2), BatchId(1), 1, rig.now);
     rig.run(280);
     rig.source.on_message(CONTROL, ToSource::Ack(BatchId(1)), rig.now).unwrap();
@@ -280,7 +265,7 @@ fn slow_batches_in_precopy_leave_the_pause_its_time_for_a_failover() {
 
 #[test]
 fn a_pause_is_not_drawn_out_by_one_failover_after_another() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.pause();
     let pause_ms = rig.wait_for_a_load_whose_answers_get_stuck();
     assert!(pause_ms < 2300, "paused for {pause_ms} ms");
@@ -290,7 +275,7 @@ fn a_pause_is_not_drawn_out_by_one_failover_after_another() {
 fn a_slow_load_survives_one_late_failover_and_more_within_its_downtime_goal() {
     for (max_downtime_ms, failures) in [(50, 1), (20_000, 3)] {
         let parameters = Parameters { max_downtime_ms, ..Parameters::default() };
-        let mut rig = Rig::in_precopy(parameters, true);
+        let mut rig = Rig::in_precopy(parameters);
         rig.pause();
         for _ in 0..failures {
             rig.run(2000);
@@ -305,7 +290,7 @@ fn a_slow_load_survives_one_late_failover_and_more_within_its_downtime_goal() {
 
 #[test]
 fn a_load_whose_pages_get_stuck_on_every_connection_ends_with_the_time_for_a_failover() {
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.pause();
     rig.run(20);
     // Only the device state was small enough.
@@ -318,7 +303,7 @@ fn a_load_whose_pages_get_stuck_on_every_connection_ends_with_the_time_for_a_fai
 /// page, whose answer blocks the urgent connection, and after `fetch_ms` the control connection.
 fn load_with_one_stream_left(fetch_ms: u64) -> Option<VmOutcome> {
     const WIDE: StreamId = StreamId(2);
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     rig.pause();
     rig.run(20);
     (rig.narrow, rig.drops_large) = (Some(WIDE), true);
@@ -339,7 +324,7 @@ fn known_issue_c23_a_load_that_needs_a_page_late_finds_the_one_connection_that_w
 #[test]
 fn a_short_postcopy_timeout_does_not_end_a_precopy_that_is_still_looking_for_a_connection() {
     let parameters = Parameters { postcopy_timeout_ms: Some(2000), ..Parameters::default() };
-    let mut rig = Rig::in_precopy(parameters, true);
+    let mut rig = Rig::in_precopy(parameters);
     rig.readings.has_unacknowledged = true;
     rig.run(9000);
     assert_eq!(rig.outcome(), None);
@@ -355,7 +340,7 @@ fn h14_the_time_for_which_the_agent_stood_still_is_not_charged_to_the_disks() {
             rig.run(20);
         }
     };
-    let mut rig = Rig::in_precopy(Parameters::default(), true);
+    let mut rig = Rig::in_precopy(Parameters::default());
     let stood_still = Duration::from_secs(11);
     rig.now += stood_still;
     rig.readings.disk_wait = stood_still;

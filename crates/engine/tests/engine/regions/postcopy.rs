@@ -268,94 +268,10 @@ fn k25_no_timeout_runs_until_the_new_agents_port_is_open() {
 
     let engine = Pair::engine_on(records);
     let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-    thread::sleep(Duration::from_secs(3));
+    thread::sleep(decant_core::timeout::TIME_TO_BE_HEARD + Duration::from_secs(1));
     assert_eq!(into.migration().failure, None, "no source can be heard until the port opens");
     engine.open().unwrap();
     until("the guest is ended", || into.migration().failure.is_some());
-}
-
-/// Earlier builds also saved `unheard_s`, with no date.
-#[test]
-fn c21_a_new_agent_does_not_go_on_with_a_silence_that_was_recorded_long_ago() {
-    helper::play_role();
-    let mut pair = patient_pair(ANONYMOUS);
-    pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
-    let records = commit_and_kill_the_agent(&pair);
-    let path = records.join(format!("{}.json", pair.attempt.id));
-    let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
-    let mut record = read();
-    record["unheard_s"] = 10_000.into();
-    record["silence"] = serde_json::json!({ "length_ms": 10_000_000, "at_ms": 1 });
-    fs::write(&path, record.to_string()).unwrap();
-
-    let engine = Pair::engine_on(records);
-    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-    engine.open().unwrap();
-    until("a new silence is saved", || {
-        assert_eq!(into.migration().failure, None);
-        read()["silence"]["length_ms"].as_u64().is_some_and(|it| it < 1_000_000)
-    });
-    Source::connect(&pair, engine.port()).finish(&into);
-}
-
-#[test]
-fn k25_a_new_agent_goes_on_with_a_silence_that_was_recorded_a_moment_ago() {
-    helper::play_role();
-    let mut pair = patient_pair(ANONYMOUS);
-    pair.attempt.parameters.postcopy_timeout_ms = Some(1_000_000);
-    let records = commit_and_kill_the_agent(&pair);
-    let path = records.join(format!("{}.json", pair.attempt.id));
-    let read = |path| serde_json::from_slice::<Value>(&fs::read(path).unwrap()).unwrap();
-    let now_ms = || {
-        let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-        now.tv_sec * 1000 + now.tv_nsec / 1_000_000
-    };
-    let (_engine, into) = crate::pair::in_time(Duration::from_millis(1500), || {
-        // Each try has records of its own, since an engine goes on for ever.
-        let own = records.with_extension(now_ms().to_string());
-        let [json, step] = ["json", "step"].map(|it| own.join(format!("{}.{it}", pair.attempt.id)));
-        fs::create_dir(&own).unwrap();
-        fs::copy(path.with_extension("step"), step).unwrap();
-        let (mut record, began) = (read(path.clone()), std::time::Instant::now());
-        record["silence"] = serde_json::json!({ "length_ms": 1_003_000, "at_ms": now_ms() });
-        fs::write(&json, record.to_string()).unwrap();
-        let engine = Pair::engine_on(own);
-        let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-        engine.open().unwrap();
-        until("it is saved", || read(json.clone())["silence"] != record["silence"]);
-        (began, (engine, into))
-    });
-    until("the guest is ended", || into.migration().failure.is_some());
-}
-
-/// An agent may die at any moment, and the next must not go on with a silence that has ended.
-#[test]
-fn k25_the_end_of_a_silence_is_saved_before_the_source_is_answered() {
-    helper::play_role();
-    let pair = patient_pair(ANONYMOUS);
-    let records = commit_and_kill_the_agent(&pair);
-    let path = records.join(format!("{}.json", pair.attempt.id));
-    let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
-    let silence_ms = || u128::from(read()["silence"]["length_ms"].as_u64().unwrap_or(0));
-    let engine = Pair::engine_on(records);
-    let into = engine.recover(|_| Some(pair.new.guest())).unwrap().remove(0);
-    engine.open().unwrap();
-    let ends_silence = |speak: &mut dyn FnMut()| {
-        until("a silence is saved", || silence_ms() >= 600);
-        let began = std::time::Instant::now();
-        speak();
-        // A new silence may have begun, which counts from the tick before.
-        assert!(silence_ms() <= began.elapsed().as_millis() + 200, "the silence is still saved");
-    };
-    let mut source = None;
-    ends_silence(&mut || source = Some(Source::connect(&pair, engine.port())));
-    let mut source = source.unwrap();
-    ends_silence(&mut || source.flush());
-    ends_silence(&mut || {
-        source.control.send_batch(BatchId(1), Round::FINAL, &source.body(Span::page(0)));
-        while source.hear() != ToSource::Ack(BatchId(1)) {}
-    });
-    source.finish(&into);
 }
 
 /// Each session's thread waits for room with a page in hand, until the next session replaces it.

@@ -17,7 +17,7 @@ use crate::workload::{
 /// dead one.
 const POSTCOPY_TIMEOUT: Seconds = 4.0;
 /// Also past the 3 s that a source then has to be heard.
-const PAST_THE_TIMEOUT: Seconds = POSTCOPY_TIMEOUT + 5.0;
+const PAST_THE_TIMEOUT: Seconds = POSTCOPY_TIMEOUT + 8.0;
 
 /// Several VMs, and faults of every kind.
 pub fn mixed_fleet(seed: u64, run: u64) -> Fleet {

@@ -32,9 +32,9 @@ impl Evidence<'_> {
     }
 
     /// How long a guest may have been frozen, or waiting for a page, before its end. A source has
-    /// 3 s past the postcopy timeout to be heard, and the kill may take as long again.
+    /// 6 s past the postcopy timeout to be heard, and the kill may take 3 s.
     pub fn slack(&self) -> Seconds {
-        self.postcopy_timeout + 6.0
+        self.postcopy_timeout + 9.0
     }
 }
 

@@ -230,6 +230,7 @@ fn an_agent_is_as_its_document_says() {
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
         api.call("POST /v2/outgoing", json!({ "attempt": attempt, "address": "127.0.0.1:1" }));
         api.call("POST /v2/migrations/2/stop-waiting", NONE);
+        api.call("POST /v2/migrations/2/source-lost", json!({ "evidence": "rebooted" }));
         api.call("POST /v2/migrations/2/postcopy", NONE);
         api.call("DELETE /v2/vms/vm", NONE);
         other["name"] = "third".into();

@@ -1,0 +1,130 @@
+//! Decides when a host may stop waiting for its peer after the commit. Silence between the two only
+//! pauses a postcopy. It takes evidence to end one, and the controller is placed to have it.
+
+use std::time::Duration;
+
+use decant_api::agent::SourceLoss;
+use decant_api::{Migration, MigrationId, Parameters, Phase};
+use decant_core::timeout::{SourceState, SourceWatch};
+
+use super::moves::MoveRecord;
+use super::{Fleet, Repair};
+
+/// After a stall of this many seconds, the latest report of a host that answers is newer than the stall.
+const SETTLED_S: u64 = 10;
+
+/// The controller's watch over the source of one paused postcopy.
+#[derive(Debug, Default)]
+pub(super) struct Watch {
+    timer: SourceWatch,
+    /// The source's machine has answered a probe since the last reading.
+    has_answered: bool,
+    read_ms: Option<u64>,
+}
+
+impl Fleet {
+    /// The sources of paused postcopies whose agents do not answer. Their machines are to be probed.
+    pub fn unreachable_sources(&self) -> impl Iterator<Item = (&str, std::net::SocketAddr)> {
+        self.moves.open().filter(|it| paused(&it.destination).is_some()).filter_map(|it| {
+            let host = self.hosts.get(&it.attempt.source).filter(|host| !host.reachable)?;
+            Some((&*it.attempt.source, host.intent.address))
+        })
+    }
+
+    /// Notes that a host's kernel has answered, whether or not its agent does.
+    pub fn handle_machine_heard(&mut self, host: &str) {
+        self.moves.for_each_open(|it| it.watch.has_answered |= it.attempt.source == host);
+    }
+
+    /// What to tell the hosts that wait for a peer in vain, each with its host. Call it every second or
+    /// sooner while a postcopy is paused.
+    pub(super) fn ends_of_waits(&mut self) -> Vec<(String, Repair)> {
+        self.moves.for_each_open(|it| {
+            if paused(&it.destination).is_none() {
+                it.watch = Watch::default();
+            }
+        });
+        let sources = self.moves.open().filter(|it| self.has_lost_its_destination(it));
+        let mut repairs = Vec::from_iter(
+            sources.map(|it| (it.attempt.source.clone(), Repair::StopWaiting(it.attempt.id))),
+        );
+        let paused = self.moves.open().filter(|it| paused(&it.destination).is_some());
+        for id in Vec::from_iter(paused.map(|it| it.attempt.id)) {
+            repairs.extend(self.watch_source(id));
+        }
+        repairs
+    }
+
+    /// Whether a committed source waits for a destination that has been removed, or has ended the move
+    /// and cannot say so. Its held copy can then be resumed or discarded.
+    fn has_lost_its_destination(&self, record: &MoveRecord) -> bool {
+        let Some(view) = paused(&record.source) else { return false };
+        let is_unknown = !self.hosts.contains_key(&view.destination);
+        let has_ended = record.destination.as_ref().is_some_and(|it| it.phase.is_over());
+        is_unknown && (record.destination_removed || view.parameters.postcopy_timeout_ms.is_none())
+            || has_ended && view.stalled_s >= Some(SETTLED_S)
+    }
+
+    fn watch_source(&mut self, id: MigrationId) -> Option<(String, Repair)> {
+        let record = self.moves.get(id)?;
+        let view = paused(&record.destination)?;
+        let (destination, parameters, stalled_s) =
+            (view.destination.clone(), view.parameters, view.stalled_s);
+        // An agent of 39a7c91 keeps the timeout by itself, and cannot be told.
+        let can_be_told = (self.hosts.get(&destination).filter(|host| host.reachable))
+            .and_then(|host| host.report.as_ref())
+            .is_some_and(|report| report.parameters_version >= Parameters::TIMED_BY_CONTROLLER);
+        let source = self.source_state(record, stalled_s);
+
+        let watch = &mut self.moves.get_mut(id)?.watch;
+        let read_ms = watch.read_ms.replace(self.now_ms).unwrap_or(self.now_ms);
+        watch.has_answered = false;
+        // A controller that does not reach the destination may be the one that is cut off.
+        let gap = Duration::from_millis(self.now_ms.saturating_sub(read_ms));
+        let loss = watch.timer.on_reading(source, gap * u32::from(can_be_told), &parameters)?;
+        stalled_s.filter(|_| can_be_told).map(|_| (destination, Repair::SourceLost(id, loss)))
+    }
+
+    fn source_state(&self, record: &MoveRecord, stalled_s: Option<u64>) -> SourceState {
+        let Migration { id, vm, source, .. } = &record.attempt;
+        let boot_at_order = self.moves.source_boot(*id);
+        let Some(host) = self.hosts.get(source) else {
+            // A host that this controller has never known may be alive, as after the loss of the store.
+            let was_known = record.source_removed || boot_at_order.is_some();
+            return if was_known {
+                SourceState::Lost(SourceLoss::Removed)
+            } else {
+                SourceState::Heard
+            };
+        };
+        let Some(report) = host.report.as_ref().filter(|_| host.reachable) else {
+            return if record.watch.has_answered {
+                SourceState::Heard
+            } else {
+                SourceState::Unheard
+            };
+        };
+        let has_lost_pages = match (&record.source, host.listed.contains(id)) {
+            // A held copy goes on serving its pages.
+            (Some(view), true) => view.phase.is_over() && host.live_copy(vm).is_none(),
+            // Without the move's record, no copy can be served.
+            (Some(_), false) => true,
+            (None, _) => stalled_s >= Some(SETTLED_S) && report.watermark.busy == 0,
+        };
+        let boot = decant_api::agent::boot_of;
+        if boot_at_order.is_some_and(|it| !it.is_empty() && boot(it) != boot(&report.boot_id)) {
+            SourceState::Lost(SourceLoss::Rebooted)
+        } else if has_lost_pages {
+            SourceState::Lost(SourceLoss::PagesGone)
+        } else {
+            SourceState::Heard
+        }
+    }
+}
+
+fn paused(view: &Option<Migration>) -> Option<&Migration> {
+    view.as_ref().filter(|view| view.phase == Phase::PostcopyPaused)
+}
+
+#[cfg(test)]
+mod tests;

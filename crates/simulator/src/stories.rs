@@ -1,0 +1,166 @@
+//! Runs that are written, not drawn. A seed means something else after each change to the draw.
+
+use decant_api::Parameters;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus as Rng;
+
+use crate::environment::Environment;
+use crate::event::{Side, Time, ms};
+use crate::faults::{FOR_EVER, Fault, Kind, Records, Targets, Trigger};
+use crate::network::Lanes;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+const CUT: Kind = lose(false);
+const DROP_LARGE: Kind = lose(true);
+
+/// The count of the handover's actions at which the guest has resumed, and no missing page has gone yet.
+const RESUMED: Trigger = Trigger::Action(13);
+
+const fn lose(only_large: bool) -> Kind {
+    Kind::Lose { targets: Targets::Lanes(Lanes::ALL), later: Lanes::ALL, towards: None, only_large }
+}
+
+const fn seconds(count: u64) -> Time {
+    ms(1000 * count)
+}
+
+/// A busy guest with the default parameters, under a controller. Each fault begins so many seconds
+/// after the guest has resumed, and has its length.
+fn postcopy(faults: &[(u64, Kind, Time)]) -> Scenario {
+    let fault = |&(after_s, kind, length)| Fault {
+        trigger: RESUMED,
+        delay: seconds(after_s),
+        kind,
+        length,
+    };
+    Scenario {
+        parameters: Parameters::default(),
+        pages: 48,
+        zero_pages: 12,
+        batch_pages: 2,
+        rounds: 1,
+        access_gap: ms(4),
+        is_busy: true,
+        load_faults: false,
+        latency: ms(1),
+        frame_time: ms(30),
+        vmm_time: ms(1),
+        formats_match: true,
+        is_domain: false,
+        is_rto_capped: true,
+        is_timed_by_controller: true,
+        faults: faults.iter().map(fault).collect(),
+        ..Scenario::draw(&mut Rng::seed_from_u64(0))
+    }
+}
+
+fn run(scenario: Scenario) -> World {
+    let mut world =
+        World::in_environment(Environment::with(scenario, Rng::seed_from_u64(1), false));
+    world.run();
+    assert_eq!(world.env.checker.broken, None);
+    world
+}
+
+#[track_caller]
+fn assert_moves_after(scenario: Scenario, wait_s: u64) {
+    let world = run(scenario);
+    assert!(world.has_moved(), "the VM was lost");
+    let waited = world.env.checker.page_placed_at;
+    assert!(waited > seconds(wait_s), "the faults missed postcopy, which ended at {waited:?}");
+}
+
+#[track_caller]
+fn assert_is_ended_at(scenario: Scenario, expected_s: u64) {
+    let world = run(scenario);
+    let lost = Some(Some(decant_api::VmOutcome::Lost));
+    assert_eq!(world.env.checker.outcomes[Side::Destination as usize], lost);
+    assert_eq!(world.env.checker.killed_at.map(|at| at.as_secs()), Some(expected_s));
+}
+
+#[test]
+fn a_cut_of_five_minutes_loses_no_vm_under_the_default_settings() {
+    for cut in [CUT, Kind::Isolate(Side::Source), Kind::Isolate(Side::Destination)] {
+        for (is_timed_by_controller, is_rto_capped) in [(true, true), (false, true), (false, false)]
+        {
+            // The old connections alone must carry it.
+            let faults = [(0, cut, seconds(300)), (0, Kind::NoConnect, FOR_EVER)];
+            let scenario = Scenario { is_timed_by_controller, is_rto_capped, ..postcopy(&faults) };
+            assert_moves_after(scenario, 300);
+        }
+    }
+}
+
+#[test]
+fn a_source_that_the_controller_hears_is_waited_for_past_the_timeout() {
+    let agent_down = Kind::KillAgent(Side::Source, Records::Kept);
+    for kind in [CUT, agent_down, Kind::FreezeAgent(Side::Source), Kind::Isolate(Side::Destination)]
+    {
+        assert_moves_after(postcopy(&[(0, kind, seconds(900))]), 900);
+    }
+}
+
+#[test]
+fn a_source_that_its_destination_hears_is_waited_for_past_the_timeout_with_no_controller() {
+    let mut scenario = postcopy(&[(0, DROP_LARGE, seconds(100))]);
+    (scenario.is_timed_by_controller, scenario.parameters.postcopy_timeout_ms) =
+        (false, Some(2000));
+    assert_moves_after(scenario, 100);
+}
+
+#[test]
+fn a_controller_that_is_down_ends_no_guest() {
+    let faults =
+        [(0, Kind::Isolate(Side::Source), seconds(900)), (0, Kind::KillController, seconds(500))];
+    assert_moves_after(postcopy(&faults), 900);
+}
+
+#[test]
+fn a_source_that_dies_for_good_has_its_guest_ended_after_the_timeout() {
+    for is_timed_by_controller in [true, false] {
+        let power_cut = [(0, Kind::Reboot(Side::Source, Records::Lost), seconds(700))];
+        assert_is_ended_at(Scenario { is_timed_by_controller, ..postcopy(&power_cut) }, 605);
+    }
+}
+
+#[test]
+fn a_source_that_has_rebooted_has_its_guest_ended_at_once() {
+    assert_is_ended_at(
+        postcopy(&[(0, Kind::Reboot(Side::Source, Records::Lost), seconds(20))]),
+        20,
+    );
+}
+
+/// Before Linux 6.15 a cut's silence lasts until TCP next tries, which may be in the next outage.
+#[test]
+fn two_outages_that_backoff_joins_are_survived() {
+    let faults = [
+        (0, Kind::NoConnect, FOR_EVER),
+        (0, CUT, seconds(26)),
+        (45, CUT, seconds(28)),
+        (80, DROP_LARGE, seconds(28)),
+    ];
+    let mut scenario = Scenario { is_rto_capped: false, ..postcopy(&faults) };
+    scenario.parameters.postcopy_timeout_ms = Some(30_000);
+    assert_moves_after(scenario, 100);
+}
+
+#[test]
+fn silences_do_not_add_up_across_a_restart_of_the_destinations_agent() {
+    let restart = Kind::KillAgent(Side::Destination, Records::Kept);
+    let faults = [(0, CUT, seconds(28)), (27, restart, seconds(12)), (38, CUT, seconds(28))];
+    let mut scenario = Scenario { is_timed_by_controller: false, ..postcopy(&faults) };
+    scenario.parameters.postcopy_timeout_ms = Some(30_000);
+    assert_moves_after(scenario, 66);
+}
+
+/// The commit is lost, so the destination gives up and the guest runs nowhere.
+#[test]
+fn a_guest_that_never_ran_on_its_destination_does_not_stay_paused_for_the_timeout() {
+    let mut scenario = postcopy(&[(0, CUT, FOR_EVER)]);
+    scenario.faults[0].trigger = Trigger::Action(9);
+    let world = run(scenario);
+    assert!(world.env.checker.is_committed && world.has_stayed());
+    assert!(world.env.now < seconds(15), "it was resumed at {:?}", world.env.now);
+}
