@@ -96,11 +96,6 @@ pub struct Refusal {
     pub is_of_engine: bool,
 }
 
-/// The doubt about any move that a controller of an earlier release proposes.
-pub(crate) fn unasked() -> Option<String> {
-    Some("the controller is of an earlier release, and asks no host".into())
-}
-
 /// A move that a dry run would have made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposedMove {
@@ -119,7 +114,6 @@ pub struct ProposedMove {
     #[serde(default)]
     pub why: Option<String>,
     /// Why it is not known whether its hosts would make the move. Null if both have said so.
-    #[serde(default = "unasked")]
     pub doubt: Option<String>,
 }
 

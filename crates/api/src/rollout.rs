@@ -209,6 +209,5 @@ pub struct PlannedMove {
     /// The host that the VM goes to.
     pub destination: String,
     /// See [`ProposedMove::doubt`](crate::controller::ProposedMove::doubt).
-    #[serde(default = "crate::controller::unasked")]
     pub doubt: Option<String>,
 }

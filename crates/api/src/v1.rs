@@ -1,12 +1,10 @@
 //! Version 1 of the HTTP API: the same routes and values as version 2, under their older names.
 //!
-//! Releases c4d8218 and a9b7608 speak only version 1. So that a fleet can be upgraded in any order,
-//! every daemon serves both versions, and decant's own clients always ask for version 1.
+//! Every daemon serves both versions. The programs of 39a7c91 ask for version 1, and later ones for 2.
 //!
 //! The API's types read either spelling, by `serde(alias)`, and write version 2, which
 //! [`translate`] turns into version 1.
 
-use serde::Serialize;
 use serde_json::Value;
 
 /// Each renamed key, as version 2 and version 1 spell it. No other field may take one of these names.
@@ -37,13 +35,6 @@ const KEYS: [(&str, &str); 21] = [
 /// Objects whose keys are not the API's: a VMM's settings, and maps by the name of a VM or a RAM block.
 const OPAQUE: [&str; 3] = ["settings", "memory_stats", "small_blocks"];
 
-/// `value` as version 1 spells it.
-pub fn to_string(value: &impl Serialize) -> String {
-    let mut json = serde_json::to_value(value).expect("the API's types can be written as JSON");
-    translate(&mut json);
-    json.to_string()
-}
-
 /// Rewrites a body of version 2 as version 1.
 pub fn translate(json: &mut Value) {
     match json {
@@ -52,7 +43,7 @@ pub fn translate(json: &mut Value) {
             for (key, mut value) in std::mem::take(fields) {
                 match key.as_str() {
                     "state" if value == "postcopy" => value = "arriving".into(),
-                    // No longer counted, but c4d8218 cannot parse a migration without it.
+                    // No longer counted, but part of version 1.
                     "stats" if value.is_object() => value["fences"] = 0.into(),
                     _ => {}
                 }

@@ -1,4 +1,4 @@
-//! Bodies as release c4d8218 writes them. We must read each, and write it back as it was.
+//! Bodies in version 1. We must read each, and write it back as it was.
 
 use assert_json_diff::assert_json_include;
 use decant_api::agent::{Attempt, FencingToken, Report};
@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 /// Gives the parsed body, and what an old peer would be sent for it.
 fn round_trip<T: Serialize + DeserializeOwned>(old: &Value) -> (T, Value) {
     let parsed: T = serde_json::from_value(old.clone()).unwrap();
-    let sent = serde_json::from_str(&v1::to_string(&parsed)).unwrap();
+    let mut sent = json!(parsed);
+    v1::translate(&mut sent);
     (parsed, sent)
 }
 
@@ -77,7 +78,9 @@ fn a_report() {
 #[test]
 fn names_that_are_not_the_apis_pass_unchanged() {
     let offer = json!({ "small_blocks": { "stats": 4096, "parameters": 8192 } });
-    assert_eq!(v1::to_string(&offer), offer.to_string());
+    let mut sent = offer.clone();
+    v1::translate(&mut sent);
+    assert_eq!(sent, offer);
 }
 
 #[test]

@@ -10,13 +10,11 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::{get, post};
-use decant_api::agent::{Attempt, Delta, IncomingDomain, Outgoing, Report};
+use decant_api::agent::{Attempt, Delta, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::EventKind;
 use decant_api::rollout::{Policy, Stage, StartRollout};
-use decant_api::{
-    DomainSettings, Migration, MigrationEngine, Phase, ProblemKind, Stats, Vm, VmSpec, VmState,
-};
+use decant_api::{Migration, Phase, ProblemKind, Stats, Vm, VmSpec, VmState};
 use decant_fleet::controller::{Config, Controller};
 use decant_http::{ControllerClient, Error, ErrorResponse, Json, Reply, lines, serve};
 use futures_util::stream::{repeat, unfold};
@@ -81,24 +79,14 @@ impl Agent {
         };
         let outgoing =
             async |State(agent): This, Json(order): Json<Outgoing>| agent.accept(&order.attempt);
-        let offer = async || {
-            Json(serde_json::json!({
-                "xml": "", "cookie": "", "definition": null, "autostart": false,
-                "checkpoints": ["<domaincheckpoint/>"], "regions": [], "small_blocks": {},
-            }))
-        };
-        let incoming_domain =
-            async |State(agent): This, Json(it): Json<IncomingDomain>| agent.accept(&it.attempt);
         let unknown =
             async || ErrorResponse::new(ProblemKind::NotFound, "this host has no migration");
         let router = Router::new()
-            .route("/v1/deltas", get(deltas))
-            .route("/v1/stamp", get(async |State(agent): This| Json(agent.report().watermark)))
-            .route("/v1/incoming", post(incoming))
-            .route("/v1/offer", post(offer))
-            .route("/v1/incoming-domain", post(incoming_domain))
-            .route("/v1/outgoing", post(outgoing))
-            .route("/v1/migrations/{id}/postcopy", post(unknown))
+            .route("/v2/deltas", get(deltas))
+            .route("/v2/watermark", get(async |State(agent): This| Json(agent.report().watermark)))
+            .route("/v2/incoming", post(incoming))
+            .route("/v2/outgoing", post(outgoing))
+            .route("/v2/migrations/{id}/postcopy", post(unknown))
             .with_state(self);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -124,7 +112,7 @@ async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
     let agents = ["a", "b"].map(|host| {
         let vmms = vec!["vmm".into()];
         let mut report = Report { host: host.into(), capacity_mib: 10, vmms, ..Report::default() };
-        report.watermark.clock_us = 1_000_000;
+        (report.watermark.clock_us, report.verifies_disks) = (1_000_000, true);
         Arc::new(Agent { report: report.into(), ..Agent::default() })
     });
     let (spec, state) = (VmSpec::new("vm", 1, "vmm"), VmState::Running);
@@ -176,7 +164,7 @@ async fn a_controller_without_threads_refuses_a_dry_run_and_leads_on() {
 }
 
 #[tokio::test]
-async fn l6_a_dry_run_says_that_it_does_not_know_what_an_old_agent_would_do() {
+async fn a_dry_run_says_that_it_does_not_know_what_a_host_that_cannot_tell_would_do() {
     let (api, _agents, _store) = start().await;
     let request = serde_json::json!({ "rollout": {}, "link_rate": 1 << 30, "patch_ms": 1 });
     let doubts = [
@@ -185,7 +173,7 @@ async fn l6_a_dry_run_says_that_it_does_not_know_what_an_old_agent_would_do() {
         api.dry_run(&serde_json::from_value(request).unwrap()).await.unwrap().moves.remove(0).doubt,
     ];
     for doubt in doubts {
-        assert!(doubt.as_ref().is_some_and(|it| it.contains("earlier release")), "{doubt:?}");
+        assert!(doubt.as_ref().is_some_and(|it| it.contains("cannot tell")), "{doubt:?}");
     }
 }
 
@@ -301,12 +289,13 @@ async fn a_watch_ends_with_the_downtime_though_the_destination_reports_first() {
 async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controller() {
     let (api, _agents, _store) = start().await;
     let report = Report { host: "c".into(), features: vec!["x".into(); 256], ..Report::default() };
+    let report = Report { verifies_disks: true, ..report };
     let delta = Delta::between(&report, &report);
     let reports = (serde_json::to_string(&delta).unwrap() + "\n").repeat(10).leak();
     let endless = || Body::from_stream(repeat(Ok::<_, Infallible>(&*reports)));
     let router = Router::new()
-        .route("/v1/deltas", get(move || ready(endless())))
-        .route("/v1/stamp", get(async || Json(Report::default().watermark)));
+        .route("/v2/deltas", get(move || ready(endless())))
+        .route("/v2/watermark", get(async || Json(Report::default().watermark)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
     tokio::spawn(async { serve(listener, None, router).await });
@@ -346,24 +335,26 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
 }
 
 #[tokio::test]
-async fn a_domain_with_checkpoints_is_not_sent_to_a_release_that_drops_them() {
-    let (api, agents, _directory) = start().await;
-    let settings =
-        DomainSettings { uuid: "1".into(), engine: Some(MigrationEngine::Decant), why: None };
-    let (spec, state) = (settings.into_spec("web", 1), VmState::Running);
-    agents.iter().for_each(|agent| agent.report.lock().vmms.push("libvirt".into()));
-    agents[0].report.lock().verifies_disks = true;
-    agents[0].report.lock().vms.push(Vm { spec, host: "a".into(), epoch: 1, state, reason: None });
-    let request = MigrateVm { destination: Some("b".into()), parameters: None };
-    eventually(async || {
-        let refusal = api.migrate_vm("web", &request).await.expect_err("it was sent");
-        refusal.to_string().contains("`b` has an earlier release").then_some(())
-    })
-    .await;
+async fn an_agent_from_before_the_last_release_is_refused_with_the_reason() {
+    let (api, [_, b], _directory) = start().await;
+    b.report.lock().verifies_disks = false;
+    let is_refused = async |host| {
+        let reason = api.host(host).await.ok()?.unreachable_reason?;
+        reason.contains("older than 39a7c91").then_some(())
+    };
+    eventually(async || is_refused("b").await).await;
+    assert!(migrate(&api).await.is_err());
+
+    // The first agents have no `/v2`.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
+    tokio::spawn(async { serve(listener, None, Router::new()).await });
+    api.add_host("c", &host).await.unwrap();
+    eventually(async || is_refused("c").await).await;
 }
 
 #[tokio::test]
-async fn m15_a_host_whose_stream_fell_silent_at_a_reboot_is_heard_again_before_its_hook() {
+async fn a_host_whose_stream_fell_silent_at_a_reboot_is_heard_again_before_its_hook() {
     let (api, [_, b], directory) = start().await;
     {
         let mut report = b.report.lock();

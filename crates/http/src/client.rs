@@ -11,7 +11,7 @@ use decant_api::agent::{
     CHECKPOINTS_FEATURE, FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE,
     START_LOCK_FEATURE,
 };
-use decant_api::{Problem, ProblemKind, v1};
+use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
@@ -90,7 +90,7 @@ impl Client {
     }
 
     pub fn fenced(self, token: &FencingToken) -> Self {
-        Self { token: Some(v1::to_string(token)), ..self }
+        Self { token: Some(to_json(token)), ..self }
     }
 
     /// In both directions, `()` stands for no body.
@@ -109,7 +109,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<Incoming, Error> {
-        let mut body = v1::to_string(body);
+        let mut body = to_json(body);
         if body == "null" {
             body.clear();
         }
@@ -172,6 +172,10 @@ impl Client {
         }
         Error::Unanswered { server, cause, sent }
     }
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the API's types can be written as JSON")
 }
 
 /// What a response's body is read as: one JSON value, or a [`Watch`].

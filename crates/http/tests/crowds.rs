@@ -29,7 +29,7 @@ impl Api {
         let (address, recorded) = (listener.local_addr().unwrap(), Arc::<AtomicUsize>::default());
         let api = Self { authority: tempdir().unwrap(), address, recorded: recorded.clone() };
         let stop = async |caller: Caller| caller.require(|it| matches!(it, Principal::Operator(_)));
-        let router = Router::new().route("/v1/vms/{name}", delete(stop));
+        let router = Router::new().route("/v2/vms/{name}", delete(stop));
         let router = audited(router, move |_| _ = recorded.fetch_add(1, Relaxed));
         tokio::spawn(serve(listener, Some(api.identity(Principal::controller())), router));
         api
@@ -66,7 +66,7 @@ async fn handshake(socket: TcpStream, identity: &Identity) -> TlsStream<TcpStrea
 }
 
 async fn is_answered(stream: &mut TlsStream<TcpStream>) -> bool {
-    let asked = stream.write_all(b"HEAD /v1/vms/vm HTTP/1.1\r\n\r\n").await;
+    let asked = stream.write_all(b"HEAD /v2/vms/vm HTTP/1.1\r\n\r\n").await;
     asked.and(stream.read(&mut [0; 1024]).await).is_ok_and(|bytes| bytes > 0)
 }
 

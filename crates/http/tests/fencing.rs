@@ -18,7 +18,7 @@ async fn only_a_current_fence_gets_through() {
     let gate = start();
     let inside = gate.clone();
     let destroy_vm = move || async move { assert_eq!(inside.watermark().busy, 1) };
-    let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(destroy_vm)));
+    let router = gate.guard(Router::new().route("/v2/vms/{name}", delete(destroy_vm)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = AgentClient::new("a", listener.local_addr().unwrap(), None);
     tokio::spawn(async { serve(listener, None, router).await });
@@ -55,7 +55,7 @@ async fn only_a_controllers_request_makes_a_host_busy() {
     let gate = FenceGate::new("boot".into(), directory.path().join("term"), NO_DISK.into());
     let (inside, (tell, counts)) = (gate.clone(), std::sync::mpsc::channel());
     let count = move || async move { tell.send(inside.watermark().busy).unwrap() };
-    let router = gate.guard(Router::new().route("/v1/vms/{name}", delete(count)));
+    let router = gate.guard(Router::new().route("/v2/vms/{name}", delete(count)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, host) = (listener.local_addr().unwrap(), identity(Principal::Host("a".into())));
     tokio::spawn(async { serve(listener, Some(host), router).await });
@@ -73,7 +73,7 @@ async fn e15_a_deposed_controller_or_a_caller_with_no_fence_is_not_of_the_latest
     let (inside, (tell, told)) = (gate.clone(), std::sync::mpsc::channel());
     let judge =
         async move |headers: HeaderMap| tell.send(inside.is_from_latest_term(&headers)).unwrap();
-    let router = gate.guard(Router::new().route("/v1/stamp", get(judge)));
+    let router = gate.guard(Router::new().route("/v2/watermark", get(judge)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = AgentClient::new("a", listener.local_addr().unwrap(), None);
     tokio::spawn(async { serve(listener, None, router).await });

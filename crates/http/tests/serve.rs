@@ -27,8 +27,8 @@ async fn start(identity: Option<Identity>) -> SocketAddr {
         ErrorResponse::new(ProblemKind::Conflict, name)
     }
     let router = Router::new()
-        .route("/v1/vms/{name}", delete(destroy_vm))
-        .route("/v1/hosts/{name}", get(echo));
+        .route("/v2/vms/{name}", delete(destroy_vm))
+        .route("/v2/hosts/{name}", get(echo));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async { serve(listener, identity, router).await });
@@ -65,7 +65,7 @@ async fn a_web_page_cannot_give_a_command_with_an_operators_certificate() {
         let tls = tokio_rustls::TlsConnector::from(operator.client_config());
         let socket = TcpStream::connect(address).await.unwrap();
         let mut stream = tls.connect(Principal::controller().server_name(), socket).await.unwrap();
-        let request = format!("DELETE /v1/vms/vm HTTP/1.1\r\n{header}\r\n");
+        let request = format!("DELETE /v2/vms/vm HTTP/1.1\r\n{header}\r\n");
         stream.write_all(request.as_bytes()).await.unwrap();
         let mut answer = *b"HTTP/1.1 000";
         stream.read_exact(&mut answer).await.unwrap();
@@ -85,7 +85,7 @@ async fn an_answer_or_a_line_of_a_watch_is_read_up_to_64_mib() {
         let report = serde_json::to_string(&decant_api::agent::Report::default()).unwrap();
         let body = axum::body::Bytes::from(" ".repeat(mib << 20) + &report + "\n");
         let answer = get(move || std::future::ready(body));
-        let router = Router::new().route("/v1/report", answer.clone()).route("/v1/watch", answer);
+        let router = Router::new().route("/v2/report", answer.clone()).route("/v2/watch", answer);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = decant_http::AgentClient::new("a", listener.local_addr().unwrap(), None);
         tokio::spawn(async { serve(listener, None, router).await });
@@ -125,7 +125,7 @@ async fn only_a_host_is_crowded_out_after_it_has_asked() {
         tls.connect(Principal::controller().server_name(), socket).await.unwrap()
     };
     let is_answered = async |stream: &mut tokio_rustls::client::TlsStream<_>| {
-        let asked = stream.write_all(b"HEAD /v1/vms/vm HTTP/1.1\r\n\r\n").await;
+        let asked = stream.write_all(b"HEAD /v2/vms/vm HTTP/1.1\r\n\r\n").await;
         asked.and(stream.read(&mut [0; 1024]).await).is_ok_and(|bytes| bytes > 0)
     };
     let mut host = connect(Principal::Host("a".into())).await;

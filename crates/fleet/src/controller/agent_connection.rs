@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use decant_api::ProblemKind;
 use decant_api::agent::{Delta, FencingToken, counter_limit};
 use decant_http::AgentClient;
 use decant_trust::Identity;
@@ -41,11 +42,15 @@ pub(super) struct AgentConnection {
 #[derive(Debug, thiserror::Error)]
 enum Unreachable {
     #[error(transparent)]
-    Call(#[from] decant_http::Error),
+    Call(decant_http::Error),
     #[error("no report came for {REPORT_TIMEOUT:?}")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
+    #[error(
+        "its decant is older than 39a7c91; upgrade it to that first, which leaves its guests running"
+    )]
+    TooOld,
     #[error("it has rebooted since its last report")]
     Rebooted,
     #[error("it obeys a later controller")]
@@ -59,6 +64,16 @@ enum Unreachable {
     RepeatedClaim(u64),
     #[error("{0}")]
     Rejected(String),
+}
+
+impl From<decant_http::Error> for Unreachable {
+    fn from(error: decant_http::Error) -> Self {
+        match error {
+            // Every supported agent has each route that is called here.
+            decant_http::Error::Refused(it) if it.kind == ProblemKind::NotFound => Self::TooOld,
+            error => Self::Call(error),
+        }
+    }
 }
 
 impl AgentConnection {
@@ -195,6 +210,9 @@ impl AgentConnection {
         let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
+        }
+        if !report.verifies_disks {
+            return Err(Unreachable::TooOld);
         }
         let watermark = report.watermark;
         if watermark.term > term.leadership.term() {

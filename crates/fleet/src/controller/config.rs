@@ -28,8 +28,7 @@ pub struct Config {
     // its reboot. See journal/fencing.md.
     #[serde(default)]
     pub patch_hook: Vec<String>,
-    /// Where the hook's runs are recorded. It is no key of the file, since older controllers would
-    /// refuse that after a rollback.
+    /// Where the hook's runs are recorded. It comes from the command line.
     #[serde(skip)]
     pub hook_dir: PathBuf,
     /// The `decant` program and this file. With them, a hook whose controller has died tells the next

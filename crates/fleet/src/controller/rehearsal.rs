@@ -118,7 +118,7 @@ impl Leader {
         };
         let judge = |host: &String, error: Error| match &error {
             Error::Refused(it) if it.kind == ProblemKind::NotFound => {
-                Answer::Doubt(format!("host `{host}` cannot tell, as with an earlier release"))
+                Answer::Doubt(format!("host `{host}` cannot tell: {it}"))
             }
             Error::Refused(it) if it.kind != ProblemKind::Unavailable => {
                 refusal(Some(host).filter(|it| *it == destination), error.to_string(), false)

@@ -56,7 +56,7 @@ impl<'a> CrlSync<'a> {
         }
         self.last = Some((Instant::now(), number));
         match self.exchange(identity).await {
-            // An agent of the first release has no such route. `decant doctor` tells of it.
+            // An agent that is too old has no such route, and its next answer says so.
             Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {}
             Err(Error::Refused(problem)) => {
                 tracing::warn!(host = self.host, %problem, "an agent refused the revocation list");

@@ -146,7 +146,7 @@ impl Fleet {
     }
 }
 
-/// Earlier releases registered domains without their UUIDs. Such an entry goes by its name.
+/// A stored entry may lack its domain's UUID, and then goes by its name.
 fn is_entry_of(Vm { spec: entry, .. }: &Vm, spec: &VmSpec) -> bool {
     is_same_vm(entry, spec)
         || uuid(entry).is_none() && (&entry.name, &entry.vmm) == (&spec.name, &spec.vmm)

@@ -322,7 +322,7 @@ mod tests {
         let boot = || FenceGate::new("boot".into(), tmpfs.clone(), disk.clone());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let agent = AgentClient::new("a", listener.local_addr().unwrap(), None);
-        let router = boot().guard(axum::Router::new().route("/v1/stamp", get(async || ())));
+        let router = boot().guard(axum::Router::new().route("/v2/watermark", get(async || ())));
         tokio::spawn(async { serve(listener, None, router).await });
         let Watermark { term, store_revision, .. } = term(&store, 1).await;
         let token = FencingToken { term, store_revision, boot_id: "boot".into(), until_us: 0 };
@@ -337,6 +337,37 @@ mod tests {
         };
         let found_out = tokio::time::timeout(Duration::from_secs(30), found_out).await;
         found_out.expect("it is taken for a new store");
+    }
+
+    /// The records are all that a controller of 39a7c91 had stored, in the middle of a drain and a rollout.
+    #[tokio::test]
+    async fn a_store_of_the_last_release_opens_whole() {
+        let old: BTreeMap<String, Value> =
+            serde_json::from_str(include_str!("../../tests/data/store-39a7c91.json")).unwrap();
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let file = Embedded::open(&directory.path().join("store")).unwrap();
+        let records = old.iter().map(|(key, value)| (key.clone(), Some(encode(value))));
+        file.write(records.collect()).await.unwrap();
+
+        let (leadership, intent) = Store(Backend::Embedded(file)).lead().await.unwrap();
+        let store_revision = old[STORE_REVISION].as_u64().unwrap();
+        assert_eq!(leadership.term(), 2);
+        assert!(!leadership.is_behind(&Watermark {
+            term: 1,
+            store_revision,
+            ..Default::default()
+        }));
+
+        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _ } = intent;
+        let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
+            .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
+            .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))
+            .chain(orders.into_iter().map(|(id, it)| Change::Order(id, Some(it))))
+            .chain(rollout.map(Change::Rollout));
+        let parse = |(key, value): Record| (key, serde_json::from_slice(&value.unwrap()).unwrap());
+        let mut written: BTreeMap<_, Value> = changes.map(record).map(parse).collect();
+        written.extend([TERM, STORE_REVISION, GAPS].map(|key| (key.into(), old[key].clone())));
+        assert_eq!(written, old);
     }
 
     /// Controllers of two releases may share etcd, so each must read what the other writes.

@@ -3,8 +3,7 @@
 //! A row of a table becomes a [`Route`] for the server's router, a method of the client, and an
 //! operation in the OpenAPI document. `make openapi` renews the copies in `docs/openapi/`.
 //!
-//! The tables are in version 2 of the API. Servers also answer in [version 1](decant_api::v1), which
-//! is what the clients ask for.
+//! The tables are in version 2 of the API. Servers also answer in [version 1](decant_api::v1).
 
 use axum::Router;
 use axum::body::{Body, Bytes};
@@ -47,7 +46,7 @@ macro_rules! routes {
                 &self, $($parameter: $type,)* $(body: &$body)?
             ) -> Result<routes!(@$gives $($answer)?), crate::Error> {
                 let path = format!($path, $($parameter = crate::client::escape($parameter)),*);
-                self.0.call($route.method, &$route.in_v1(&path), routes!(@body $(body as $body)?)).await
+                self.0.call($route.method, &path, routes!(@body $(body as $body)?)).await
             }
         )*}
 
@@ -86,18 +85,16 @@ pub struct Route {
 }
 
 impl Route {
-    /// The counterpart in [`decant_api::v1`] of `path`, which is this route's, with or without its
-    /// parameters filled in.
-    fn in_v1(&self, path: &str) -> String {
+    /// The route's path in [`decant_api::v1`].
+    fn in_v1(&self) -> String {
         const RENAMED: [(&str, &str); 3] = [
             ("/watermark", "/stamp"),
             ("/resolve", "/release"),
             ("/destroy-if-failed", "/stop-if-failed"),
         ];
-        // The template is matched, and not `path`, since a VM may be called `resolve`.
         let (v2, v1) =
             RENAMED.into_iter().find(|(v2, _)| self.path.ends_with(v2)).unwrap_or_default();
-        format!("{}{v1}", &path[..path.len() - v2.len()]).replacen("/v2/", "/v1/", 1)
+        format!("{}{v1}", &self.path[..self.path.len() - v2.len()]).replacen("/v2/", "/v1/", 1)
     }
 }
 
@@ -109,7 +106,7 @@ pub trait RouterExt<S> {
 
 impl<S: Clone + Send + Sync + 'static> RouterExt<S> for Router<S> {
     fn on<T: 'static>(self, route: Route, handler: impl Handler<T, S>) -> Self {
-        let v1_path = route.in_v1(route.path);
+        let v1_path = route.in_v1();
         let handler = on(route.method.try_into().expect("routes use standard methods"), handler);
         if v1_path == route.path {
             return self.route(route.path, handler);
@@ -137,18 +134,14 @@ mod tests {
     use super::{agent, controller};
 
     #[test]
-    fn version_1_has_the_first_releases_paths_whatever_a_vm_is_called() {
-        for (route, v2, v1) in [
-            (agent::WATERMARK, "/v2/watermark", "/v1/stamp"),
-            (agent::RESOLVE_VM, "/v2/vms/resolve/resolve", "/v1/vms/resolve/release"),
-            (agent::DESTROY_VM, "/v2/vms/resolve", "/v1/vms/resolve"),
-            (
-                controller::DESTROY_VM_IF_FAILED,
-                "/v2/vms/v2/destroy-if-failed",
-                "/v1/vms/v2/stop-if-failed",
-            ),
+    fn version_1_keeps_its_own_paths() {
+        for (route, v1) in [
+            (agent::WATERMARK, "/v1/stamp"),
+            (agent::RESOLVE_VM, "/v1/vms/{name}/release"),
+            (agent::DESTROY_VM, "/v1/vms/{name}"),
+            (controller::DESTROY_VM_IF_FAILED, "/v1/vms/{name}/stop-if-failed"),
         ] {
-            assert_eq!(route.in_v1(v2), v1);
+            assert_eq!(route.in_v1(), v1);
         }
     }
 }

@@ -19,7 +19,7 @@ pub struct Gauges {
     controller_cores: f64,
     controller_peak_cores: f64,
     controller_peak_mib: f64,
-    /// How often the fleet's status, `GET /v1/hosts` and then `GET /v1/rollout`, was asked for.
+    /// How often the fleet's status, `GET /v2/hosts` and then `GET /v2/rollout`, was asked for.
     status_calls: usize,
     status_p50_ms: f64,
     status_p99_ms: f64,

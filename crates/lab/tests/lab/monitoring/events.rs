@@ -36,7 +36,7 @@ fn a_follower_sees_a_drain_who_asked_for_it_and_the_next_controller() {
         };
 
         expect(json!({ "event": "leading", "number": 1, "term": 1 }));
-        let request = "POST /v1/hosts/a/drain";
+        let request = "POST /v2/hosts/a/drain";
         Curl::controller(testbed, &monitor()).ask(request, &["--data", "{}"]);
         expect(
             json!({ "who": "monitor.monitor", "request": request, "body": null, "status": 403 }),
@@ -48,7 +48,7 @@ fn a_follower_sees_a_drain_who_asked_for_it_and_the_next_controller() {
         );
         expect(json!({ "event": "host", "host": "a", "condition": "drained" }));
         let told = run(testbed.cli().unwrap().arg("events"));
-        assert!(told.contains("lab.operator asked POST /v1/hosts/a/drain, and got 200"), "{told}");
+        assert!(told.contains("lab.operator asked POST /v2/hosts/a/drain, and got 200"), "{told}");
 
         testbed.control.kill_controllers().unwrap();
         testbed.control.start_controllers().unwrap();
@@ -94,7 +94,7 @@ fn logs_name_the_migration_and_hold_the_audit_trail_but_no_secret() {
             });
         };
         let span = json!({ "name": "migration", "id": id, "vm": "vm" });
-        for (host, request) in [("a", "POST /v1/outgoing"), ("b", "POST /v1/incoming")] {
+        for (host, request) in [("a", "POST /v2/outgoing"), ("b", "POST /v2/incoming")] {
             expect(
                 host,
                 json!({ "who": "controller.controller", "request": request, "status": 200 }),
@@ -102,7 +102,8 @@ fn logs_name_the_migration_and_hold_the_audit_trail_but_no_secret() {
             expect(host, json!({ "message": "the migration began", "span": span }));
             expect(host, json!({ "message": "the migration completed", "span": span }));
         }
-        let (request, body) = ("POST /v1/vms/vm/migrate", r#"{"destination":"b","goals":null}"#);
+        let (request, body) =
+            ("POST /v2/vms/vm/migrate", r#"{"destination":"b","parameters":null}"#);
         expect("_controller0", json!({ "who": "lab.operator", "request": request, "body": body }));
     });
 }
