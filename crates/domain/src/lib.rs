@@ -44,15 +44,14 @@ use serde::Deserialize;
 use serde_json::json;
 
 pub use crate::destination::Arrival;
-pub use crate::disks::arriving::{ArrivingDisks, Chooser, check_for_bitmaps};
-pub use crate::disks::caller::Definition;
+pub use crate::disks::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::disks::error::DiskError;
 pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
 pub use crate::disks::marking::Purpose;
 pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
 pub use crate::disks::own_files::{SetAside, set_aside_files};
 pub use crate::disks::owners::DiskOwner;
-pub use crate::disks::plan::DiskPlan;
+pub use crate::disks::plan::{Chooser, Definition, DiskPlan};
 pub use crate::disks::proven_files::ProvenFiles;
 pub use crate::job::{end_old_copy, resume_old_copy};
 pub use crate::metadata::BELONGINGS_EXTENSION;

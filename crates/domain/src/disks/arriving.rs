@@ -21,21 +21,13 @@ use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::file_conflicts::Reservation;
 use crate::disks::own_files::{OwnFiles, partial_name};
+use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
 use crate::disks::space::{Booking, Copy};
 use crate::disks::users::check_no_writer;
 
 /// The largest file of UEFI variables, or log, that is saved before libvirt overwrites it.
 const MAX_SAVED_BYTES: u64 = 256 << 20;
-
-/// Who has chosen the destination, and what is copied there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Chooser {
-    /// decant, by the host's `directories` and `local_directories`.
-    Decant,
-    /// The proxy's caller, who has the grant. Its choice of a copy's target is its word for that place.
-    Caller,
-}
 
 /// What a destination has proven and claimed for one move. Keep it until that has ended: dropping it
 /// frees the booked space, and removes the files that were made for copies which never began.

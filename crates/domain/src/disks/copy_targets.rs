@@ -87,15 +87,7 @@ impl Target {
         if !is_vouched {
             check_blank(&Alone::new(path, format, stat.is_device()), &header)?;
         }
-        // QEMU would fail the migration at its end, once the copy had brought one of the same name.
-        let has_bitmaps = header.has_bitmaps() && !is_ordered;
-        if has_bitmaps && (header.is_encrypted() || header.has_data_file()) {
-            return refuse(
-                "it has old bitmaps, which decant cannot remove from an image that is encrypted or \
-                 has a data file; remove them with `qemu-img bitmap --remove`"
-                    .into(),
-            );
-        }
+        let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         // A file that is mounted by itself cannot be renamed.
         let directory = storage.cached_stat(storage.find(real.parent().unwrap_or(&real))?)?;
         let is_ours = !is_vouched && !stat.is_device() && directory.mount == stat.mount;
@@ -190,13 +182,40 @@ impl Header<'_> {
         self.has_feature(79, 2)
     }
 
-    fn has_bitmaps(&self) -> bool {
-        self.has_feature(95, 0)
+    /// Fails if it has bitmaps that must stay: QEMU would fail the migration at its end, once the copy had
+    /// brought one of the same name. `qemu-img` would need the key, or follow a data file's name as root.
+    fn has_removable_bitmaps(&self) -> io::Result<bool> {
+        match self.has_feature(95, 0) {
+            true if self.is_encrypted() || self.has_data_file() => Err(io::Error::other(
+                "it has old bitmaps, which decant cannot remove from an image that is encrypted or \
+                 has a data file; remove them with `qemu-img bitmap --remove`",
+            )),
+            has_bitmaps => Ok(has_bitmaps),
+        }
     }
 
     /// Version 2 has no such fields.
     fn has_feature(&self, byte: usize, bit: u8) -> bool {
         self.0.starts_with(b"QFI\xfb\0\0\0\x03")
             && self.0.get(byte).is_some_and(|it| it & 1 << bit != 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn header(features: &[(usize, u8)]) -> Vec<u8> {
+        let mut header = [&b"QFI\xfb\0\0\0\x03"[..], &[0; 96]].concat();
+        features.iter().for_each(|(at, byte)| header[*at] = *byte);
+        header
+    }
+
+    #[test]
+    fn an_encrypted_image_with_old_bitmaps_is_refused_before_the_copy() {
+        let (bitmaps, encrypted, data_file) = ((95, 1), (35, 2), (79, 4));
+        let check = |features: &[_]| Header(&header(features)).has_removable_bitmaps().ok();
+        assert_eq!([check(&[bitmaps]), check(&[encrypted])], [Some(true), Some(false)]);
+        assert_eq!([check(&[bitmaps, encrypted]), check(&[bitmaps, data_file])], [None, None]);
     }
 }

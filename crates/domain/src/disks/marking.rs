@@ -1,6 +1,7 @@
 //! The source's part in the proof: it marks a domain's images, and says what the destination must find.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
-use decant_vmm::disks::{Marks, find_image, is_within, place_id};
+use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
@@ -16,9 +17,9 @@ use crate::disks::copy_targets::can_be_made;
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::open_images::check_not_swapped;
-use crate::disks::plan::{Defined, DiskPlan, Located, is_device};
-use crate::disks::qemu_img;
+use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
 use crate::disks::users::chain_below;
+use crate::disks::{qemu_img, text};
 use crate::{Libvirt, find_qemu};
 
 /// As long as the engine waits for a disk.
@@ -33,6 +34,26 @@ pub enum Purpose {
     DryRun,
 }
 
+/// An image of this host's, and what the destination must find for it.
+#[derive(Debug)]
+pub(crate) struct Marked {
+    pub image: Image,
+    /// Its path here.
+    pub path: PathBuf,
+    pub handling: Handling,
+}
+
+impl Marked {
+    fn new(path: PathBuf, there: Source, handling: Handling, expected: Expected) -> Self {
+        let (named, volume) = match there {
+            Source::File(path) | Source::Device(path) => (path, None),
+            Source::Volume(pool, name) => (path.clone(), Some(Volume { pool, name })),
+        };
+        let image = Image { path: named, volume, only_defined: false, expected };
+        Self { image, path, handling }
+    }
+}
+
 impl Libvirt {
     /// On the source: marks the shared images, and says what the destination must find.
     pub fn mark_disks(
@@ -44,43 +65,78 @@ impl Libvirt {
         let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
         plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
-        check_not_swapped(&mut libvirt, domain)?;
-        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
-        let (marks, mut images) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
-        let (disks, mut originals) = (libvirt.disks(domain, false).map_err(text)?, Vec::new());
-        for Located { target, source, path, copied_as, is_compared } in plan.images.iter().cloned()
-        {
-            let expected = match disks.iter().find(|it| it.target == target && copied_as.is_some())
-            {
-                None if is_compared => marks.hash(&path)?,
-                None => marks.add(&path)?,
-                Some(disk) => {
-                    originals.extend(original(&marks, disk, &path).map_err(text)?);
-                    let thin_bytes = thin_bytes(&mut libvirt, disk, &path).map_err(text)?;
-                    vacant((&mut libvirt, domain), disk, thin_bytes).map_err(text)?
-                }
-            };
-            images.push(image(path, source, expected));
-        }
-        for file in self.unlisted_storage(&marks.storage, &mut libvirt, (domain, qemu.pid()))? {
-            let expected = self.mark_unlisted(&marks, &file);
-            let expected = expected.map_err(|why| format!("beside the disks in its XML, {why}"))?;
-            images.push(image(file.path.clone(), Source::File(file.path), expected));
-        }
-        for defined in &plan.defined {
-            images.extend(self.mark_defined(&marks, defined)?);
-        }
-        check_fit_to_leave(qemu.pid(), purpose).map_err(text)?;
+        let (marks, marked) = self.mark(&mut libvirt, domain, &plan)?;
+        check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         if purpose == Purpose::Move {
-            note_departure(domain, &originals);
+            let originals = marked.iter().filter_map(|it| original(&marks, it).transpose());
+            note_departure(domain, &originals.collect::<io::Result<Vec<_>>>().map_err(text)?);
         }
+        let images = marked.into_iter().map(|it| it.image).collect();
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         Ok((plan.measured(&mut libvirt, domain).map_err(text)?, marks, images))
     }
 
+    /// Marks the images of a plan, and whatever other storage the domain's QEMU has open.
+    pub(crate) fn mark(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        plan: &DiskPlan,
+    ) -> Result<(Marks, Vec<Marked>), String> {
+        check_not_swapped(libvirt, domain)?;
+        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
+        let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
+        let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;
+        let mut mark = |path: PathBuf, there, handling: Handling| {
+            let expected = match &handling {
+                Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
+                Handling::Compared => marks.hash(&path)?,
+                Handling::Copied { disk, format, is_top_only } => Expected::Vacant {
+                    format: format.clone(),
+                    bytes: libvirt.capacity(domain, &disk.target).map_err(text)?,
+                    thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only)
+                        .map_err(text)?,
+                    is_encrypted: disk.is_encrypted,
+                },
+            };
+            marked.push(Marked::new(path, there, handling, expected));
+            Ok::<_, String>(())
+        };
+        for Located { path, there, handling, .. } in plan.images.iter().cloned() {
+            mark(path, there, handling)?;
+        }
+        for OpenFile { path, stat, is_writable, .. } in unlisted {
+            let source = if stat.is_device() { Source::Device } else { Source::File }(path.clone());
+            let handling = self.handle_unplanned(plan.chooser, &source, &path, is_writable);
+            let marked = handling.and_then(|it| mark(path, source, it));
+            marked.map_err(|why| format!("beside the disks in its XML, {why}"))?;
+        }
+        for defined in &plan.defined {
+            marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
+        }
+        Ok((marks, marked))
+    }
+
+    /// For an image that only QEMU's descriptors or a header show. No migration copies it.
+    fn handle_unplanned(
+        &self,
+        chooser: Chooser,
+        source: &Source,
+        path: &Path,
+        is_written: bool,
+    ) -> Result<Handling, String> {
+        match (chooser, self.handling(source, path, is_written)) {
+            (Chooser::Caller, _) => Ok(Handling::for_caller(is_written)),
+            (_, Handling::Shared) => {
+                self.check_shared(path, is_device(source, path)).map(|()| Handling::Shared)
+            }
+            (_, handling) => Ok(handling),
+        }
+    }
+
     /// The storage that the domain's QEMU has open, and that neither its XML nor an operator's word
     /// accounts for. Each file comes once.
-    pub(crate) fn unlisted_storage(
+    fn unlisted_storage(
         &self,
         storage: &Storage,
         libvirt: &mut Connection,
@@ -102,33 +158,27 @@ impl Libvirt {
         Ok(files)
     }
 
-    /// No migration copies such a file.
-    fn mark_unlisted(&self, marks: &Marks, file: &OpenFile) -> Result<Expected, String> {
-        let OpenFile { path, stat, is_writable, .. } = file;
-        if is_within(path, &self.local_directories) && !is_writable && !stat.is_device() {
-            return marks.hash(path);
-        }
-        self.check_shared(path, stat.is_device()).and_then(|()| marks.add(path))
-    }
-
     /// Marks an image of the definition's, and the backing files that libvirt would find below it.
-    fn mark_defined(&self, marks: &Marks, top: &Defined) -> Result<Vec<Image>, String> {
-        let mut all = vec![(top.source.clone(), top.path.clone(), top.is_compared)];
+    fn mark_defined(
+        &self,
+        marks: &Marks,
+        chooser: Chooser,
+        top: &Defined,
+    ) -> Result<Vec<Marked>, String> {
+        let mut all = vec![(top.path.clone(), top.source.clone(), top.handling.clone())];
         let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
         for path in chain.transpose().map_err(text)?.into_iter().flatten() {
             let source = Source::File(path.clone());
-            let is_device = is_device(&source, &path);
-            let is_compared = is_within(&path, &self.local_directories) && !is_device;
-            if !is_compared {
-                self.check_shared(&path, is_device)
-                    .map_err(|it| format!("in its definition, {it}"))?;
-            }
-            all.push((source, path, is_compared));
+            let handling = self.handle_unplanned(chooser, &source, &path, false);
+            all.push((path, source, handling.map_err(|it| format!("in its definition, {it}"))?));
         }
         let mut images = Vec::new();
-        for (source, path, is_compared) in all {
-            let Some(expected) = marks.add_unopened(&path, is_compared)? else { continue };
-            images.push(Image { only_defined: true, ..image(path, source, expected) });
+        for (path, source, handling) in all {
+            if let Some(expected) = marks.add_unopened(&path, handling == Handling::Compared)? {
+                let mut marked = Marked::new(path, source, handling, expected);
+                marked.image.only_defined = true;
+                images.push(marked);
+            }
         }
         Ok(images)
     }
@@ -146,7 +196,8 @@ pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
 
 /// The file to set aside once the disk has left: one that QEMU has open, and that an agent can make
 /// anew when the domain comes back.
-fn original(marks: &Marks, disk: &Disk, path: &Path) -> io::Result<Option<Original>> {
+fn original(marks: &Marks, Marked { path, handling, .. }: &Marked) -> io::Result<Option<Original>> {
+    let Handling::Copied { disk, .. } = handling else { return Ok(None) };
     let (file, stat) = find_image(&marks.storage, path)?;
     let is_open = marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some();
     if !is_open || stat.is_device() || !can_be_made(path, &disk.format, disk.is_encrypted) {
@@ -161,38 +212,18 @@ fn original(marks: &Marks, disk: &Disk, path: &Path) -> io::Result<Option<Origin
 /// a raw one before QEMU 10.1, unless holes may be punched in it.
 fn thin_bytes(
     libvirt: &mut Connection,
-    disk: &Disk,
-    path: &Path,
+    (disk, path): (&Disk, &Path),
+    format: &str,
+    is_top_only: bool,
 ) -> Result<Option<u64>, decant_libvirt::Error> {
-    let (detects_zeroes, is_qcow2) = (libvirt.can_detect_zeroes()?, disk.format == "qcow2");
-    let data = || qemu_img::measure(path, &disk.format).ok();
-    Ok(match detects_zeroes {
-        true if is_qcow2 || disk.format == "raw" && disk.discards => data(),
-        false if is_qcow2 => data().zip(path.metadata().ok()).map(|(it, file)| it.max(file.len())),
+    let (data, file) = (|| qemu_img::measure(path, &disk.format).ok(), || path.metadata().ok());
+    Ok(match (format, libvirt.can_detect_zeroes()?) {
+        ("qcow2", _) if is_top_only => file().map(|it| it.blocks() * 512),
+        ("qcow2", true) => data(),
+        ("qcow2", false) => data().zip(file()).map(|(data, file)| data.max(file.len())),
+        ("raw", true) if disk.discards => data(),
         _ => None,
     })
-}
-
-/// What the destination must have for a disk that is copied.
-pub(crate) fn vacant(
-    (libvirt, domain): (&mut Connection, &Domain),
-    Disk { target, format, is_encrypted, .. }: &Disk,
-    thin_bytes: Option<u64>,
-) -> Result<Expected, decant_libvirt::Error> {
-    let (format, bytes) = (format.clone(), libvirt.capacity(domain, target)?);
-    Ok(Expected::Vacant { format, bytes, thin_bytes, is_encrypted: *is_encrypted })
-}
-
-pub(crate) fn image(path: PathBuf, source: Source, expected: Expected) -> Image {
-    let volume = match source {
-        Source::Volume(pool, name) => Some(Volume { pool, name }),
-        _ => None,
-    };
-    Image { path, volume, only_defined: false, expected }
-}
-
-pub(crate) fn text(error: impl ToString) -> String {
-    error.to_string()
 }
 
 #[cfg(test)]
@@ -210,11 +241,16 @@ mod tests {
         let header = [b"QFI\xfb\0\0\0\x03", &20u64.to_be_bytes()[..], b"\0\0\0\x04base"].concat();
         std::fs::write(&top, header).and_then(|()| std::fs::write(&base, "")).unwrap();
         let source = Source::File(top.clone());
-        let top = Defined { source, path: top, is_compared: false, is_open_ended: true };
+        let top = Defined { source, path: top, handling: Handling::Shared, is_open_ended: true };
         let marks = Marks::new(std::process::id().cast_signed()).unwrap();
-        assert!(host().mark_defined(&marks, &top).unwrap_err().contains("base is in neither"));
+        assert!(
+            host()
+                .mark_defined(&marks, Chooser::Decant, &top)
+                .unwrap_err()
+                .contains("base is in neither")
+        );
         let host = Libvirt { local_directories: vec![base], ..host() };
-        let images = host.mark_defined(&marks, &top).unwrap();
-        assert!(matches!(images[1].expected, Expected::Identical { .. }));
+        let images = host.mark_defined(&marks, Chooser::Decant, &top).unwrap();
+        assert!(matches!(images[1].image.expected, Expected::Identical { .. }));
     }
 }

@@ -6,10 +6,10 @@
 //! ```
 
 pub(crate) mod arriving;
-pub(crate) mod caller;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;
 pub(crate) mod error;
+pub(crate) mod examination;
 pub(crate) mod file_conflicts;
 pub(crate) mod flush;
 pub(crate) mod left_behind;
@@ -24,3 +24,7 @@ pub(crate) mod real_paths;
 pub(crate) mod space;
 pub(crate) mod unlocked;
 pub(crate) mod users;
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

@@ -12,6 +12,7 @@ use std::{fs, io};
 use decant_libvirt::{Connection, Domain, Uuid};
 use serde::{Deserialize, Serialize};
 
+use crate::disks::text;
 use crate::{Libvirt, find_qemu, install};
 use decant_vmm::disks::{Marks, SWAPPED, find_image, is_within};
 use decant_vmm::storage::{Stat, Storage};
@@ -263,10 +264,6 @@ fn id_of(image: &Stat) -> (u64, u64) {
 
 fn file_of(uuid: Uuid) -> String {
     format!("{DIRECTORY}/{uuid}.json")
-}
-
-fn text(error: impl ToString) -> String {
-    error.to_string()
 }
 
 #[cfg(test)]

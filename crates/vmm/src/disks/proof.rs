@@ -45,6 +45,11 @@ impl Marks {
         Ok(Self { storage: Storage::spawn()?, pid })
     }
 
+    /// The process whose images these are.
+    pub fn pid(&self) -> i32 {
+        self.pid
+    }
+
     /// Marks the image at `path`, and says what a destination should find there.
     pub fn add(&self, path: &Path) -> Result<Expected, String> {
         let marked = self.mark(path, |real, image| self.check_open(real, image));

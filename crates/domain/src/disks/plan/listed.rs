@@ -1,106 +1,18 @@
-//! A domain's disks in a move: each is proven to be shared or identical, is copied, or bars the move.
+//! The plan for a move that decant orders, by the host's `directories` and `local_directories`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use decant_api::disks::Image;
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::files::Role;
-use decant_libvirt::{Connection, Domain, DomainXml, Error, Parameter, XmlView};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 use decant_vmm::disks::is_within;
-use serde_json::{Value, json};
 
+use super::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
 use crate::Libvirt;
 use crate::disks::descriptors::is_named_in;
 
-/// One of a domain's images on this host.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Located {
-    pub target: String,
-    pub source: Source,
-    pub path: PathBuf,
-    /// The format, if libvirt's own migration copies it.
-    pub copied_as: Option<String>,
-    /// Whether it is a local file that is only read, so that one with the same contents will do.
-    pub is_compared: bool,
-}
-
-/// A file or device that a domain's definition names, and the running domain does not have.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Defined {
-    pub source: Source,
-    pub path: PathBuf,
-    pub is_compared: bool,
-    /// Whether its header may name a backing file that the definition does not.
-    pub is_open_ended: bool,
-}
-
-/// The images that a move of a domain has to account for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DiskPlan {
-    pub(crate) images: Vec<Located>,
-    /// What only its next start would open.
-    pub(crate) defined: Vec<Defined>,
-    /// The size of each disk as the guest sees it, by its target, once they have been measured.
-    sizes: BTreeMap<String, u64>,
-    /// Why the domain cannot be moved safely in any way.
-    pub refusal: Option<String>,
-}
-
 impl DiskPlan {
-    /// The disks that libvirt's own migration must copy, such as `vda`.
-    pub fn copied(&self) -> impl Iterator<Item = &str> {
-        self.images.iter().filter(|it| it.copied_as.is_some()).map(|it| it.target.as_str())
-    }
-
-    /// The parameters with which the source's Begin and Perform copy them. Prepare needs only
-    /// `migrate_disks`, and an older libvirt there would refuse the rest.
-    pub fn copy_parameters(
-        &self,
-        libvirt: &mut Connection,
-    ) -> Result<Vec<(&'static str, Parameter)>, Error> {
-        let mut names = vec!["migrate_disks"];
-        if self.copied().next().is_some() && libvirt.can_detect_zeroes()? {
-            names.push("migrate_disks_detect_zeroes");
-        }
-        let each = |name| self.copied().map(move |disk| (name, disk.into()));
-        Ok(names.into_iter().flat_map(each).collect())
-    }
-
-    /// Adds the disks' sizes, which the XML lacks. A waiting QEMU keeps those that it started with.
-    pub fn measured(mut self, libvirt: &mut Connection, domain: &Domain) -> Result<Self, Error> {
-        for target in BTreeSet::from_iter(self.images.iter().map(|it| &it.target)) {
-            self.sizes.insert(target.clone(), libvirt.capacity(domain, target)?);
-        }
-        Ok(self)
-    }
-
-    /// The shared images that have persistent bitmaps. It asks QEMU, since bitmaps outlive libvirt's
-    /// record of their checkpoints.
-    pub fn with_bitmaps(
-        &self,
-        libvirt: &mut Connection,
-        domain: &Domain,
-    ) -> Result<Vec<PathBuf>, Error> {
-        let shared = self.images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
-        if shared.clone().next().is_none() {
-            return Ok(Vec::new());
-        }
-        let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
-        let has_bitmaps = |node: &&Value| {
-            let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
-            node["ro"] == false && bitmaps.any(|it| it["persistent"] == true)
-        };
-        let nodes = Vec::from_iter(nodes.as_array().into_iter().flatten().filter(has_bitmaps));
-        let is_of = |node: &Value, image: &Located| node["file"].as_str() == image.path.to_str();
-        // QEMU does not name every node by its path. Such a one could be of any image.
-        let may_be_of = |node: &Value, image: &Located| {
-            is_of(node, image) || !self.images.iter().any(|other| is_of(node, other))
-        };
-        let found = shared.filter(|image| nodes.iter().any(|node| may_be_of(node, image)));
-        Ok(found.map(|it| it.path.clone()).collect())
-    }
-
     /// Fails if the domain would get its own copy of a local image, by which it sees another
     /// domain's writes, or that one its.
     pub(crate) fn check_no_sharer(
@@ -108,7 +20,7 @@ impl DiskPlan {
         libvirt: &mut Connection,
         domain: &Domain,
     ) -> Result<Result<(), String>, Error> {
-        if self.images.iter().all(|it| it.copied_as.is_none() && !it.is_compared) {
+        if self.images.iter().all(|it| it.handling == Handling::Shared) {
             return Ok(Ok(()));
         }
         for other in libvirt.active_domains()?.iter().filter(|it| it.uuid != domain.uuid) {
@@ -135,24 +47,12 @@ impl DiskPlan {
     ) -> Option<PathBuf> {
         let mut sources = others.iter().flat_map(|disk| disk.sources().map(move |it| (disk, it)));
         sources.find_map(|(disk, source)| {
-            let is_split =
-                |it: &Located| it.copied_as.is_some() || it.is_compared && disk.writes_to(source);
+            let is_split = |it: &Located| {
+                it.is_copied() || it.handling == Handling::Compared && disk.writes_to(source)
+            };
             path_of(source)
                 .filter(|path| self.images.iter().any(|it| it.path == *path && is_split(it)))
         })
-    }
-
-    /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
-    pub fn redirect(&self, images: &mut [Image], xml: &str) -> Result<(), Error> {
-        for disk in Disk::all_in(xml)? {
-            let own = self.images.iter().zip(&mut *images).filter(|it| it.0.target == disk.target);
-            for ((_, image), source) in own.zip(disk.sources()) {
-                if let Source::File(path) | Source::Device(path) = source {
-                    image.path = path.clone();
-                }
-            }
-        }
-        Ok(())
     }
 }
 
@@ -192,9 +92,9 @@ impl Libvirt {
                     continue;
                 }
                 let is_local = is_within(&path, &self.local_directories);
-                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
+                let handling = self.handling(source, &path, disk.writes_to(source));
                 checks.push(match is_local {
-                    _ if is_compared => Ok(()),
+                    _ if handling == Handling::Compared => Ok(()),
                     true => Err(format!(
                         "{} is in `local_directories`, and would be left behind, since the running \
                          domain does not have it; attach it with `--live`, or detach it with `--config`",
@@ -206,7 +106,7 @@ impl Libvirt {
                 plan.defined.push(Defined {
                     source: source.clone(),
                     path,
-                    is_compared,
+                    handling,
                     is_open_ended,
                 });
             }
@@ -214,8 +114,8 @@ impl Libvirt {
         // A kernel, an initrd or firmware.
         let read = xml.files().into_iter().filter(|it| it.role == Role::Plain && !it.is_written);
         for path in read.map(|it| it.path).filter(|it| is_within(it, &self.local_directories)) {
-            let source = Source::File(path.clone());
-            plan.defined.push(Defined { source, path, is_compared: true, is_open_ended: false });
+            let (source, handling) = (Source::File(path.clone()), Handling::Compared);
+            plan.defined.push(Defined { source, path, handling, is_open_ended: false });
         }
         let refusal = checks.into_iter().find_map(Result::err);
         plan.refusal = plan.refusal.or(refusal.map(|why| format!("in its definition, {why}")));
@@ -240,21 +140,26 @@ impl Libvirt {
                 let Some(path) = path_of(source)? else { continue };
                 let is_local = is_within(&path, &self.local_directories);
                 let is_copied = is_local && disk.is_writable && disk.image.as_ref() == Some(source);
-                let is_compared = is_local && !disk.writes_to(source) && !is_device(source, &path);
-                let (target, source) = (disk.target.clone(), source.clone());
-                let copied_as = is_copied.then(|| disk.format.clone());
-                images.push(Located { target, source, path, copied_as, is_compared });
+                let handling = match is_copied {
+                    true => Handling::Copied {
+                        disk: disk.clone().into(),
+                        format: disk.format.clone(),
+                        is_top_only: false,
+                    },
+                    false => self.handling(source, &path, disk.writes_to(source)),
+                };
+                let (target, there) = (disk.target.clone(), source.clone());
+                images.push(Located { target, path, there, handling });
                 if is_copied && !lists_chain(disk) {
                     break;
                 }
             }
         }
-        let mut shared = images.iter().filter(|it| it.copied_as.is_none() && !it.is_compared);
-        let refusal = shared
-            .find_map(|it| self.check_shared(&it.path, is_device(&it.source, &it.path)).err());
-        let is_copied = |disk: &Disk| {
-            images.iter().any(|it| it.target == disk.target && it.copied_as.is_some())
-        };
+        let mut shared = images.iter().filter(|it| it.handling == Handling::Shared);
+        let refusal =
+            shared.find_map(|it| self.check_shared(&it.path, is_device(&it.there, &it.path)).err());
+        let is_copied =
+            |disk: &Disk| images.iter().any(|it| it.target == disk.target && it.is_copied());
         let unflushed =
             disks.iter().find(|it| it.is_writable && it.ignores_flushes && !is_copied(it));
         let refusal = refusal.or(unflushed.map(|Disk { target, .. }| {
@@ -273,7 +178,16 @@ impl Libvirt {
         let served = disks.iter().filter(|it| !is_copied(it) || lists_chain(it));
         let mut servers = served.flat_map(|it| &it.local_servers);
         let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
-        Ok(DiskPlan { images, defined: Vec::new(), sizes: BTreeMap::new(), refusal })
+        let (chooser, defined, sizes) = (Chooser::Decant, Vec::new(), BTreeMap::new());
+        Ok(DiskPlan { chooser, images, defined, sizes, refusal })
+    }
+
+    /// For an image that is not copied. One that is to be shared must pass [`Self::check_shared`].
+    pub(crate) fn handling(&self, source: &Source, path: &Path, is_written: bool) -> Handling {
+        match is_within(path, &self.local_directories) && !is_written && !is_device(source, path) {
+            true => Handling::Compared,
+            false => Handling::Shared,
+        }
     }
 
     /// Nothing can prove which disk a host's own daemon serves, so only the operator's word will do.
@@ -331,10 +245,6 @@ impl Libvirt {
     }
 }
 
-pub(crate) fn is_device(source: &Source, path: &Path) -> bool {
-    matches!(source, Source::Device(_)) || path.starts_with("/dev")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -371,7 +281,8 @@ mod tests {
         };
         for (base, is_compared) in [("/local/base", true), ("/shared/base", false)] {
             let DiskPlan { images, refusal, .. } = listed(&over("/local/a", base));
-            let below = Vec::from_iter(images[1..].iter().map(|it| it.is_compared));
+            let below =
+                Vec::from_iter(images[1..].iter().map(|it| it.handling == Handling::Compared));
             assert_eq!((below, refusal), (vec![is_compared], None));
         }
         let chain = over("/local/a", "/elsewhere/base");
@@ -459,7 +370,8 @@ mod tests {
             (&chain, xml("<source file='/local/a'/>"), &[]),
         ] {
             let plan = plan_both(live, &definition);
-            let found = Vec::from_iter(plan.defined.iter().map(|it| it.is_compared));
+            let found =
+                Vec::from_iter(plan.defined.iter().map(|it| it.handling == Handling::Compared));
             assert_eq!((&*found, plan.refusal), (compared, None), "{definition}");
         }
     }
@@ -530,7 +442,11 @@ mod tests {
             "<source protocol='rbd'/><backingStore><source file='/local/base'/></backingStore>",
         ] {
             let plan = plan(disk);
-            assert!(plan.refusal.is_none() && plan.images.last().unwrap().is_compared, "{disk}");
+            assert!(
+                plan.refusal.is_none()
+                    && plan.images.last().unwrap().handling == Handling::Compared,
+                "{disk}"
+            );
         }
     }
 

@@ -1,41 +1,25 @@
-//! The proof of a domain's disks, for a migration that libvirt's caller has set up in its own way.
+//! The plan for a migration that libvirt's caller has set up in its own way.
 //!
 //! That caller says which disks are copied and where the others are, so no list of directories counts.
 
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use decant_api::disks::{Expected, Finding, Image};
 use decant_api::proxy::Copies;
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Domain, DomainXml, XmlView};
-use decant_vmm::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
-use decant_vmm::storage::Storage;
+use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 
-use crate::disks::arriving::locate;
-use crate::disks::descriptors::readable_files;
-use crate::disks::left_behind::note_departure;
-use crate::disks::marking::{Purpose, check_fit_to_leave, image, text, vacant};
-use crate::disks::open_images::check_not_swapped;
-use crate::disks::qemu_img;
-use crate::disks::users::{chain_below, check_no_writer};
-use crate::{Libvirt, find_qemu};
+use super::{Chooser, Defined, DiskPlan, Handling, Located};
+use crate::Libvirt;
+use crate::disks::text;
 
 /// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
-type Order<'a> = (&'a Copies, Option<&'a str>, Definition);
-
-/// The images that the destination has found to be the source's.
-struct Examined {
-    marks: Marks,
-    /// Those that QEMU will open.
-    images: Vec<Image>,
-    may_miss_growth: bool,
-    unlocked: Vec<PathBuf>,
-}
+pub type Order<'a> = (&'a Copies, Option<&'a str>, Definition);
 
 /// An image that the destination must have already.
 #[derive(Debug, PartialEq)]
 struct Uncopied {
+    target: String,
     here: Source,
     there: Source,
     is_written: bool,
@@ -53,161 +37,47 @@ pub enum Definition {
 }
 
 impl Libvirt {
-    /// On the source: has the destination [examine](Self::examine_disks) each image that libvirt will
-    /// not copy. Says whether the destination could miss the growth of one, and lists the qcow2 files
-    /// whose locks do not reach it.
-    pub fn prove_uncopied(
+    /// Works out what the caller's migration does with a domain's disks, or refuses it.
+    pub(crate) fn plan_for_caller(
         &self,
-        domain: &Domain,
-        order: Order<'_>,
-        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<(bool, Vec<PathBuf>), String> {
-        self.examine_uncopied(domain, order, examine).map(|it| (it.may_miss_growth, it.unlocked))
-    }
-
-    /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
-    /// which of the images that are only read are shared, and which are each host's own.
-    pub fn mark_for_caller(
-        &self,
-        domain: &Domain,
-        order @ (copies, destination_xml, _): Order<'_>,
-        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<(Marks, Vec<Image>), String> {
-        let Examined { marks, mut images, .. } = self.examine_uncopied(domain, order, examine)?;
-        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
-        check_fit_to_leave(qemu.pid(), Purpose::Move).map_err(text)?;
-        let mut libvirt = self.connect().map_err(text)?;
-        let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
-        let own = libvirt.disks(domain, false).map_err(text)?;
-        for disk in own.iter().filter(|it| is_copied(it, copies)) {
-            let other = theirs.iter().flatten().find(|it| it.target == disk.target).unwrap_or(disk);
-            let Some(there) = other.image.clone() else { continue };
-            let here = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
-            let thin_bytes = match (&here, copies) {
-                _ if other.format != "qcow2" => None,
-                (Some(path), Copies::Top(_)) => path.metadata().ok().map(|it| it.blocks() * 512),
-                (Some(path), _) => qemu_img::measure(path, &disk.format).ok(),
-                (None, _) => None,
-            };
-            let expected = vacant((&mut libvirt, domain), other, thin_bytes).map_err(text)?;
-            images.push(image_at(there, here.unwrap_or_default(), expected));
-        }
-        Ok((marks, images))
-    }
-
-    fn examine_uncopied(
-        &self,
+        libvirt: &mut Connection,
         domain: &Domain,
         (copies, destination_xml, definition): Order<'_>,
-        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<Examined, String> {
-        // What the caller's migration leaves on this host is the caller's to clear up.
-        note_departure(domain, &[]);
-        let mut libvirt = self.connect().map_err(text)?;
-        let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
+    ) -> Result<DiskPlan, String> {
         let own = libvirt.disks(domain, false).map_err(text)?;
         let defined = match definition {
             Definition::Stays => Vec::new(),
             _ => libvirt.disks(domain, true).map_err(text)?,
         };
-        if let Some(theirs) = &theirs {
-            check_paths_kept(&own, theirs, &defined, |it| libvirt.path_of(it).ok()?)?;
+        if let Some(xml) = destination_xml.filter(|_| definition != Definition::Stays) {
+            self.check_definition_fits(domain, xml)?;
         }
         let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-        if let Some(theirs) = destination_xml.filter(|_| definition != Definition::Stays) {
-            check_state_kept(domain, &xml, theirs, libvirt.definition(domain).map_err(text)?)?;
-        }
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
-        let mut copied = Disk::all_in(&xml).map_err(text)?;
-        copied.retain(|it| is_copied(it, copies));
-        let sent = theirs.unwrap_or(copied);
+        let mut sent = Disk::all_in(destination_xml.unwrap_or(&xml)).map_err(text)?;
+        sent.retain(|it| destination_xml.is_some() || is_copied(it, copies));
         local_servers(&own, Some(&sent), &defined, copies)
             .try_for_each(|it| self.check_server(it))?;
-        check_not_swapped(&mut libvirt, domain)?;
-        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
-        let (marks, mut all) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
-        for Uncopied { here, there, is_written } in uncopied(&own, Some(&sent), copies)? {
-            let Some(own_path) = libvirt.path_of(&here).map_err(text)? else { continue };
-            all.push((
-                image_at(there, own_path.clone(), marks.add(&own_path)?),
-                own_path,
-                is_written,
-            ));
+
+        let mut images = Vec::new();
+        for Uncopied { target, here, there, is_written } in uncopied(&own, Some(&sent), copies)? {
+            let Some(path) = libvirt.path_of(&here).map_err(text)? else { continue };
+            let handling = Handling::for_caller(is_written);
+            images.push(Located { target, path, there, handling });
         }
-        for file in self.unlisted_storage(&marks.storage, &mut libvirt, (domain, qemu.pid()))? {
-            let (path, source) = (file.path.clone(), Source::File(file.path.clone()));
-            all.push((image(path, source, marks.add(&file.path)?), file.path, file.is_writable));
+        for disk in own.iter().filter(|it| is_copied(it, copies)) {
+            let theirs = sent.iter().find(|it| it.target == disk.target).unwrap_or(disk);
+            let Some(there) = theirs.image.clone() else { continue };
+            // A disk on the network has no path here.
+            let path = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
+            let (format, is_top_only) = (theirs.format.clone(), matches!(copies, Copies::Top(_)));
+            let handling = Handling::Copied { disk: disk.clone().into(), format, is_top_only };
+            let (target, path) = (disk.target.clone(), path.unwrap_or_default());
+            images.push(Located { target, path, there, handling });
         }
-        let live = own.iter().flat_map(Disk::sources).filter_map(|it| libvirt.path_of(it).ok()?);
-        let (live, mut unopened) = (Vec::from_iter(live), Vec::new());
-        for disk in &defined {
-            let mut sources = Vec::from_iter(disk.sources().cloned());
-            if let ([top], "qcow2") = (&*sources, &*disk.format)
-                && let Some(top) = libvirt.path_of(top).map_err(text)?
-                && !live.contains(&top)
-            {
-                let chain = chain_below(&marks.storage, &top).map_err(text)?;
-                sources.extend(chain.into_iter().map(Source::File));
-            }
-            for source in &sources {
-                let path = libvirt.path_of(source).map_err(text)?;
-                let Some(path) = path.filter(|it| !live.contains(it)) else { continue };
-                let Some(expected) = marks.add_unopened(&path, false)? else { continue };
-                let is_written = disk.writes_to(source);
-                if definition == Definition::Goes {
-                    let image = image(path, source.clone(), expected);
-                    unopened.push((Image { only_defined: true, ..image }, is_written));
-                } else if is_written {
-                    return Err(format!(
-                        "only its definition has {}; migrate it with `--p2p`, by TCP, TLS or ssh",
-                        path.display()
-                    ));
-                }
-            }
-        }
-        let mut examine = |images: Vec<Image>| match images.len() {
-            0 => Ok(Vec::new()),
-            count => Some(examine(images)?)
-                .filter(|it| it.len() == count)
-                .ok_or("the destination did not answer for every image".to_owned()),
-        };
-        let findings = examine(unopened.iter().map(|it| it.0.clone()).collect())?;
-        for ((image, is_written), finding) in unopened.into_iter().zip(findings) {
-            let mut difference = finding.difference;
-            if difference.is_some()
-                && !is_written
-                && !matches!(image.expected, Expected::Device { .. })
-                && let Some(expected) = marks.add_unopened(&image.path, true)?
-            {
-                difference = examine(vec![Image { expected, ..image }])?.remove(0).difference;
-            }
-            difference.map_or(Ok(()), |why| Err(format!("in its definition, {why}")))?;
-        }
-        let findings = examine(all.iter().map(|it| it.0.clone()).collect())?;
-        let (mut may_miss_growth, mut unlocked) = (false, Vec::new());
-        let (mut images, mut compared) = (Vec::new(), Vec::new());
-        for ((image, own_path, is_written), finding) in all.into_iter().zip(findings) {
-            match finding.difference {
-                None => {
-                    may_miss_growth |= is_written && finding.may_miss_growth;
-                    unlocked.extend(finding.is_unlocked.then_some(own_path));
-                    images.push(image);
-                }
-                Some(why) if is_written || matches!(image.expected, Expected::Device { .. }) => {
-                    return Err(why);
-                }
-                // Each host may have its own base image, or configuration drive.
-                Some(_) => compared.push((image, own_path)),
-            }
-        }
-        let hash =
-            |(image, path): (Image, PathBuf)| Ok(Image { expected: marks.hash(&path)?, ..image });
-        let compared: Vec<_> = compared.into_iter().map(hash).collect::<Result<_, String>>()?;
-        if let Some(why) = examine(compared.clone())?.into_iter().find_map(|it| it.difference) {
-            return Err(why);
-        }
-        images.extend(compared);
-        Ok(Examined { marks, images, may_miss_growth, unlocked })
+        let defined = only_defined(libvirt, &own, &defined).map_err(text)?;
+        let (chooser, sizes) = (Chooser::Caller, BTreeMap::new());
+        Ok(DiskPlan { chooser, images, defined, sizes, refusal: None })
     }
 
     /// On the source, if its definition goes along: fails if that names a disk which the caller's XML
@@ -221,49 +91,34 @@ impl Libvirt {
         check_state_kept(domain, &live, xml, libvirt.definition(domain).map_err(text)?)?;
         check_paths_kept(&own, &theirs, &defined, |it| libvirt.path_of(it).ok()?)
     }
+}
 
-    /// On the destination: compares each image with its source's. If `arriving` is set, it looks only
-    /// at those of that domain.
-    pub fn examine_disks(
-        &self,
-        images: &[Image],
-        arriving: Option<&Domain>,
-    ) -> Result<Vec<Finding>, String> {
-        let (storage, mut libvirt) =
-            (Storage::spawn().map_err(text)?, self.connect().map_err(text)?);
-        let disks = arriving.map(|it| libvirt.disks(it, false)).transpose().map_err(text)?;
-        let sources = disks.iter().flatten().flat_map(Disk::sources);
-        let mut allowed = Vec::from_iter(sources.filter_map(|it| libvirt.path_of(it).ok()?));
-        if let Some(qemu) = arriving.map(find_qemu).transpose().map_err(text)?.flatten() {
-            let open = readable_files(&storage, qemu.pid()).map_err(text)?;
-            allowed.extend(open.into_iter().map(|it| it.path));
-        }
-        let mut examine = |image @ Image { expected, .. }: &Image| {
-            let path = locate(&mut libvirt, image)?;
-            if arriving.is_some() && !allowed.contains(&path) {
-                return Err(format!("{} is no image of the domain here", path.display()));
-            }
-            verify(&storage, &path, expected, &self.vouched_directories)?;
-            check_no_writer(&storage, &mut libvirt, arriving, &path, expected)?;
-            let (file, stat) = find_image(&storage, &path).map_err(text)?;
-            Ok(Finding {
-                difference: None,
-                may_miss_growth: can_grow_on_fuse(&storage, file, &stat).map_err(text)?,
-                is_unlocked: is_unlocked(&storage, &path, expected)?,
-            })
-        };
-        let refusal =
-            |why| Finding { difference: Some(why), may_miss_growth: false, is_unlocked: false };
-        Ok(images.iter().map(|it| examine(it).unwrap_or_else(refusal)).collect())
+impl Handling {
+    /// Each host may have its own base image, or configuration drive.
+    pub(crate) fn for_caller(is_written: bool) -> Self {
+        if is_written { Self::Shared } else { Self::SharedOrCompared }
     }
 }
 
-/// An image that the destination has at `there`. A volume's path is for messages only.
-fn image_at(there: Source, here: PathBuf, expected: Expected) -> Image {
-    match &there {
-        Source::File(path) | Source::Device(path) => image(path.clone(), there, expected),
-        Source::Volume(..) => image(here, there, expected),
+/// The images of the `defined` disks that the `live` ones lack.
+fn only_defined(
+    libvirt: &mut Connection,
+    live: &[Disk],
+    defined: &[Disk],
+) -> Result<Vec<Defined>, decant_libvirt::Error> {
+    let live = live.iter().flat_map(Disk::sources).filter_map(|it| libvirt.path_of(it).ok()?);
+    let (live, mut images) = (Vec::from_iter(live), Vec::new());
+    for disk in defined {
+        for source in disk.sources() {
+            let Some(path) = libvirt.path_of(source)?.filter(|it| !live.contains(it)) else {
+                continue;
+            };
+            let handling = Handling::for_caller(disk.writes_to(source));
+            let is_open_ended = disk.format == "qcow2" && disk.below.is_empty();
+            images.push(Defined { source: source.clone(), path, handling, is_open_ended });
+        }
     }
+    Ok(images)
 }
 
 /// `theirs` are the disks in the XML that the destination gets. One that they lack is as here.
@@ -295,7 +150,8 @@ fn uncopied(
         let below = disk.below.iter().zip(below).map(|(here, there)| (here, there.unwrap_or(here)));
         for (here, there) in top.chain(below.filter(|it| !is_copied || !disk.writes_to(it.0))) {
             let is_written = disk.writes_to(here);
-            images.push(Uncopied { here: here.clone(), there: there.clone(), is_written });
+            let (target, here, there) = (disk.target.clone(), here.clone(), there.clone());
+            images.push(Uncopied { target, here, there, is_written });
         }
     }
     Ok(images)

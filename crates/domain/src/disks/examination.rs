@@ -1,0 +1,159 @@
+//! The proof of a caller's disks, which the source leads: it asks the destination about each image.
+
+use std::path::PathBuf;
+
+use decant_api::disks::{Expected, Finding, Image};
+use decant_libvirt::disks::Disk;
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
+use decant_vmm::storage::Storage;
+
+use crate::disks::arriving::locate;
+use crate::disks::descriptors::readable_files;
+use crate::disks::left_behind::note_departure;
+use crate::disks::marking::{Marked, Purpose, check_fit_to_leave};
+use crate::disks::plan::{Definition, DiskPlan, Handling, Order};
+use crate::disks::text;
+use crate::disks::users::check_no_writer;
+use crate::{Libvirt, find_qemu};
+
+/// What the destination has found, once it has every image that is not copied.
+struct Examined {
+    marks: Marks,
+    /// Those that QEMU will open, and the places of the copies.
+    images: Vec<Image>,
+    may_miss_growth: bool,
+    unlocked: Vec<PathBuf>,
+}
+
+impl Libvirt {
+    /// On the source: has the destination [examine](Self::examine_disks) each image that libvirt will
+    /// not copy. Says whether the destination could miss the growth of one, and lists the qcow2 files
+    /// whose locks do not reach it.
+    pub fn prove_uncopied(
+        &self,
+        domain: &Domain,
+        order: Order<'_>,
+        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<(bool, Vec<PathBuf>), String> {
+        let mut libvirt = self.connect().map_err(text)?;
+        let mut plan = self.plan_for_caller(&mut libvirt, domain, order)?;
+        plan.images.retain(|it| !it.is_copied());
+        let examined = self.have_examined(&mut libvirt, domain, (&plan, order.2), examine)?;
+        Ok((examined.may_miss_growth, examined.unlocked))
+    }
+
+    /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
+    /// which of the images that are only read are shared, and which are each host's own.
+    pub fn mark_for_caller(
+        &self,
+        domain: &Domain,
+        order: Order<'_>,
+        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<(Marks, Vec<Image>), String> {
+        let mut libvirt = self.connect().map_err(text)?;
+        let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
+        let Examined { marks, images, .. } =
+            self.have_examined(&mut libvirt, domain, (&plan, order.2), examine)?;
+        check_fit_to_leave(marks.pid(), Purpose::Move).map_err(text)?;
+        Ok((marks, images))
+    }
+
+    fn have_examined(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        (plan, definition): (&DiskPlan, Definition),
+        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<Examined, String> {
+        // What the caller's migration leaves on this host is the caller's to clear up.
+        note_departure(domain, &[]);
+        let (marks, mut marked) = self.mark(libvirt, domain, plan)?;
+        if definition == Definition::GoesUnproven {
+            let defined = Vec::from_iter(marked.extract_if(.., |it| it.image.only_defined));
+            if let Some(Marked { path, .. }) =
+                defined.iter().find(|it| it.handling == Handling::Shared)
+            {
+                return Err(format!(
+                    "only its definition has {}; migrate it with `--p2p`, by TCP, TLS or ssh",
+                    path.display()
+                ));
+            }
+        }
+        let (copies, mut asked): (Vec<_>, _) =
+            marked.into_iter().partition(|it| matches!(it.image.expected, Expected::Vacant { .. }));
+        let images = copies.into_iter().map(|it| it.image).collect();
+        let mut examined = Examined { marks, images, may_miss_growth: false, unlocked: Vec::new() };
+        while !asked.is_empty() {
+            let findings = examine(asked.iter().map(|it| it.image.clone()).collect())?;
+            if findings.len() != asked.len() {
+                return Err("the destination did not answer for every image".into());
+            }
+            let again = asked.into_iter().zip(findings).map(|(it, found)| examined.note(it, found));
+            asked = again.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+        }
+        Ok(examined)
+    }
+
+    /// On the destination: compares each image with its source's. If `arriving` is set, it looks only
+    /// at those of that domain.
+    pub fn examine_disks(
+        &self,
+        images: &[Image],
+        arriving: Option<&Domain>,
+    ) -> Result<Vec<Finding>, String> {
+        let (storage, mut libvirt) =
+            (Storage::spawn().map_err(text)?, self.connect().map_err(text)?);
+        let disks = arriving.map(|it| libvirt.disks(it, false)).transpose().map_err(text)?;
+        let sources = disks.iter().flatten().flat_map(Disk::sources);
+        let mut allowed = Vec::from_iter(sources.filter_map(|it| libvirt.path_of(it).ok()?));
+        if let Some(qemu) = arriving.map(find_qemu).transpose().map_err(text)?.flatten() {
+            let open = readable_files(&storage, qemu.pid()).map_err(text)?;
+            allowed.extend(open.into_iter().map(|it| it.path));
+        }
+        let mut examine = |image @ Image { expected, .. }: &Image| {
+            let path = locate(&mut libvirt, image)?;
+            if arriving.is_some() && !allowed.contains(&path) {
+                return Err(format!("{} is no image of the domain here", path.display()));
+            }
+            verify(&storage, &path, expected, &self.vouched_directories)?;
+            check_no_writer(&storage, &mut libvirt, arriving, &path, expected)?;
+            let (file, stat) = find_image(&storage, &path).map_err(text)?;
+            Ok(Finding {
+                difference: None,
+                may_miss_growth: can_grow_on_fuse(&storage, file, &stat).map_err(text)?,
+                is_unlocked: is_unlocked(&storage, &path, expected)?,
+            })
+        };
+        let refusal =
+            |why| Finding { difference: Some(why), may_miss_growth: false, is_unlocked: false };
+        Ok(images.iter().map(|it| examine(it).unwrap_or_else(refusal)).collect())
+    }
+}
+
+impl Examined {
+    /// Gives the image again if it is not shared, and is to be compared instead.
+    fn note(&mut self, mut marked: Marked, finding: Finding) -> Result<Option<Marked>, String> {
+        let Marked { image, path, handling } = &mut marked;
+        let is_file = !matches!(image.expected, Expected::Device { .. });
+        match finding.difference {
+            None if image.only_defined => {}
+            None => {
+                self.may_miss_growth |= *handling == Handling::Shared && finding.may_miss_growth;
+                self.unlocked.extend(finding.is_unlocked.then(|| path.clone()));
+                self.images.push(marked.image);
+            }
+            Some(why) if *handling == Handling::SharedOrCompared && is_file => {
+                *handling = Handling::Compared;
+                image.expected = match image.only_defined {
+                    true => self.marks.add_unopened(path, true)?.ok_or(why)?,
+                    false => self.marks.hash(path)?,
+                };
+                return Ok(Some(marked));
+            }
+            Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
+            Some(why) => return Err(why),
+        }
+        Ok(None)
+    }
+}
