@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md).
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
+- [One move, two carriers](one-move.md): QEMU's stream under the same handover as the engine.
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
@@ -120,7 +121,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty. *Open.*
 - [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
 - [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
-- [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused. *Open.*
+- [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
 - [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`. *Open.*
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
@@ -174,7 +175,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
-- [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died. *Open.*
+- [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died.
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.

@@ -25,3 +25,5 @@ It now waits for that move's end too, but only for the first 40 s of the stop, s
 The tests are `h18_…` in `crates/agent/src/domains/fallback/escort.rs`, and `checks/findings/proxy/stopped-before-confirm.py`.
 
 **A tester** of the fix stopped the source between Perform and Finish. The agent ended within a second of a Finish that succeeded, and after 30 s, with the guest running again, if the caller never went on. `stopped-before-confirm.py` passed 4 times under load.
+
+**Closed** by [one move](one-move.md): without both agents there is no commit, and the guest stays on its source.

@@ -20,3 +20,5 @@ Once the source's QEMU has ended, only the destination can run the guest, and to
 **A tester** of the fix let the copying finish between 9 and 11.2 s after the death, in 10 moves: each completed or was cancelled, and one copy ran once the agent was back. The expected failure showed in 9 runs of 9, at a load of about 40.
 
 A second reader found those five cases as strict, but that none now has a live controller while the agent is away. With a delay of over 10 s injected, the cancel fails the set-up of `shared-tpm.sh unseen`, whose window is 1.5 s, and lets `fallback-qcow2-on-lun.sh qemu9` pass without its fault.
+
+**Closed** by [one move](one-move.md): without both agents there is no commit, and the guest stays on its source.

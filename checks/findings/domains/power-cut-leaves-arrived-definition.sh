@@ -4,16 +4,14 @@
 # With `edited` as well, the operator rewrites b's definition before b's agent is back, and that one must stay, without its autostart.
 ENGINE=$1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
-FALLBACK_URI='qemu+tcp://{host}:16510/system'
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
-nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 hold 306 "$W/struck" & relay=$!
 boot a web "" "$([ $ENGINE = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
 echo "28: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never --postcopy-timeout 5s || fail "the order"
 await 120 test ! -s "$W/steps" || fail "b has not tried to resume it"
-kill $relay; power_off b; power_on b
+power_off b; power_on b
 [ "$2" != edited ] || await 60 v b desc web --config "the operator's own" || fail "the edit"
 [ "$2" != edited ] || v b autostart web >/dev/null || fail "autostart"
 start_agent b; ip neigh flush all; on a ip neigh flush all

@@ -4,93 +4,78 @@
 # qemu9 tells a's agent that its QEMU is too old for the bar.
 #   none            no fault
 #   lost-reply      the reply to Finish is lost
-#   lost-finish     b's libvirtd dies just before Finish
-#   source-dies     a's libvirtd dies while it waits for the reply to Finish, and root tries `virsh resume` there with no agent
-#   slow-finish     the reply to Finish is late, and a's agent is restarted meanwhile
-#   after-confirm   a's libvirtd dies when it has ended its QEMU, and before it undefines the domain
-#   unseen-confirm  the same, and a's agent stands still from precopy until then
-#   agents-die      both agents die in precopy, and come back after libvirt has finished
-#   edit            the definition is changed in precopy; or, if that is refused, once the move has been cancelled
-#   deleted         the guest runs on b and is deleted there before the reply to Finish is lost; then it must run nowhere
-#   deleted-unseen  the same, but b's agent is down from precopy on, and it is root who resumes the guest there
+#   source-dies     a's agent and libvirtd die once b has the word to resume, and root tries `virsh resume` on a
+#   after-confirm   a's libvirtd dies when it has ended its QEMU, and before the domain is undefined
+#   edit            the definition is changed in precopy
+#   deleted         the guest runs on b and is deleted there before b's agent hears of the resume; then it must run nowhere
+#   deleted-unseen  the same, but b's agent dies as it asks for the resume
 #   deleted-frozen  the same, but b's agent only stands still
-#   deleted-deaf    the same again, and b's libvirtd is restarted before the resume
+#   deleted-deaf    the same again, and b's libvirtd is restarted
 #   deleted-crashed as deleted-deaf, but that QEMU is killed
 #   deleted-shown   as deleted-unseen, but that QEMU is killed, and libvirt still shows it when the agent is back
-#   operator        as lost-finish, but b never comes back, and an operator resumes the held copy
-# While b's agent is away in the `deleted-` cases, the controller stands still too, or it would cancel the move.
-CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
+#   operator        b's libvirtd dies just before the resume, b never comes back, and an operator resumes the held copy
+CASE=$1
 . "$(dirname "$0")/lib/hosts.sh"
 mkdir -p "$W/a/etc/libvirt/hooks"
 printf '#!/bin/sh\n[ "$2" != stopped ] || ! rm %s 2>/dev/null || kill -9 $PPID\n' "$W/armed" >"$W/a/etc/libvirt/hooks/qemu"; chmod 755 "$W/a/etc/libvirt/hooks/qemu"
 [ "$2" != qemu9 ] || TABLE="socket = '$W/old.sock'"
-host a; TABLE=; host b
+host a; TABLE="socket = '$W/b.sock'" host b
 [ "$2" != qemu9 ] || python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 &
+# 306 is Finish, and 28 resumes.
 case $CASE in
 lost-reply) fault=(drop 306 "$W/struck") ;;
-slow-finish) fault=(delay 306 "$W/struck") ;;
-deleted-*) FILL=100 slowly='--bandwidth 8mbit' ;&
-source-dies | deleted) fault=(hold 306 "$W/struck") ;;
-lost-finish | operator) touch "$W/ready"; fault=(run 306 "$W/ready" "kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2") ;;
-agents-die | edit | unseen-confirm) FILL=100 slowly='--bandwidth 8mbit' ;&
-*) fault=(pass) ;;
+source-dies | deleted) fault=(hold 28 "$W/struck") ;;
+edit) FILL=100 slowly='--bandwidth 8mbit' ;&
+*) touch "$W/steps"; fault=(steps "$W/steps") ;;
 esac
-nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 "${fault[@]}" & relay=$!
+python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" "${fault[@]}" &
 HOST=b disk /var/lib/libvirt/images/web.qcow2 >/dev/null; devices=$(disk /var/lib/libvirt/images/web.qcow2)
 boot a web "$devices" "$BY_LIBVIRT"
 v a autostart web >/dev/null && v a checkpoint-create-as web one >/dev/null || fail "autostart and the checkpoint"
 fleet a b; await 60 listed web || fail "web is not listed"
 [ "$CASE" != after-confirm ] || touch "$W/armed"
+case $CASE in
+deleted-unseen | deleted-shown) strike="kill -9 ${AGENT[b]}" ;;
+deleted-*) strike="kill -STOP ${AGENT[b]}" ;;
+operator) strike="kill -9 ${LIBVIRTD[b]} ${AGENT[b]}; sleep 0.2" ;;
+esac
+[ -z "$strike" ] || echo "28: $strike; touch $W/struck" >"$W/steps"
 decant vm migrate web --to b --no-wait $slowly || fail "the order"
-struck() { await 120 test -e "$W/struck" || fail "Finish was not reached"; }
+struck() { await 120 test -e "$W/struck" || fail "the handover was not reached"; }
 copying() { await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"; }
 home=b
 case $CASE in
-lost-reply) struck; [ "$2" != qemu9 ] || home=a ;;
-lost-finish) struck; end "${LIBVIRTD[b]}" 2>/dev/null; start_libvirtd b; home=a ;;
+lost-reply) struck; home=a ;;
 source-dies)
     struck; end "${AGENT[a]}"; end "${LIBVIRTD[a]}"; start_libvirtd a; v a resume web
-    [ "$2" = qemu9 ] && home=a || { await 60 runs b web && runs a web && bug "virsh has resumed the copy that left"; }
-    start_agent a ;;
-slow-finish)
-    struck; end "${AGENT[a]}"; start_agent a; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/a-agent.log) = 2 ]" || fail "no agent"
-    sleep 3; rm "$W/struck" ;;
+    await 60 runs b web && runs a web && bug "virsh has resumed the copy that left"
+    start_agent a; end "${LIBVIRTD[b]}"; start_libvirtd b ;;
 after-confirm) await 120 test ! -e "$W/armed" || fail "no Confirm"; end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a ;;
-unseen-confirm)
-    copying; kill -STOP "${AGENT[a]}"; touch "$W/armed"; v a migrate-setspeed web 10000
-    await 120 test ! -e "$W/armed" || fail "no Confirm"; end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; kill -CONT "${AGENT[a]}" ;;
-agents-die)
-    copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000
-    await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" || fail "libvirt did not finish"; start_agent a; start_agent b ;;
 edit)
     xml web "$devices" "${BY_LIBVIRT}<title>edited</title>" >"$W/edited.xml"
-    copying; v a define "$W/edited.xml" || { is_refused=yes; await 20 decant migration cancel web || fail cancel; }
-    home=a ;;
+    copying; v a define "$W/edited.xml" || fail "define"
+    v a migrate-setspeed web 10000; home=a ;;
 deleted-shown)
-    copying; kill -STOP $CONTROLLER; end "${AGENT[b]}"; v a migrate-setspeed web 10000; struck
-    v b resume web; await 60 runs b web || fail "it does not run on b"
+    struck; await 60 runs b web || fail "it does not run on b"
     python3 "$LIB/outlive.py" "$(cat "$W/b/run/libvirt/qemu/web.pid")" "$W/killed" & holder=$!
     await 60 test -e "$W/killed" || fail "that QEMU was not killed"
     start_agent b; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/b-agent.log) = 2 ]" || fail "no agent"
-    kill -CONT $CONTROLLER; sleep 2; runs b web || fail "libvirt has seen the end"
-    kill $holder $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
+    sleep 2; runs b web || fail "libvirt has seen the end"
+    kill $holder; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
     decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"
     fine "a's stale copy does not run" ;;
 deleted*)
-    away() { kill -STOP $CONTROLLER; if [ "$CASE" != deleted-unseen ]; then kill -STOP "${AGENT[b]}"; else end "${AGENT[b]}"; fi; }
-    back() { if [ "$CASE" != deleted-unseen ]; then kill -CONT "${AGENT[b]}"; else start_agent b; fi; kill -CONT $CONTROLLER; }
-    [ "$CASE" = deleted ] || { copying; away; v a migrate-setspeed web 10000; struck; }
+    struck; await 60 runs b web || fail "it does not run on b"
     case $CASE in deleted-deaf | deleted-crashed) end "${LIBVIRTD[b]}"; start_libvirtd b ;; esac
     stop() {
         [ "$CASE" = deleted-crashed ] || { v b destroy web; return; }
         kill -9 "$(cat "$W/b/run/libvirt/qemu/web.pid")" && await 60 sh -c "grep -q reason=crashed $W/b/var/log/libvirt/qemu/web.log"
     }
-    [ "$CASE" = deleted ] || v b resume web
-    struck; await 60 runs b web && stop && v b undefine --checkpoints-metadata web || fail "it was not deleted on b"
-    [ "$CASE" = deleted ] || back
-    kill $relay; await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
+    stop && { v b undefine --checkpoints-metadata web; [ -z "$(state b web)" ]; } || fail "it was not deleted on b"
+    case $CASE in deleted) end "${LIBVIRTD[b]}"; start_libvirtd b ;; deleted-unseen) start_agent b ;; *) kill -CONT "${AGENT[b]}" ;; esac
+    await 60 sh -c "decant --json migration list | grep -Eq '\"(completed|lost|stayed|in-doubt)\"'" || fail "the move has no outcome"
     decant migration list; await 5 runs a web && bug "a runs a copy that is older than its disk"
-    [ "$CASE" = deleted ] || { await 30 decant vm resolve web --resume && await 20 runs a web; } || bug "it cannot be resolved"
+    await 60 eval '! v a list --name | grep -qx web' || bug "a keeps a copy of a guest that has run on b"
     fine "a's stale copy does not run" ;;
 operator)
     struck; power_off b; await 120 sh -c "decant --json migration list | grep -q in-doubt" || bug "it is not in doubt"
@@ -108,7 +93,6 @@ await 90 is_at_rest; rest=$?
 decant migration list; decant vm list; echo "on a: $(state a web); on b: $([ "$CASE" = operator ] || state b web)"
 [ $rest = 0 ] || { tail -n 12 "$W"/?-agent.log; bug "web is not on $home alone, with its definition, autostart and checkpoint"; }
 await 20 advances $home web || bug "the guest does not run"
-[ -z "$is_refused" ] || v a define "$W/edited.xml" >/dev/null || bug "it cannot be defined after the move"
 [ "$CASE" != edit ] || v a dumpxml --inactive web | grep -q edited || bug "the new definition is lost"
 [ $home = a ] && ticks b web | grep -qv '^0$' && bug "it has stayed, and has run on b"
 v $home suspend web >/dev/null && v $home resume web >/dev/null || bug "it can no longer be resumed"

@@ -1,15 +1,15 @@
 #!/bin/bash
 # fallback-power-cut.sh precopy|finish: the source of libvirt's own migration loses power, and comes back.
-# In precopy the VM dies with it, and must keep its autostart. After Finish it runs on b, and a must forget it.
-CASE=$1 FALLBACK_URI='qemu+tcp://{host}:16510/system'
+# In precopy the VM dies with it, and must keep its autostart. After the handover it runs on b, and a must forget it.
+CASE=$1
 . "$(dirname "$0")/lib/hosts.sh"
-host a; host b
-nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 hold 306 "$W/struck" &
+host a; TABLE="socket = '$W/b.sock'" host b
+python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" delay 28 "$W/struck" &
 [ "$CASE" = finish ] || FILL=100 slowly='--bandwidth 8mbit'
 boot a web "" "$BY_LIBVIRT"; v a autostart web >/dev/null
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait $slowly || fail "the order"
 if [ "$CASE" = finish ]; then await 120 runs b web; else await 120 phase active; fi || fail "the move did not get there"
-power_off a; power_on a; start_agent a
+power_off a; rm -f "$W/struck"; power_on a; start_agent a
 if [ "$CASE" = finish ]; then
     await 120 test ! -e "$W/a/etc/libvirt/qemu/web.xml" && [ -z "$(state a web)" ] || bug "a keeps a definition of the VM that has left"
 else

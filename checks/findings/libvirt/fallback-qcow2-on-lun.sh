@@ -1,21 +1,21 @@
 #!/bin/bash
 # fallback-qcow2-on-lun.sh [qemu9|lazy] [file]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
-# reaches the other host. The connection breaks at Finish, and both QEMUs open the image. The one that loses must not write it as it ends.
-# b gets Finish only after a's libvirt has tried to resume the guest. With qemu9, which has no bar, only the reply is lost.
-# With `lazy` the image has lazy refcounts, and a's libvirt tries only when the guest has written on b.
+# reaches the other host. Both QEMUs have the image open, and the one that loses must not write it as it ends.
+# b's agent stands still while its QEMU gets the last page, and until the guest has written on a again. qemu9 has no bar.
+# With `lazy` the image has lazy refcounts, and it is a's agent that stands still, until the guest has written on b.
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
-CASE=$1 KIND=${2:-$1} FALLBACK_URI='qemu+tcp://{host}:16510/system'
+CASE=$1 KIND=${2:-$1}
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
-host a; TABLE=; host b
+host a; TABLE="socket = '$W/b.sock'" host b
 case $CASE in
-qemu9) fault=drop winner=a loser=b; python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;;
-lazy) fault=hold winner=b loser=a options='-o lazy_refcounts=on' ;;
-*) fault=late winner=b loser=a ;;
+lazy) winner=b loser=a options='-o lazy_refcounts=on' ;;
+qemu9) python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;&
+*) winner=a loser=b ;;
 esac
-nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 $fault 306 "$W/struck" & relay=$!
+touch "$W/steps"; python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
 on a qemu-img create -q -f qcow2 $options "$image" 16M; [ "$KIND" != file ] || on a qemu-img bitmap --add "$image" one
 truncate -s 32M "$image"
@@ -33,21 +33,15 @@ guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/vi
 [ "$KIND" = file ] || v a checkpoint-create-as web one >/dev/null || fail "the checkpoint"
 guest a 'write 8M 64k'
 fleet a b; await 60 listed web || fail "web is not listed"
-[ "$CASE" != lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
+[ $loser = b ] || echo "28: kill -STOP ${AGENT[a]}" >"$W/steps"
+decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
     grep 'lazy refcounts' "$W/said" && runs a web && fine "it is refused, with the reason" || fail "$(cat "$W/said")"; }
-[ "$CASE" = lazy ] || decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
 await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"
-kill -STOP "${AGENT[$loser]}"; v a migrate-setspeed web 10000
-has_given_up() { v a domjobinfo web | grep -q None; }
-await 120 test -e "$W/struck" || fail "Finish was not reached"
-[ $fault = hold ] || await 60 has_given_up || fail "a's libvirt goes on"
-[ $fault != late ] || rm "$W/struck"
+[ $loser = a ] || kill -STOP "${AGENT[b]}"
+v a migrate-setspeed web 10000
+await 60 eval '! runs a web' || fail "the last page was not sent"
 await 60 runs $winner web || fail "it does not run on $winner"
 guest $winner 'write -P 85 0 4M'
-if [ $fault = hold ]; then
-    before=$(cksum <"$image"); end $relay; await 60 has_given_up || fail "a's libvirt goes on"
-    [ "$(cksum <"$image")" = "$before" ] || bug "a's refused resume has written the image that the guest uses on b"
-fi
 before=$(cksum <"$image"); kill -CONT "${AGENT[$loser]}"
 is_alone() { [ -z "$(state $loser web)" ] && listed web "$winner .*running"; }
 await 90 is_alone || bug "web is not on $winner alone"

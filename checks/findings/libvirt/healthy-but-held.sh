@@ -10,13 +10,13 @@ TABLE="socket = \"$W/a.sock\"" host a
 iso=$W/shared/cd.iso; truncate -s 1M "$iso" "$iso.new"
 hook() { mkdir -p "$W"/b/etc/libvirt/hooks; printf '#!/bin/sh\n[ "$2" != %s ] || { %s; }\n' "$@" >"$W/b/etc/libvirt/hooks/qemu"; chmod 755 "$W/b/etc/libvirt/hooks/qemu"; }
 done="touch $W/changed"; touch "$W/steps"
-# 305 is Perform, and 34 pauses.
+# 302 is Begin, and 34 pauses.
 case $1 in
     none) $done ;;
     replaced | removed)
         if [ "$1" = replaced ]; then change="mv $iso.new $iso && $done"; else change="rm $iso && $done"; fi
         if [ "$2" = engine ]; then echo "34: $change" >"$W/steps"; else hook started "$change"; fi ;;
-    ejected) echo "305: nsenter -t ${INIT[a]} -m -n -u virsh -q change-media web sda --eject --live --force >/dev/null && $done" >"$W/steps" ;;
+    ejected) echo "302: nsenter -t ${INIT[a]} -m -n -u virsh -q change-media web sda --eject --live --force >/dev/null && $done" >"$W/steps" ;;
     hook) mkdir -p "$W"/{empty,work} "$W/b/var/fast"; hook migrate "sed s,/srv/vms/web.qcow2,/var/fast/web.qcow2, && $done" ;;
 esac
 host b

@@ -3,8 +3,7 @@
 # QEMU opens the path in Prepare, and again when it takes the disk over for writing.
 #   (none)    just before a pauses the guest
 #   prepare   between the proof and Prepare, and the mount is gone again by the pause. The disk is read-only, so QEMU opens it only once
-#   fallback  in libvirt's own migration. The guest must stay paused, and lose nothing if it is saved and started on its own disk
-#   restarted the same, but b's agent is down from then until Finish. The controller is frozen meanwhile, or it would cancel a slow move
+#   fallback  in libvirt's own migration, just before its stream begins
 #   proxy     in a move that the proxy leaves to libvirt, just before it passes the call on
 #   hook      no mount changes, but in libvirt's own migration b's `migrate` hook points the disk at that other file
 #   resume    just as b's agent has libvirt resume the guest
@@ -24,23 +23,17 @@ touch "$W"/{a,b}.steps
 for h in a b; do python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & done
 HOST=b disk $other >/dev/null; chown 64055 "$W/b$other"
 disk=$(disk $file); [ "$1" != prepare ] || disk=${disk/<target/<readonly/><target}
-boot a web "$disk" "$([[ $1 != fallback && $1 != restarted && $1 != hook && $1 != proxy ]] || echo "$BY_LIBVIRT")"
+boot a web "$disk" "$([[ $1 != fallback && $1 != hook && $1 != proxy ]] || echo "$BY_LIBVIRT")"
 [ "$1" = proxy ] || { fleet a b; await 60 listed web; } || fail "web is not listed"
 # 34 pauses, 28 resumes, 302 is Begin, 305 Perform, 306 Finish, and 212 asks for the state.
 case $1 in
     "") echo "34: $change" >"$W/a.steps" ;;
     prepare) printf '%s\n' "302: $change" "34: $on_b umount -nl $file" >"$W/a.steps" ;;
     fallback | proxy) echo "305: $change" >"$W/a.steps" ;;
-    restarted) echo "305: kill -STOP $CONTROLLER; kill -9 ${AGENT[b]}; $change" >"$W/a.steps" ;;
     finish) printf '%s\n' "306: $change" "212: $on_b umount -nl $file" >"$W/b.steps" ;;
     resume) echo "28: $change" >"$W/b.steps" ;;
 esac
-if [[ $1 = fallback || $1 = restarted ]]; then
-    decant vm migrate web --to b --no-wait || fail "the order"
-    [ "$1" = fallback ] || { await 120 test -e "$W/changed" && await 120 eval '! v a list | grep web' && start_agent b && kill -CONT $CONTROLLER; } || fail "it has not left"
-    await 120 eval 'runs b web || decant --json migration list | grep -q "has changed since it was proven"' || fail "it has not arrived"
-    runs b web || { on b umount -nl $file && v b managedsave web && v b start web && { runs b web || v b resume web; } && await 120 runs b web; } || bug "it does not run again"
-elif [ "$1" = proxy ]; then
+if [ "$1" = proxy ]; then
     by_proxy web
 else
     migrate web b

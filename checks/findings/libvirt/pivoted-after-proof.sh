@@ -1,26 +1,20 @@
 #!/bin/bash
-# pivoted-after-proof.sh [control|slow|outrun]: between the proof and libvirt's own migration, a block copy pivots the disk to a path at which b has
+# pivoted-after-proof.sh [control]: just before libvirt's Begin, which bars it, a block copy pivots the disk to a path at which b has
 # another file. The guest must not run on that. With `control` the pivot comes before the order.
-# With `slow` the precopy would last for over a minute. With `outrun` it ends before the source's agent sees libvirt's job.
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = \"$W/a.sock\"" host a; host b
 file=/srv/vms/new/web.qcow2; mkdir -m 777 "$W"/{shared/new,own}; on b mount -n --bind "$W/own" /srv/vms/new || fail "mount"
 HOST=b disk $file >/dev/null; chown 64055 "$W/own/web.qcow2"; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
-[ "$1" != slow ] || { FILL=64; slowly=(--bandwidth 8mbit); }
 boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"
 fleet a b; await 60 listed web || fail "web is not listed"
 pivot="nsenter -t ${INIT[a]} -m -n -u virsh -q blockcopy web vda $file --transient-job --wait --pivot >/dev/null && touch $W/changed"
-# 305 is Perform, and 298 asks for the job.
-if [ "$1" = control ]; then eval "$pivot"; else echo "${STEP:-305}: $pivot" >"$W/steps"; fi
-[ "$1" != outrun ] || echo "298: while [ -e $W/a/run/libvirt/qemu/web.pid ]; do sleep 0.05; done" >>"$W/steps"
-decant vm migrate web --to b --no-wait "${slowly[@]}" &&
+# 302 is Begin.
+if [ "$1" = control ]; then eval "$pivot"; else echo "302: $pivot" >"$W/steps"; fi
+decant vm migrate web --to b --no-wait &&
     { await 120 eval "runs b web || phase failed || decant --json migration list | grep '\"resume_error\": *\"'" || fail "the move does not end"; }
 [ -e "$W/changed" ] || fail "the disk has not pivoted"
-if [ "$1" = slow ] && ! runs b web; then
-    decant --json migration list | grep -q 'was changed as the move began' || fail "it has ended otherwise: $(decant migration list)"
-    await 60 advances a web || bug "the guest does not run on: a $(state a web), b $(state b web)"
-fi
+runs b web || await 60 advances a web || bug "the guest does not run on: a $(state a web), b $(state b web)"
 runs b web || fine "it does not run on b: a $(state a web), b $(state b web)"
 for fd in /proc/"$(qemu_pid b web)"/fd/*; do
     [ ! "$fd" -ef "$W/own/web.qcow2" ] || bug "the guest has moved onto a file that nobody has proven"

@@ -1,12 +1,10 @@
 #!/bin/bash
-# unproven.sh engine|fallback|restart: a move of a domain whose disks nobody has vouched for. It plays the controller.
+# unproven.sh engine|restart: a move of a domain whose disks nobody has vouched for. It plays the controller.
 #   engine    as an earlier release, which asks for no proof. b has an old copy of the disk under the mount point.
-#   fallback  as an earlier release, which passes on no offer, so that libvirt resumes either copy as it sees fit.
 #   restart   a's agent restarts after the proof, and the disk is resized once b's QEMU has read its size.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 devices=$(disk /srv/vms/web.qcow2)
-[ "$1" != fallback ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdb)
 [ "$1" != engine ] || on b sh -c "umount -n /srv/vms && cp $W/shared/* /srv/vms" || fail umount
 boot a web "$devices"; fleet a b; await 60 listed web || fail "web is not listed"; end $CONTROLLER
 cat >"$W/ask.py" <<'END'
@@ -34,7 +32,6 @@ attempt=$(ask a attempt) || fail "no report"
 announce() { local offer; offer=$(ask a offer "$attempt") || fail "no offer: $offer"; ask b incoming-domain "{\"attempt\":$attempt,\"offer\":$offer}" >/dev/null; }
 case $1 in
 engine) ! announce || bug "b expects the guest, with another disk" ;;
-fallback) ! ask b incoming "$attempt" >/dev/null || bug "b expects a guest that libvirt may run twice" ;;
 restart)
     images=$(ask a disks "$attempt") && ask b incoming-disks "{\"attempt\":$attempt,\"images\":$images}" || fail "no proof: $images"
     end "${AGENT[a]}"; start_agent a; await 60 ask a attempt || fail "no agent"

@@ -26,7 +26,7 @@ use tokio::sync::watch;
 
 pub use self::proxied::StartError;
 use crate::config::Config;
-use crate::domains::{Engines, Fallbacks, StartLock};
+use crate::domains::{Engines, FormerMoves, StartLock};
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
@@ -44,7 +44,7 @@ pub struct Agent {
     pub config: Config,
     host: Mutex<HostState>,
     engine: Arc<Engine>,
-    fallbacks: Option<Fallbacks>,
+    former_moves: FormerMoves,
     /// The latest offer of each domain, until its attempt begins. Lock it before the host.
     offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
     disks: disks::Pending,
@@ -72,7 +72,7 @@ impl Agent {
     pub fn new(
         config: Config,
         host: HostState,
-        fallbacks: Option<Fallbacks>,
+        former_moves: FormerMoves,
         changes: watch::Sender<()>,
     ) -> Self {
         let (boot, term) = (host.files.boot.clone(), config.state_dir.join("term"));
@@ -81,7 +81,7 @@ impl Agent {
         config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt, None));
         domains::unlock_definitions(&config, &host.inventory);
         let cloud = config.vmm.libvirt.as_ref().and_then(|it| crate::cloud::of_host(it, &[]));
-        let totals = Totals::new(&config.name, all_moves(&engine, fallbacks.as_ref())).into();
+        let totals = Totals::new(&config.name, all_moves(&engine, &former_moves)).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         Self {
             strangers: Strangers::new(&config),
@@ -95,7 +95,7 @@ impl Agent {
             config,
             host,
             engine,
-            fallbacks,
+            former_moves,
             offers,
             disks: Default::default(),
             leftovers: Default::default(),
@@ -259,7 +259,7 @@ impl Agent {
             return Ok(migration);
         }
         if attempt.vm.vmm == LIBVIRT {
-            return self.incoming_fallback(attempt, None);
+            return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
         }
         let proven = self.take_proven(attempt)?;
         let launcher = self.launcher(&attempt.vm)?;
@@ -286,7 +286,7 @@ impl Agent {
         }
         self.check_not_stopping()?;
         if attempt.vm.vmm == LIBVIRT {
-            return self.outgoing_domain(outgoing, None);
+            return self.outgoing_domain(outgoing);
         }
         // Again, now that the destination has opened them.
         self.check_not_swapped(&attempt.vm)?;
@@ -473,7 +473,7 @@ impl Agent {
     }
 
     fn moves(&self) -> Vec<Arc<dyn Moving>> {
-        all_moves(&self.engine, self.fallbacks.as_ref())
+        all_moves(&self.engine, &self.former_moves)
     }
 
     /// Locks the host's state, and updates it with what the engine and the VMMs have done.
@@ -484,7 +484,7 @@ impl Agent {
     }
 }
 
-fn all_moves(engine: &Engine, fallbacks: Option<&Fallbacks>) -> Vec<Arc<dyn Moving>> {
+fn all_moves(engine: &Engine, former_moves: &FormerMoves) -> Vec<Arc<dyn Moving>> {
     let of_engine = engine.moves().into_iter().map(|it| Arc::new(it) as _);
-    of_engine.chain(fallbacks.into_iter().flat_map(Fallbacks::all).map(|it| it as _)).collect()
+    of_engine.chain(former_moves.all().map(|it| it as _)).collect()
 }

@@ -66,7 +66,8 @@ impl Files {
         self.state_dir.join("engine")
     }
 
-    pub fn fallback_records(&self) -> PathBuf {
+    /// Only release 0.1 wrote there.
+    pub fn former_moves(&self) -> PathBuf {
         self.state_dir.join("fallback")
     }
 

@@ -43,7 +43,7 @@ use tokio::sync::watch;
 
 use crate::commands::Agent;
 pub use crate::config::{Config, Vmms};
-use crate::domains::Fallbacks;
+use crate::domains::FormerMoves;
 use crate::files::Files;
 
 /// Why an agent cannot start.
@@ -105,17 +105,6 @@ pub enum Error {
         "the domain `{0}` is being moved; put the `[vmm.libvirt]` table back until that has ended"
     )]
     NoLibvirt(String),
-    /// Only that record says whether the domain may run on the other host.
-    #[error(
-        "{path} is damaged, and is the record of a move of `{vm}` that has not ended; \
-         remove the file once `virsh list` shows that domain on one host alone, paused or not"
-    )]
-    DamagedMove {
-        /// The domain's name.
-        vm: String,
-        /// The record of libvirt's own migration.
-        path: PathBuf,
-    },
     /// The host's certificates cannot be used.
     #[error(transparent)]
     Trust(#[from] decant_trust::Error),
@@ -176,15 +165,12 @@ pub async fn run(
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
     engine.guard_with(guard_arguments);
-    let fallbacks = config.vmm.libvirt.clone().map(|libvirt| {
-        let records = files.fallback_records();
-        Fallbacks::recover(libvirt, &records, changes.clone()).map_err(files::unusable(&records))
-    });
-    let fallbacks = fallbacks.transpose()?;
-    let host = recovery::recover(&config, files, engine, fallbacks.as_ref(), changes.clone())?;
+    let records = files.former_moves();
+    let former_moves = FormerMoves::load(&records).map_err(files::unusable(&records))?;
+    let host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
-    let agent = Arc::new(Agent::new(config, host, fallbacks, changes));
+    let agent = Arc::new(Agent::new(config, host, former_moves, changes));
     tokio::spawn(agent.clone().keep_refreshing());
     for task in [
         Agent::keep_sampling,

@@ -16,12 +16,11 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::config::Config;
-use crate::domains::{DomainMove, Fallbacks};
+use crate::domains::{DomainMove, FormerMoves, former_moves};
 use crate::epochs::now_ms;
 use crate::files::{Files, VmDir, names_ram_file, unusable};
 use crate::host::{HostState, exited};
 use crate::inventory::{CopyState, Entry, Inventory};
-use crate::moving::Moving;
 use crate::processes::{Image, Mapping, descriptors};
 
 const RECORD_LOST: &str = "the record of its move was lost";
@@ -35,7 +34,7 @@ pub fn recover(
     config: &Config,
     files: Files,
     engine: Engine,
-    fallbacks: Option<&Fallbacks>,
+    former_moves: &FormerMoves,
     changes: watch::Sender<()>,
 ) -> Result<HostState, Error> {
     let vm_dirs = files.vm_dirs().map_err(unusable(&config.state_dir))?;
@@ -46,8 +45,6 @@ pub fn recover(
     let mut host = HostState::new(inventory, engine, files, changes.clone());
     let libvirt = config.vmm.libvirt.as_ref();
     host.set_knows_domains(libvirt.is_none());
-    let loaded = fallbacks.map(Fallbacks::all).unwrap_or_default();
-    let fallback_of = |entry: &Entry| loaded.iter().find(|it| Some(it.id()) == entry.attempt);
     let mut accounted_for = Vec::new();
     for vm_dir in &vm_dirs {
         vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
@@ -69,15 +66,20 @@ pub fn recover(
             }
             Some(entry) => {
                 let is_settled = matches!(entry.state, CopyState::Running | CopyState::Failed(_));
-                let unsettled = entry.attempt.filter(|_| !is_settled);
-                if let Some(path) = fallbacks.zip(unsettled).and_then(|(all, id)| all.damaged(id)) {
-                    return Err(Error::DamagedMove { vm: entry.spec.name, path });
-                }
+                let former = entry.attempt.filter(|&id| former_moves.contains(id));
+                let entry = match former
+                    .is_some_and(|id| !is_settled && former_moves.is_unfinished(id))
+                {
+                    true => {
+                        Entry { state: CopyState::Held(former_moves::UNFINISHED.into()), ..entry }
+                    }
+                    false => entry,
+                };
                 host.reserve(entry.clone(), vm_dir.clone());
                 vm_dir.mark_listed(&entry);
                 if entry.kind != Kind::Libvirt {
                     reattach(&mut host, &entry, &vm_dir)?;
-                } else if fallback_of(&entry).is_none()
+                } else if former.is_none()
                     && let Some(mover) = find_mover(libvirt, &vm_dir)?
                 {
                     host.attach_mover(&entry.spec.name, mover);
@@ -91,11 +93,8 @@ pub fn recover(
     for (entry, vm_dir) in entries {
         let moving = moves.iter().find(|moving| Some(moving.id()) == entry.attempt);
         let name = &entry.spec.name;
-        match (fallback_of(&entry), moving, host.mover(name)) {
-            (Some(fallback), ..) if entry.state.is_migrating() => {
-                host.follow(name, fallback.clone())
-            }
-            (_, Some(moving), Some(mover)) if entry.state.is_migrating() => {
+        match (moving, host.mover(name)) {
+            (Some(moving), Some(mover)) if entry.state.is_migrating() => {
                 let is_source = entry.state == CopyState::Leaving;
                 host.follow(
                     name,

@@ -9,10 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, CHECKPOINTS_FEATURE, Consent, Delta, DomainState, FEATURES_HEADER,
-    FallbackOffer, FallbackOrder, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain,
-    Needs, Offer, Outgoing, PAUSED_FEATURE, QUEUED_FEATURE, Rehearsal, Report, Resolve,
-    START_LOCK_FEATURE, SourceLost, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FEATURES_HEADER, GrantedArrival,
+    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, PAUSED_FEATURE,
+    QUEUED_FEATURE, Rehearsal, Report, Resolve, START_LOCK_FEATURE, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
@@ -48,7 +47,6 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
-        .on(route::UNLOCKED_FILES, unlocked_files)
         .on(route::REHEARSE_OUTGOING, rehearse_outgoing)
         .on(route::REHEARSE_INCOMING, rehearse_incoming)
         .on(route::INCOMING, incoming)
@@ -60,9 +58,6 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::DOMAIN_STATE, domain_state)
         .on(route::ARRIVAL, arrival)
         .on(route::OUTGOING, outgoing)
-        .on(route::OFFER_FALLBACK, offer_fallback)
-        .on(route::INCOMING_FALLBACK, incoming_fallback)
-        .on(route::OUTGOING_FALLBACK, outgoing_fallback)
         .on(route::TIDY, tidy)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
@@ -243,13 +238,6 @@ async fn verify_disks(
     access.run(move |agent| agent.verify_disks(&it)).await.map(drop)
 }
 
-async fn unlocked_files(
-    access: CommandAccess,
-    Json(it): Json<IncomingDisks>,
-) -> Reply<Vec<String>> {
-    access.run(move |agent| agent.unlocked_files(&it)).await
-}
-
 async fn rehearse_outgoing(access: CommandAccess, Json(it): Json<Rehearsal>) -> Reply<Needs> {
     access.run(move |agent| agent.rehearse_outgoing(&it)).await
 }
@@ -262,12 +250,8 @@ async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<
     access.run(move |agent| agent.incoming(&attempt)).await
 }
 
-async fn offer(
-    access: CommandAccess,
-    headers: HeaderMap,
-    Json(attempt): Json<Attempt>,
-) -> Reply<Offer> {
-    access.run(move |agent| agent.offer(&attempt, knows(&headers, CHECKPOINTS_FEATURE))).await
+async fn offer(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Offer> {
+    access.run(move |agent| agent.offer(&attempt)).await
 }
 
 async fn incoming_domain(
@@ -339,33 +323,12 @@ async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Repl
     access.run(move |agent| agent.outgoing(&outgoing)).await
 }
 
-async fn offer_fallback(access: CommandAccess, Json(it): Json<Attempt>) -> Reply<FallbackOffer> {
-    access.run(move |agent| agent.offer_fallback(&it)).await
-}
-
-async fn incoming_fallback(
-    access: CommandAccess,
-    Json(it): Json<FallbackOrder>,
-) -> Reply<Migration> {
-    access.run(move |agent| agent.incoming_offered(&it)).await
-}
-
-async fn outgoing_fallback(
-    access: CommandAccess,
-    Json(it): Json<FallbackOrder>,
-) -> Reply<Migration> {
-    access.run(move |agent| agent.outgoing_offered(&it)).await
-}
-
 async fn tidy(
     access: CommandAccess,
     Path(id): Path<MigrationId>,
     Json(it): Json<Tidy>,
 ) -> Result<(), ErrorResponse> {
-    access
-        .run(move |agent| agent.fallbacks().map(|all| all.tidy(id, it.is_elsewhere)))
-        .await
-        .map(drop)
+    access.run(move |agent| agent.tidy(id, it.is_elsewhere)).await.map(drop)
 }
 
 async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {

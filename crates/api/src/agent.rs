@@ -340,10 +340,10 @@ pub struct Needs {
     pub other_copies: Vec<Image>,
     /// For a domain that decant's engine would move.
     pub offer: Option<Offer>,
-    /// See [`FallbackOffer::images_with_bitmaps`].
+    /// The shared images that have persistent bitmaps, as checkpoints leave them.
     #[schema(value_type = Vec<String>)]
     pub images_with_bitmaps: Vec<std::path::PathBuf>,
-    /// See [`FallbackOffer::overwritten_files`].
+    /// The files other than disks that it would overwrite, such as its UEFI variables.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub overwritten_files: Vec<std::path::PathBuf>,
@@ -356,7 +356,7 @@ pub struct Consent {
     pub engine_refusal: Option<String>,
 }
 
-/// Tells the destination to prepare for a domain that decant's engine will move.
+/// Tells the destination to prepare for a domain.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IncomingDomain {
     /// The attempt.
@@ -366,44 +366,6 @@ pub struct IncomingDomain {
     /// The disks to verify first. A controller has that done in a step of its own.
     #[serde(default)]
     pub images: Vec<Image>,
-}
-
-/// What the destination of libvirt's own migration must know of a domain, beside what libvirt sends.
-/// A domain that was offered arrives paused, and the destination's agent resumes it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct FallbackOffer {
-    /// Whether the source's QEMU will be kept from resuming. If not, the destination holds its copy
-    /// until it is resolved.
-    pub is_barred: bool,
-    /// Whether the domain starts when its host boots.
-    pub autostart: bool,
-    /// The XML of its checkpoints, parents first.
-    pub checkpoints: Vec<String>,
-    /// Whether it has a TPM, whose state the hosts may share.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_tpm: bool,
-    /// The shared images that have persistent bitmaps, as checkpoints leave them.
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    pub images_with_bitmaps: Vec<std::path::PathBuf>,
-    /// The files other than disks that it would overwrite, such as its UEFI variables.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<String>)]
-    pub overwritten_files: Vec<std::path::PathBuf>,
-    /// The qcow2 files whose locks do not reach from one host to the other. The destination tells
-    /// the controller, which adds them to the source's offer.
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    pub unlocked_files: Vec<std::path::PathBuf>,
-}
-
-/// Tells either host of libvirt's own migration to begin.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct FallbackOrder {
-    /// The attempt, and its destination's address.
-    pub outgoing: Outgoing,
-    /// What its source offered.
-    pub offer: FallbackOffer,
 }
 
 /// Tells a host on which a domain's QEMU ended in mid-move how the other host fared.
@@ -435,7 +397,7 @@ pub struct GrantedDisks {
     /// Whether no [`GrantedArrival`] will follow, so that the destination's agent may stop sooner.
     #[serde(default)]
     pub needs_no_hand_over: bool,
-    /// See [`FallbackOffer::overwritten_files`]. If another domain has one, that is the only finding.
+    /// The files other than disks that it would overwrite, such as its UEFI variables. If another domain has one, that is the only finding.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub overwritten_files: Vec<std::path::PathBuf>,
@@ -456,7 +418,7 @@ pub struct GrantedArrival {
     pub resumes: bool,
     /// Whether it is to be ended instead, since its source has resumed.
     pub discards: bool,
-    /// See [`FallbackOffer::unlocked_files`].
+    /// The qcow2 files whose locks do not reach from one host to the other.
     #[schema(value_type = Vec<String>)]
     pub unlocked_files: Vec<std::path::PathBuf>,
 }

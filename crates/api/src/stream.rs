@@ -13,6 +13,8 @@ pub struct Stream {
     /// what becomes of the domain, such as `PERSIST_DEST`, are not passed on.
     pub flags: u32,
     /// libvirt's typed parameters, by name. A name may be repeated.
+    // Version 1 of the API would rename a key `parameters`.
+    #[serde(rename = "typed_parameters")]
     pub parameters: Vec<(String, StreamValue)>,
     /// Where the source's QEMU connects. `{address}` stands for the destination's address. With no
     /// port, the destination's libvirt chooses one.

@@ -32,7 +32,6 @@ pub mod workarounds;
 
 use std::fs::{self, DirBuilder};
 use std::io;
-use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -90,7 +89,7 @@ pub struct Libvirt {
     pub emulators: Vec<PathBuf>,
     /// The networks, bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
     pub interfaces: Vec<String>,
-    /// Allows libvirt's own migration for what the engine cannot move: the destination's libvirtd.
+    /// Allows libvirt's own migration for what the engine cannot move. Its value is not used.
     pub fallback_uri: Option<String>,
     /// Where that migration sends the guest's memory.
     pub fallback_migrate_uri: String,
@@ -134,9 +133,8 @@ impl Default for Libvirt {
             // journal/bug-k38-another-vms-disk-or-tap.md.
             interfaces: vec!["*".into()],
             // Moves the domains that the engine refuses, which are most real ones; its pause was
-            // not timed (docs/results.md). Off because each libvirtd must then reach the others
-            // with no password. Set it if a dry run shows such domains. No journal entry is about
-            // the setting; journal/bug-l1-fallback-runs-two-copies.md has that migration's risks.
+            // not timed (docs/results.md). Off because other hosts' XML then reaches this host's
+            // libvirtd unchecked. Set it if a dry run shows such domains. See journal/one-move.md.
             fallback_uri: None,
             fallback_migrate_uri: "tcp://{address}".into(),
             // Spares QEMU its certificates and the load of TLS, which was not measured. Off because
@@ -232,13 +230,6 @@ impl Libvirt {
         self.check_injection()?;
         decant_memory::check_memory_dir(&self.memory_backing_dir)
             .map_err(|error| format!("`memory_backing_dir` will not do: {error}"))
-    }
-
-    /// `fallback_uri` and `fallback_migrate_uri` for one destination, if the fallback is allowed.
-    pub fn fallback_uris(&self, host: &str, address: IpAddr) -> Option<[String; 2]> {
-        let address = if address.is_ipv6() { format!("[{address}]") } else { address.to_string() };
-        let fill = |uri: &String| uri.replace("{host}", host).replace("{address}", &address);
-        Some([self.fallback_uri.as_ref()?, &self.fallback_migrate_uri].map(fill))
     }
 
     /// The mover that an earlier agent made for the copy whose stand-in for a RAM file is `file`.

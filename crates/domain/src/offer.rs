@@ -123,7 +123,8 @@ impl Accepted {
         probe(&emulator, |qemu| Ok(check_qemu_version(version_of(qemu)?).err()))
     }
 
-    fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
+    /// Fails unless QEMU has opened the very files that were vetted.
+    pub fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
         let files = self.files.files.iter().map(|it| it.0.clone()).collect();
         Resolved::live(files, &libvirt.directories)?;
         match self.files.is_open_in(qemu.pid()).map_err(|error| error.to_string())? {

@@ -33,13 +33,6 @@ const ANCHOR: &str = "decant-bar-3";
 /// Release 0.1's blocker had this second node.
 const FORMER_PARTNER: &str = "decant-bar-1";
 
-/// Why a move that libvirt drives is made without the blocker, if it is. It changes nothing.
-pub fn why_not(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
-    let version = connection.qmp(domain, "query-version", json!({}))?;
-    let major = version["qemu"]["major"].as_u64().unwrap_or(0);
-    Ok((major < 10).then(|| format!("QEMU {major} is older than 10.0")))
-}
-
 /// Raises the blocker, unless it is up. That must come before QEMU hands its disks over.
 ///
 /// Like any change to QEMU's block graph, it waits for the guest's disk requests.

@@ -30,6 +30,7 @@ use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
+use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{Attachment, Error, StreamSender, Throttle, Vmm, Whereabouts};
@@ -330,7 +331,11 @@ impl Departure {
         if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
             self.copy.resume(job)?;
         }
-        self.recover_from_stream(job)
+        interrupts::repeat(job, domain)?;
+        match self.copy.is_streamed() {
+            true => qemu::reset_throttle_limit(job, domain),
+            false => Ok(()),
+        }
     }
 
     fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
@@ -540,6 +545,7 @@ impl Mover for Departure {
         }
         // QEMU may have ended without Confirm, or libvirtd in the middle of it.
         if undefines && self.copy.undefine()? {
+            self.copy.libvirt.set_aside_disks(&self.copy.domain);
             return Ok(());
         }
         definition::unlock(&self.copy.domain)?;

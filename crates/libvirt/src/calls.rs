@@ -301,18 +301,6 @@ impl Connection {
         self.prepare_with(&parameters, &begun.cookie, flags, timeout).map(drop)
     }
 
-    /// On the source, with `PEER2PEER`: has libvirt migrate the domain to the libvirtd at `uri`.
-    pub fn perform(
-        &mut self,
-        domain: &Domain,
-        uri: &str,
-        parameters: &[(&str, Parameter)],
-        flags: u32,
-    ) -> Result<(), Error> {
-        let arguments = Parameter::encode_all(domain.encode().u32(1).bytes(uri), parameters);
-        self.call(PERFORM3, arguments.bytes([]).u32(flags)).map(drop)
-    }
-
     /// On the destination: makes the loaded QEMU an ordinary domain, and resumes it unless `PAUSED`.
     /// If `cancelled`, it ends QEMU instead, and fails with QEMU's last words.
     pub fn finish(&mut self, domain: &Domain, flags: u32, cancelled: bool) -> Result<(), Error> {

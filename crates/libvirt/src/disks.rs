@@ -101,20 +101,6 @@ impl Disk {
         self.is_writable && self.image.iter().chain(&self.data_file).any(|it| it == source)
     }
 
-    /// Whether it reads or writes an image that it did not among the `earlier` disks of its domain.
-    /// An eject adds none, and nor does a mirror.
-    pub fn has_new_source(&self, earlier: &[Self]) -> bool {
-        let same = || earlier.iter().filter(|it| it.target == self.target);
-        let had = |source| {
-            same().any(|old| match self.writes_to(source) {
-                true => old.writes_to(source),
-                false => old.sources().any(|it| it == source),
-            })
-        };
-        let had_server = |server| same().any(|old| old.local_servers.contains(server));
-        !(self.sources().all(had) && self.local_servers.iter().all(had_server))
-    }
-
     /// Its image, and then those below.
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
         self.image.iter().chain(&self.below)
@@ -240,25 +226,4 @@ fn children<'a, 'input>(
     name: &'static str,
 ) -> impl Iterator<Item = Node<'a, 'input>> + Clone {
     node.children().filter(move |it| it.has_tag_name(name))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pivot_gives_a_disk_a_new_source_and_an_eject_or_a_mirror_does_not() {
-        let disks = |target: &str, inner: &str| {
-            let disk = format!("<disk>{inner}<target dev='{target}'/></disk>");
-            Disk::all_in(&format!("<domain><devices>{disk}</devices></domain>")).unwrap()
-        };
-        let chain = "<source file='/top'/><backingStore><source file='/base'/></backingStore>";
-        let is_new = |target, inner| disks(target, inner)[0].has_new_source(&disks("vda", chain));
-        let mirrored = format!("{chain}<mirror><source file='/copy'/></mirror>");
-        assert!(!is_new("vda", chain) && !is_new("vda", &mirrored) && !is_new("vda", ""));
-        assert!(is_new("vda", "<source file='/copy'/>") && is_new("vdb", chain));
-        assert!(is_new("vda", "<source file='/base'/>"), "it was only read");
-        let socket = "<source protocol='nbd'><host transport='unix' socket='/nbd'/></source>";
-        assert!(is_new("vda", socket));
-    }
 }

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDisks};
 use decant_api::disks::Image;
-use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_api::{LIBVIRT, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::{ArrivingDisks, Chooser, DiskError, DiskPlan, Purpose, check_not_swapped};
-use decant_libvirt::disks::Disk;
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
 use parking_lot::Mutex;
 
@@ -121,6 +120,10 @@ impl Agent {
         // Before the same places are claimed again.
         drop(self.take_proof(attempt));
         let proof = if vm.vmm == LIBVIRT {
+            if vm.engine() == Some(MigrationEngine::Libvirt) {
+                // It refuses an unlocked image that has lazy refcounts.
+                self.libvirt()?.find_unlocked_files(images).map_err(refusal)?;
+            }
             Proof::Domain(self.verify_domain(vm, images, Chooser::Decant)?.into())
         } else {
             Proof::Launched(self.launcher(vm)?.verify_disks(&vm.settings, images).map_err(refusal)?)
@@ -137,12 +140,6 @@ impl Agent {
         chooser: Chooser,
     ) -> Result<ArrivingDisks, Problem> {
         self.libvirt()?.verify_disks(&handle_of(vm)?, images, chooser).map_err(conflict)
-    }
-
-    pub fn unlocked_files(&self, incoming: &IncomingDisks) -> Result<Vec<String>, Problem> {
-        self.check_incoming(&incoming.attempt)?;
-        let paths = self.libvirt()?.find_unlocked_files(&incoming.images).map_err(refusal)?;
-        Ok(paths.iter().map(|it| it.to_string_lossy().into()).collect())
     }
 
     /// It also drops what is left of the VM's earlier attempts.
@@ -189,22 +186,19 @@ impl Agent {
     }
 
     /// Fails if a domain has other disks or sizes by now than those that its destination has seen.
-    /// Gives the disks that it has found unchanged.
-    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<Vec<Disk>, Problem> {
+    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<(), Problem> {
         let marked = self.disks.marked.lock().remove(&attempt.vm.name);
         let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
         let marked = marked.ok_or_else(|| conflict(DiskError::Unproven))?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let mut connection = libvirt.connect().map_err(internal)?;
-        // Before the plan, so that they hold no change that the comparison has missed.
-        let disks = connection.disks(&domain, false).map_err(internal)?;
         let now = libvirt.plan_disks(&mut connection, &domain);
         match now.and_then(|it| it.measured(&mut connection, &domain)).map_err(internal)? {
             DiskPlan { refusal: Some(reason), .. } => Err(refusal(reason)),
             now if now != marked => {
                 Err(refusal("they were changed while the destination was being prepared".into()))
             }
-            _ => check_not_swapped(&mut connection, &domain).map(|()| disks).map_err(refusal),
+            _ => check_not_swapped(&mut connection, &domain).map_err(refusal),
         }
     }
 }

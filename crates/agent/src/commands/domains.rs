@@ -4,9 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{
-    Attempt, FallbackOffer, FallbackOrder, IncomingDomain, Offer, Outgoing, Resolve,
-};
+use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing, Resolve};
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::definition::Stamp;
 use decant_domain::{
@@ -19,7 +17,7 @@ use decant_vmm::Kind;
 use super::Agent;
 use crate::config::Config;
 use crate::discovery::Baseline;
-use crate::domains::{DomainMove, Engines, Fallbacks, handle_of, leftover};
+use crate::domains::{DomainMove, Engines, handle_of, leftover};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::moving::{from_engine, internal};
 
@@ -77,6 +75,9 @@ impl Agent {
         let is_new = kept.is_none();
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;
+        if is_new {
+            self.stop_former_moves(libvirt)?;
+        }
         let baseline = Baseline::take(&self.fresh_host());
         survey.clear_up(|name| baseline.is_moving(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
@@ -86,6 +87,14 @@ impl Agent {
             self.prime(libvirt);
         }
         baseline.reconcile(&mut self.fresh_host(), &found)
+    }
+
+    /// A guest that libvirt is still sending for release 0.1 must not be listed as running.
+    fn stop_former_moves(&self, libvirt: &Libvirt) -> Result<(), String> {
+        let entries = self.host.lock().inventory.entries.clone();
+        let held = entries.into_values().filter(|it| matches!(it.state, CopyState::Held(_)));
+        let mut moves = held.filter_map(|it| self.former_moves.unfinished(it.attempt?));
+        moves.try_for_each(|it| it.stop(libvirt)).map_err(|error| error.to_string())
     }
 
     /// A failure is no reason to refuse a domain: the hang is rare, and sanlock has no virtlockd.
@@ -127,24 +136,29 @@ impl Agent {
     }
 
     /// Describes a domain for the destination of `attempt`, and remembers what was said.
-    pub fn offer(&self, attempt: &Attempt, relays_checkpoints: bool) -> Result<Offer, Problem> {
+    pub fn offer(&self, attempt: &Attempt) -> Result<Offer, Problem> {
         let name = &attempt.vm.name;
         let _vm_lock = self.vm_locks.lock(name);
         self.check_host_name(&attempt.source)?;
         Self::admit_outgoing(&self.fresh_host(), attempt)?;
-        let offer =
-            Departure::offer(self.libvirt()?, &handle_of(&attempt.vm)?).map_err(internal)?;
-        if !relays_checkpoints && !offer.checkpoints.is_empty() {
-            let why = "its checkpoints would be lost; upgrade the controller, or delete them";
-            return Err(Problem::new(ProblemKind::Invalid, why));
-        }
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
+        let offer = match attempt.vm.engine() {
+            Some(MigrationEngine::Decant) => Departure::offer(libvirt, &domain),
+            Some(MigrationEngine::Libvirt) => (libvirt.stream_for(&domain, attempt))
+                .and_then(|stream| Departure::offer_stream(libvirt, &domain, stream)),
+            None => {
+                let why = attempt.vm.why_not_decant().unwrap_or_default();
+                return Err(Problem::new(ProblemKind::Invalid, why));
+            }
+        };
+        let offer = offer.map_err(internal)?;
         let mut offers = self.offers.lock();
         offers.retain(|name, _| self.host.lock().inventory.entries.contains_key(name));
         offers.insert(name.clone(), (attempt.id, offer.clone()));
         Ok(offer)
     }
 
-    /// Prepares for a domain that decant's engine will bring.
+    /// Prepares for a domain, by whichever carrier its offer names.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
         let IncomingDomain { attempt, offer, images } = incoming;
         let VmSpec { name, memory_mib, .. } = &attempt.vm;
@@ -154,8 +168,15 @@ impl Agent {
         }
         let disks = self.take_disks(attempt, images, Chooser::Decant)?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
-        libvirt.check_destination().map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
-        let size_mib = crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?;
+        let size_mib = match offer.stream {
+            // libvirt allocates that RAM as the domain's XML says.
+            Some(_) => u64::MAX,
+            None => {
+                let checked = libvirt.check_destination();
+                checked.map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+                crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?
+            }
+        };
         self.receive_domain(attempt, size_mib, |file| {
             let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, disks, file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
@@ -166,46 +187,6 @@ impl Agent {
             let guest = Guest { vmm: arrival.clone(), ram: file.into() };
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
             Ok(self.follow_domain(name, moving, arrival, false))
-        })
-    }
-
-    /// Describes a domain that libvirt itself will move.
-    pub fn offer_fallback(&self, attempt: &Attempt) -> Result<FallbackOffer, Problem> {
-        self.check_host_name(&attempt.source)?;
-        self.fallbacks()?.offer(attempt)
-    }
-
-    /// As [`Self::incoming`], for a domain that was so described.
-    pub fn incoming_offered(&self, order: &FallbackOrder) -> Result<Migration, Problem> {
-        let attempt = &order.outgoing.attempt;
-        let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
-        let repeated = self.check_incoming(attempt)?;
-        repeated.map_or_else(|| self.incoming_fallback(attempt, Some(&order.offer)), Ok)
-    }
-
-    /// As [`Self::outgoing`], for a domain that was so described.
-    pub fn outgoing_offered(&self, order: &FallbackOrder) -> Result<Migration, Problem> {
-        let attempt = &order.outgoing.attempt;
-        let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
-        self.check_host_name(&attempt.source)?;
-        let repeated = self.repeated(attempt)?;
-        repeated.map_or_else(|| self.outgoing_domain(&order.outgoing, Some(&order.offer)), Ok)
-    }
-
-    /// Keeps room for a domain that libvirt itself will bring. The caller has the VM's lock.
-    pub(super) fn incoming_fallback(
-        &self,
-        attempt: &Attempt,
-        offer: Option<&FallbackOffer>,
-    ) -> Result<Migration, Problem> {
-        if attempt.vm.engine() != Some(MigrationEngine::Libvirt) {
-            return Err(Problem::new(ProblemKind::Invalid, "a domain needs its source's offer"));
-        }
-        let disks = self.take_disks(attempt, &[], Chooser::Decant)?;
-        let (fallbacks, offer) = (self.fallbacks()?, offer.ok_or_else(unoffered)?);
-        self.receive_domain(attempt, u64::MAX, |_| {
-            leftover::save_arrival(attempt.id, &handle_of(&attempt.vm)?, None).map_err(internal)?;
-            Ok(self.follow(&attempt.vm.name, fallbacks.receive(attempt, offer, disks)?))
         })
     }
 
@@ -240,38 +221,20 @@ impl Agent {
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
 
-    /// Sends a domain away by the engine that its settings name. The caller has the VM's lock.
-    pub(super) fn outgoing_domain(
-        &self,
-        outgoing: &Outgoing,
-        offer: Option<&FallbackOffer>,
-    ) -> Result<Migration, Problem> {
+    /// Sends a domain away as it was offered. The caller has the VM's lock.
+    pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
         let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
-        let departure = match attempt.vm.engine() {
-            Some(MigrationEngine::Decant) => Some(self.begin_departure(attempt)?),
-            Some(MigrationEngine::Libvirt) => None,
-            None => {
-                let why = attempt.vm.why_not_decant().unwrap_or_default();
-                return Err(Problem::new(ProblemKind::Invalid, why));
-            }
-        };
-        let disks = self.check_disks_unchanged(attempt)?;
+        let (mover, guest) = self.begin_departure(attempt)?;
+        // Begin's job keeps the disks from changing after this.
+        self.check_disks_unchanged(attempt)?;
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
-        departure.iter().for_each(|guest| host.attach_mover(name, guest.0.clone()));
+        host.attach_mover(name, mover.clone());
         drop(host);
-        let started = match departure {
-            Some((mover, guest)) => {
-                (self.engine.send(outgoing.clone(), guest).map_err(from_engine))
-                    .map(|moving| self.follow_domain(name, moving, mover, true))
-            }
-            None => (self
-                .fallbacks()
-                .and_then(|it| it.send(outgoing, offer.ok_or_else(unoffered)?, disks)))
-            .map(|moving| self.follow(name, moving)),
-        };
-        started.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))
+        let moving = self.engine.send(outgoing.clone(), guest).map_err(from_engine);
+        let moving = moving.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))?;
+        Ok(self.follow_domain(name, moving, mover, true))
     }
 
     /// Dropping the result undoes it.
@@ -311,12 +274,7 @@ impl Agent {
         if let Some(mover) = mover {
             return mover.conclude(if resume { End::Runs } else { End::Dead }).map_err(internal);
         }
-        if let Some(outcome) =
-            entry.attempt.and_then(|id| self.fallbacks.as_ref()?.resolve(id, resolve))
-        {
-            return outcome;
-        }
-        // The record of the move that left it paused is lost.
+        // The record of the move that left it paused is lost, or is of release 0.1.
         let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
         let mut connection = libvirt.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
@@ -326,7 +284,16 @@ impl Agent {
             (_, true) => Ok(()),
             (_, false) => return Err(RequestError::NotHeld(domain.name).into()),
         };
-        outcome.map_err(internal)
+        outcome.map_err(internal)?;
+        match entry.attempt.and_then(|id| self.former_moves.unfinished(id)) {
+            Some(former) if resume => former.keep(&mut connection).map_err(internal),
+            _ => definition::unlock(&domain).map_err(internal),
+        }
+    }
+
+    /// Sees to the definition that a move left behind when its QEMU ended here, if it left one.
+    pub fn tidy(&self, id: MigrationId, is_elsewhere: bool) -> Result<(), Problem> {
+        self.libvirt().map(|libvirt| leftover::tidy(libvirt.clone(), id, is_elsewhere))
     }
 
     /// As `virsh destroy`.
@@ -343,10 +310,6 @@ impl Agent {
     pub(super) fn libvirt(&self) -> Result<&Libvirt, Problem> {
         self.config.vmm.libvirt.as_ref().ok_or_else(no_libvirt)
     }
-
-    pub fn fallbacks(&self) -> Result<&Fallbacks, Problem> {
-        self.fallbacks.as_ref().ok_or_else(no_libvirt)
-    }
 }
 
 /// A move that is still under way unlocks its own.
@@ -359,13 +322,6 @@ pub(super) fn unlock_definitions(config: &Config, inventory: &Inventory) {
 /// Whether a move or a held copy has yet to see to the domain's definition.
 fn is_in_hand(inventory: &Inventory, name: &str) -> bool {
     inventory.entries.get(name).is_some_and(|it| it.state != CopyState::Running && !it.has_failed())
-}
-
-/// Without the source's offer, libvirt itself would resume the guest.
-fn unoffered() -> Problem {
-    let why = "with an earlier release, libvirt's own migration could run it twice or on other disks; \
-               upgrade decant on both hosts and the controllers";
-    Problem::new(ProblemKind::Invalid, why)
 }
 
 fn no_libvirt() -> Problem {

@@ -28,10 +28,7 @@ impl Agent {
         loop {
             // Again and again, since a command may have been starting one.
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
-            self.fallbacks.iter().for_each(|it| it.abandon_outgoing(STOPPING));
-            let is_stuck =
-                |id| self.fallbacks.as_ref().is_some_and(|it| it.is_stuck_in_precopy(id));
-            if self.moves().iter().any(|it| needs_agent(&it.migration()) && !is_stuck(it.id()))
+            if self.moves().iter().any(|it| needs_agent(&it.migration()))
                 || passages.as_ref().is_some_and(|it| it.needs_agent())
                 || arrivals::needs_agent()
             {

@@ -75,16 +75,6 @@ pub fn save_asking(
     write(&Leftover { id, name, uuid, stamp, autostart, asked, is_arrival: false })
 }
 
-/// On a destination, before the domain comes. A definition that is here already is none of the move's.
-pub fn save_arrival(id: MigrationId, domain: &Domain, asked: Option<Asked>) -> io::Result<()> {
-    let (_lock, stamp) = (LOCK.lock(), Stamp::of(domain).map_err(io::Error::other)?);
-    if stamp != Stamp::Absent {
-        return Ok(());
-    }
-    let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
-    write(&Leftover { id, name, uuid, stamp, autostart: false, asked, is_arrival: true })
-}
-
 /// Forgets the arrivals that have left no definition, or have been seen to. Of the others it records the
 /// definition, so that no later one is removed. `is_seen_to` is `None` while a move has the domain.
 pub fn settle_arrivals(is_seen_to: impl Fn(MigrationId, &str) -> Option<bool>) -> io::Result<()> {

@@ -1,12 +1,12 @@
-//! libvirt's domains: finding them, and the two ways of moving them.
+//! libvirt's domains: finding them, and moving them.
 //!
 //! A domain at rest has an entry and no VMM, and belongs to libvirt: nothing that the agent forgets
 //! or deletes touches its QEMU. [`discovery`](crate::discovery) keeps such entries true. During a move the entry follows
-//! a [`DomainMove`] or a `Fallback` instead.
+//! a [`DomainMove`] instead.
 
 mod domain_move;
 mod engines;
-mod fallback;
+pub mod former_moves;
 pub mod leftover;
 pub mod passthrough;
 mod start_lock;
@@ -16,7 +16,7 @@ use decant_libvirt::Domain;
 
 pub use self::domain_move::DomainMove;
 pub use self::engines::Engines;
-pub use self::fallback::Fallbacks;
+pub use self::former_moves::FormerMoves;
 pub use self::start_lock::StartLock;
 
 /// libvirt's handle on a VM that is a domain.

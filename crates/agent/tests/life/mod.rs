@@ -139,44 +139,58 @@ async fn an_entry_that_is_damaged_or_lost_is_named_and_restored() {
     assert_eq!(b.restart().await.vms, arrived);
 }
 
-/// Enters a domain at `stage` of libvirt's own migration, whose record is damaged. Gives that move's ID.
-fn enter_with_a_damaged_move(host: &Host, stage: &serde_json::Value) -> decant_api::MigrationId {
+/// Enters a domain at `stage` of a migration that release 0.1 left to libvirt, with that `record`.
+fn enter_with_a_former_move(host: &Host, stage: &serde_json::Value, record: &str) {
     let (home, id) = (host.path("state/vms/0123456789abcdef"), decant_api::MigrationId(7));
     fs::create_dir_all(&home).unwrap();
+    fs::create_dir_all(host.path("state/fallback")).unwrap();
     fs::write(host.path("memory/0123456789abcdef.ram"), "").unwrap();
-    fs::write(host.path(&format!("state/fallback/{id}.json")), "{").unwrap();
+    fs::write(host.path(&format!("state/fallback/{id}.json")), record).unwrap();
     let entry = json!({
         "spec": { "name": "web", "memory_mib": 1, "vmm": "libvirt" },
         "kind": "libvirt", "epoch": 1, "attempt": id, "stage": stage,
     });
     fs::write(home.join("entry"), entry.to_string()).unwrap();
-    id
 }
 
-/// Only the record says whether the domain is barred, or may already run on the other host.
+/// Only the record could say whether the domain may already run on the other host.
 #[tokio::test]
-async fn a_damaged_record_of_libvirts_own_migration_is_ignored_only_once_that_has_ended() {
+async fn a_copy_whose_former_move_has_a_damaged_record_is_held_unless_that_move_had_ended() {
     let ([mut host], _certs) = hosts(["a"]).await;
     host.reconfigure("vmm.libvirt = { socket = '/nowhere' }").await;
-    host.kill_agent();
-    for stage in [json!("leaving"), json!("incoming"), json!({ "held": "in doubt" })] {
-        let id = enter_with_a_damaged_move(&host, &stage);
-        let said = refusal_to_start(&host);
-        assert!(said.contains("DamagedMove") && said.contains(&id.to_string()), "{stage}: {said}");
+    for (stage, state) in [
+        (json!("leaving"), VmState::Held),
+        (json!("incoming"), VmState::Held),
+        (json!({ "held": "in doubt" }), VmState::Held),
+        (json!("running"), VmState::Running),
+    ] {
+        host.kill_agent();
+        enter_with_a_former_move(&host, &stage, "{");
+        assert_eq!(states(&host.restart().await), [state], "{stage}");
     }
-    enter_with_a_damaged_move(&host, &json!("running"));
-    assert_eq!(states(&host.restart().await), [VmState::Running]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "one damaged move stops the whole agent")]
-async fn known_issue_h13_an_agent_starts_though_the_record_of_a_fallback_is_damaged_in_mid_move() {
+async fn a_former_move_keeps_its_outcome_and_is_in_doubt_if_it_has_none() {
+    use decant_api::VmOutcome::{InDoubt, Stayed};
     let ([mut host], _certs) = hosts(["a"]).await;
     host.reconfigure("vmm.libvirt = { socket = '/nowhere' }").await;
-    host.kill_agent();
-    enter_with_a_damaged_move(&host, &json!("leaving"));
-    let has_refused = refusal_to_start(&host).contains("DamagedMove");
-    assert!(!has_refused, "one damaged move stops the whole agent");
+    let failed = |fate| json!({ "kind": "host", "fate": fate, "message": "why" });
+    for (copy, phase, failure, expected) in [
+        ("held", "failed", failed("in-doubt"), (VmState::Held, InDoubt)),
+        ("leaving", "active", json!(null), (VmState::Held, InDoubt)),
+        ("running", "failed", failed("stayed"), (VmState::Running, Stayed)),
+    ] {
+        let mut record: serde_json::Value =
+            serde_json::from_str(include_str!("former-move.json")).unwrap();
+        record["copy"] = copy.into();
+        (record["migration"]["phase"], record["migration"]["failure"]) = (phase.into(), failure);
+        host.kill_agent();
+        enter_with_a_former_move(&host, &json!("leaving"), &record.to_string());
+        let report = host.restart().await;
+        let outcome = report.migrations[0].failure.as_ref().unwrap().vm_outcome;
+        assert_eq!((states(&report)[0], outcome), expected, "{copy}");
+    }
 }
 
 /// Its marker on the RAM file still says that the guest may run elsewhere.

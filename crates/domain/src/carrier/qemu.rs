@@ -48,8 +48,11 @@ impl Libvirt {
         let images_with_bitmaps = disks.with_bitmaps(&mut connection, domain);
         let Attempt { parameters: wanted, destination, .. } = attempt;
         let flag_if = |is_wanted, flag| if is_wanted { flag } else { 0 };
-        let copied = disks.copied().map(|it| ("migrate_disks", StreamValue::Text(it.into())));
-        let mut named = Vec::from_iter(copied);
+        let copied = disks.copy_parameters(&mut connection).map_err(|it| failed(&it))?;
+        let mut named = Vec::from_iter(copied.into_iter().filter_map(|(name, disk)| match disk {
+            Parameter::Text(disk) => Some((name, StreamValue::Text(disk))),
+            _ => None,
+        }));
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
@@ -111,7 +114,8 @@ pub fn prepare(
     timeout: Duration,
 ) -> Result<Invitation, Error> {
     let mut named = parameters(stream);
-    named.retain(|(name, _)| *name != "destination_xml");
+    // The second is the source's affair, and an older libvirt would refuse it.
+    named.retain(|(name, _)| !matches!(*name, "destination_xml" | "migrate_disks_detect_zeroes"));
     // libvirt takes the scheme and the port from it, and listens where its own settings say.
     let uri = stream.migrate_uri.replace("{address}", "0.0.0.0");
     named.extend([("destination_xml", offer.xml.as_str().into()), ("migrate_uri", (*uri).into())]);

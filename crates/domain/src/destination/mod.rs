@@ -237,7 +237,8 @@ impl Vmm for Arrival {
                     load_with_fresh_sizes(self.copy.attachment().pid, || loader.load(state))
                 }
                 Carrier::Stream { cookie, .. } => {
-                    *cookie = Some(state.into());
+                    // Its notes name leases and switch ports, and Finish can do without them.
+                    *cookie = self.copy.libvirt.trusts_sources().then(|| state.into());
                     Ok(())
                 }
             }

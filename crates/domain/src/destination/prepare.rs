@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use decant_api::agent::Offer;
-use decant_api::prepare_timeout;
+use decant_api::{MigrationEngine, prepare_timeout};
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Process, Region};
 
@@ -43,8 +43,6 @@ impl Drop for Prepared<'_> {
 
 impl Arrival {
     /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`.
-    ///
-    /// An offer for the engine is vetted here. The caller must have consented to one for QEMU's stream.
     pub fn prepare(
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
@@ -52,16 +50,17 @@ impl Arrival {
         mut disks: ArrivingDisks,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
-        let accept = || Accepted::new(libvirt, (domain, memory_mib), offer);
-        let accepted = offer.stream.is_none().then(accept).transpose().map_err(failed)?;
-        let mut offer = accepted.as_ref().map_or(offer, |it| &it.offer).clone();
+        let untrusted = offer.stream.as_ref().filter(|_| !libvirt.trusts_sources());
+        untrusted.map(qemu::check_harmless).transpose().map_err(failed)?;
+        let carrier =
+            if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
+        let accepted = Accepted::for_carrier(libvirt, (domain, memory_mib), offer, carrier);
+        let accepted = accepted.map_err(failed)?;
+        let mut offer = accepted.offer.clone();
         let offered_xml = offer.xml.clone();
         let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
         let defined = defined.map_err(failed)?;
-        if !defined.iter().chain([&xml]).all(|it| it.domain().is_ok_and(|it| it == *domain)) {
-            return Err(failed("the XML describes another domain"));
-        }
         disks.before_prepare(&xml, offer.definition.as_deref()).map_err(failed)?;
 
         let mut job = libvirt.connect().map_err(failed)?;
@@ -90,8 +89,10 @@ impl Arrival {
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
         let job = prepared.job.insert(job);
         let process = find_qemu(domain).map_err(failed)?.ok_or(Error::Exited)?;
-        if let Some(accepted) = &accepted {
-            accepted.check_started(libvirt, job, (domain, &process))?;
+        match offer.stream {
+            None => accepted.check_started(libvirt, job, (domain, &process))?,
+            Some(_) if libvirt.trusts_sources() => {}
+            Some(_) => accepted.check_images(libvirt, &process).map_err(failed)?,
         }
         // Before the copies get other names.
         let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;

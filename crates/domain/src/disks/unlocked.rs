@@ -1,10 +1,8 @@
 //! qcow2 images whose locks do not reach the other host: on a LUN, on the network, or on a mount such
 //! as NFS with `nolock`.
 //!
-//! When a migration's connection breaks at Finish, libvirt opens the images for writing in both
-//! QEMUs, even in one that cannot run. That one must not write their metadata, of which it has a stale view.
-
-use std::path::PathBuf;
+//! A resume that the blocker refuses has opened the old copy's images for writing all the same. That
+//! copy must not write their metadata, of which it has a stale view.
 
 use decant_libvirt::disks::Source;
 use decant_libvirt::{Connection, Domain, Error};
@@ -21,7 +19,7 @@ impl Libvirt {
         connection: &mut Connection,
         domain: &Domain,
     ) -> Result<Result<(), String>, Error> {
-        let nodes = self.unlocked_images(connection, domain, &[])?;
+        let nodes = self.unlocked_images(connection, domain)?;
         let is_lazy =
             |it: &&Value| it["image"]["format-specific"]["data"]["lazy-refcounts"] == true;
         Ok(nodes.iter().find(is_lazy).map_or(Ok(()), |node| {
@@ -33,22 +31,11 @@ impl Libvirt {
         }))
     }
 
-    /// Whether QEMU would write bitmaps to such an image as it closes it.
-    pub fn stores_unlocked_bitmaps(
-        &self,
-        connection: &mut Connection,
-        domain: &Domain,
-        unlocked_files: &[PathBuf],
-    ) -> Result<bool, Error> {
-        Ok(self.unlocked_images(connection, domain, unlocked_files)?.iter().any(stores_bitmaps))
-    }
-
     /// QEMU's account of them. It reads the disks for that, so it is asked only if there is one.
     fn unlocked_images(
         &self,
         connection: &mut Connection,
         domain: &Domain,
-        unlocked_files: &[PathBuf],
     ) -> Result<Vec<Value>, Error> {
         let (mut has_one, mut others) = (false, Vec::new());
         for disk in connection.disks(domain, false)? {
@@ -58,7 +45,6 @@ impl Libvirt {
             let path = disk.image.as_ref().map(|it| connection.path_of(it)).transpose()?.flatten();
             let is_device = matches!(disk.image, Some(Source::Device(_)));
             match path {
-                Some(path) if unlocked_files.contains(&path) => has_one = true,
                 Some(path) if is_within(&path, &self.local_directories) => others.push(path),
                 Some(path) if !is_device && !path.starts_with("/dev") => others.push(path),
                 _ => has_one = true,

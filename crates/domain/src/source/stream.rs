@@ -14,7 +14,6 @@ use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
 use crate::steps::SEND;
-use crate::workarounds::interrupts;
 
 /// How often libvirt is asked to abort a stream that goes on.
 const ABORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -92,15 +91,6 @@ impl Departure {
             true => self.copy.watch(job.suspend(&self.copy.domain)),
             false => Ok(()),
         }
-    }
-
-    /// Undoes what a stream that failed has done to the guest, which runs again.
-    pub(super) fn recover_from_stream(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
-        if !self.copy.is_streamed() {
-            return Ok(());
-        }
-        interrupts::repeat(job, &self.copy.domain)?;
-        qemu::reset_throttle_limit(job, &self.copy.domain)
     }
 
     fn sending(&self) -> Result<&Sending, Error> {

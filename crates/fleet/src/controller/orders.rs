@@ -1,22 +1,14 @@
 //! Carries out the fleet's orders.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{
-    Attempt, FallbackOffer, FallbackOrder, IncomingDisks, IncomingDomain, Outgoing,
-};
-use decant_api::disks::{Expected, REFUSAL};
-use decant_api::{
-    Failure, FailureKind, MigrationEngine, Problem, ProblemKind, Vm, VmOutcome, VmSpec,
-};
+use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Outgoing};
+use decant_api::{Failure, FailureKind, Problem, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
-use serde_json::json;
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::planner::TOO_OLD;
 use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
 use crate::store::LEASE;
 
@@ -99,55 +91,40 @@ impl Leader {
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
-        let prepare = async {
-            let unlocked_files = self.verify_disks(attempt).await?;
-            match self.prepare_fallback(outgoing, unlocked_files).await? {
-                None => self.prepare_destination(attempt).await.map(|()| None),
-                order => Ok(order),
-            }
-        };
-        let fallback = prepare.await.map_err(|error| (error, VmOutcome::Stayed))?;
-
-        let start = self.ask(&attempt.source, async |agent| match &fallback {
-            Some(order) => agent.outgoing_fallback(order).await,
-            None => agent.outgoing(outgoing).await,
-        });
+        let prepared = self.prepare_destination(attempt).await;
+        prepared.map_err(|error| (error, VmOutcome::Stayed))?;
+        let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
         let Err(error) = start.await else { return Ok(()) };
         let may_have_begun = matches!(error, Error::Unanswered { sent: true, .. });
-        // A destination cannot keep libvirt's own migration from happening, and must be there to
-        // resume the guest. It is cancelled as an orphan if the source turns out not to have begun.
-        if may_have_begun && attempt.vm.engine() == Some(MigrationEngine::Libvirt) {
-            return Err((error, VmOutcome::InDoubt));
-        }
         let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
         let certain = cancel.await.is_ok() || !may_have_begun;
         Err((error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt }))
     }
 
-    /// Gives the destination of libvirt's own migration its source's offer. `None` for any other
-    /// migration.
-    async fn prepare_fallback(
-        &self,
-        outgoing: &Outgoing,
-        unlocked_files: Vec<PathBuf>,
-    ) -> Result<Option<FallbackOrder>, Error> {
-        let attempt @ Attempt { vm, source, destination, .. } = &outgoing.attempt;
-        if vm.engine() != Some(MigrationEngine::Libvirt) {
-            return Ok(None);
+    /// Has the destination prove the VM's disks, and start a VMM that waits for it.
+    async fn prepare_destination(&self, attempt: &Attempt) -> Result<(), Error> {
+        if let Some(why) = self
+            .read(|fleet| fleet.why_no_stream(&attempt.vm, [&attempt.source, &attempt.destination]))
+        {
+            return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
         }
-        let offer = self.ask(source, async |agent| agent.offer_fallback(attempt).await).await?;
-        let order = FallbackOrder {
-            outgoing: outgoing.clone(),
-            offer: FallbackOffer { unlocked_files, ..offer },
+        let prepared = async {
+            self.verify_disks(attempt).await?;
+            self.announce(attempt).await
         };
-        self.ask(destination, async |agent| agent.incoming_fallback(&order).await).await?;
-        Ok(Some(order))
+        let prepared = prepared.await;
+        // Only now, since the destination looks for them beside the files that its VMM has opened.
+        // They also go by themselves, after a while.
+        if attempt.vm.may_have_disks() {
+            _ = self.ask(&attempt.source, async |agent| agent.unmark_disks(attempt.id).await).await;
+        }
+        prepared
     }
 
     /// For a domain, the destination needs the source's offer.
-    async fn prepare_destination(&self, attempt: &Attempt) -> Result<(), Error> {
+    async fn announce(&self, attempt: &Attempt) -> Result<(), Error> {
         let Attempt { vm, source, destination, .. } = attempt;
-        let prepared = if vm.domain().is_some_and(|it| it.engine == Some(MigrationEngine::Decant)) {
+        let prepared = if vm.domain().is_some() {
             let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
             let incoming = IncomingDomain { attempt: attempt.clone(), offer, images: Vec::new() };
             let more = decant_api::prepare_timeout(vm.memory_mib);
@@ -161,90 +138,19 @@ impl Leader {
         prepared.map(drop)
     }
 
-    /// Has the destination prove that it has the VM's disks. An old source marks none, and a new
-    /// destination then looks by itself. Gives [`FallbackOffer::unlocked_files`].
-    async fn verify_disks(&self, attempt: &Attempt) -> Result<Vec<PathBuf>, Error> {
-        let Attempt { id, vm, source, destination, .. } = attempt;
-        let is_able = |host: &str| self.read(|fleet| fleet.verifies_disks(host));
-        let has_no_proof = vm.may_have_disks() && !is_able(source) && !is_able(destination);
-        let old = [source, destination].into_iter().find(|it| !is_able(it));
-        if let Some(host) = old.filter(|_| vm.domain().is_some() || has_no_proof) {
-            let why = format!("host `{host}` {TOO_OLD}");
-            return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
+    async fn verify_disks(&self, attempt: &Attempt) -> Result<(), Error> {
+        if !attempt.vm.may_have_disks() {
+            return Ok(());
         }
-        if !vm.may_have_disks() || !is_able(source) {
-            return Ok(Vec::new());
-        }
-        let images = self.ask(source, async |agent| agent.mark_disks(attempt).await).await?;
+        let images =
+            self.ask(&attempt.source, async |agent| agent.mark_disks(attempt).await).await?;
         let incoming = IncomingDisks { attempt: attempt.clone(), images };
-        let verified = match is_able(destination) {
-            _ if incoming.images.is_empty() => Ok(Vec::new()),
-            true => {
-                self.ask(destination, async |agent| {
-                    agent.verify_disks(&incoming).await?;
-                    match vm.engine() {
-                        Some(MigrationEngine::Libvirt) => {
-                            match agent.unlocked_files(&incoming).await {
-                                // An agent from before that route.
-                                Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => {
-                                    Ok(Vec::new())
-                                }
-                                files => files,
-                            }
-                        }
-                        _ => Ok(Vec::new()),
-                    }
-                })
-                .await
+        match incoming.images.is_empty() {
+            true => Ok(()),
+            false => {
+                self.ask(&attempt.destination, async |it| it.verify_disks(&incoming).await).await
             }
-            false => self.find_markers(&incoming).await.map(|()| Vec::new()),
-        };
-        // They also go by themselves, after a while.
-        _ = self.ask(source, async |agent| agent.unmark_disks(*id).await).await;
-        Ok(verified?.into_iter().map(PathBuf::from).collect())
-    }
-
-    /// Has a destination of an earlier release look for the source's markers.
-    ///
-    /// It has no route for that, but it checks a VM's kernel before its initrd. So it is told to expect
-    /// a VM with a marker for its kernel and an initrd that it must refuse, and its refusal tells which.
-    async fn find_markers(
-        &self,
-        IncomingDisks { attempt, images }: &IncomingDisks,
-    ) -> Result<(), Error> {
-        const INITRD: &str = "not-an-absolute-path";
-        for image in images {
-            let answer = match image.marker_path() {
-                None => "the source can make no marker beside it".into(),
-                _ if matches!(image.expected, Expected::Marked { grows_on_fuse: true, .. }) => {
-                    "it can grow, and on FUSE that host would keep an old size".into()
-                }
-                Some(marker) => {
-                    let settings = json!({ "accel": "tcg", "kernel": marker, "initrd": INITRD });
-                    let probe = Attempt {
-                        vm: VmSpec { settings, ..attempt.vm.clone() },
-                        ..attempt.clone()
-                    };
-                    match self.ask(&attempt.destination, async |it| it.incoming(&probe).await).await
-                    {
-                        Err(Error::Refused(it)) if it.message.contains(&format!("`{INITRD}`")) => {
-                            continue;
-                        }
-                        Err(Error::Refused(it)) => it.message,
-                        Err(unanswered) => return Err(unanswered),
-                        Ok(_) => "its agent does not check a VM's files".into(),
-                    }
-                }
-            };
-            let (host, path) = (&attempt.destination, image.path.display());
-            let mut why = format!(
-                "{REFUSAL}: host `{host}`, of an earlier release, may not see `{path}` as it is \
-                 ({answer}); mount the same storage there, or upgrade decant on it"
-            );
-            make_printable(&mut why);
-            return Err(Error::Refused(Problem::new(ProblemKind::Conflict, why)));
         }
-        Ok(())
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

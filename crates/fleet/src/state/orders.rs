@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
+use decant_api::stream::STREAM_FEATURE;
 use decant_api::{
-    Failure, Migration, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec, VmState,
+    Failure, Migration, MigrationEngine, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec,
+    VmState,
 };
 use rand::RngExt;
 
@@ -89,9 +91,13 @@ impl Fleet {
         }
     }
 
-    /// See [`Report::verifies_disks`].
-    pub fn verifies_disks(&self, host: &str) -> bool {
-        self.hosts.get(host).is_some_and(HostRecord::verifies_disks)
+    /// Why a domain that QEMU's own stream is to carry cannot go between these hosts, if so.
+    pub fn why_no_stream(&self, vm: &VmSpec, hosts: [&String; 2]) -> Option<String> {
+        let is_able = |host: &HostRecord| host.features().iter().any(|it| it == STREAM_FEATURE);
+        let old = hosts.into_iter().find(|it| !self.hosts.get(*it).is_none_or(is_able))?;
+        (vm.engine() == Some(MigrationEngine::Libvirt)).then(|| {
+            format!("libvirt's own migration needs decant 0.2 on both hosts; upgrade it on `{old}`")
+        })
     }
 
     /// Marks a boot as done. The rules for answering an [`Order`] apply.

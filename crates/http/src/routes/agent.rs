@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FallbackOffer, FallbackOrder,
-    FencingToken, GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer,
-    Outgoing, Rehearsal, Report, Resolve, SourceLost, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FencingToken, GrantedArrival,
+    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Rehearsal, Report,
+    Resolve, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -97,19 +97,7 @@ routes! {
     ARRIVAL = GET "/v2/migrations/{id}/arrival", fn arrival(id: MigrationId) gives Arrival;
     /// Send a VM
     OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
-    /// List the verified qcow2 files whose locks do not reach this host
-    UNLOCKED_FILES = POST "/v2/fallback/unlocked-files",
-        fn unlocked_files(; takes IncomingDisks) lists String;
-    /// Describe a domain that libvirt itself will move
-    OFFER_FALLBACK = POST "/v2/fallback/offer",
-        fn offer_fallback(; takes Attempt) gives FallbackOffer;
-    /// Expect it
-    INCOMING_FALLBACK = POST "/v2/fallback/incoming",
-        fn incoming_fallback(; takes FallbackOrder) gives Migration;
-    /// Send it
-    OUTGOING_FALLBACK = POST "/v2/fallback/outgoing",
-        fn outgoing_fallback(; takes FallbackOrder) gives Migration;
-    /// See to the definition that it left on its source
+    /// See to the definition that a domain's move left here
     TIDY = POST "/v2/migrations/{id}/tidy", fn tidy(id: MigrationId; takes Tidy) gives_nothing;
     /// Cancel before the commit
     CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;

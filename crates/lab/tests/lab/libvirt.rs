@@ -110,7 +110,7 @@ fn a_domain_with_every_other_device_that_the_engine_accepts_moves_to_and_fro() {
 }
 
 #[test]
-fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_local_disk() {
+fn libvirts_own_migration_can_be_cancelled_ends_with_the_agents_and_copies_a_local_disk() {
     in_sandbox(|options| {
         let rig = Rig::start(2, 10.0, options)?;
         let domain = Domain::new(0, Kind::Unshared, MEMORY_MIB, 2);
@@ -151,6 +151,10 @@ fn libvirts_own_migration_can_be_cancelled_outlives_the_agents_and_copies_a_loca
         for host in &rig.testbed.hosts {
             (host.kill_agent()?.heal)()?;
         }
+        assert_eq!(rig.await_end(id)?.failure.unwrap().vm_outcome, VmOutcome::Stayed);
+        guest.expect_on("a")?;
+
+        let id = send_slowly()?;
         rig.virsh("a", &format!("migrate-setspeed {} 10000", domain.name))?;
         let ended = rig.await_end(id)?;
         assert_eq!((ended.phase, ended.engine), (Phase::Completed, MigrationEngine::Libvirt));

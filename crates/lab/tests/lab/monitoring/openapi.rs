@@ -202,13 +202,8 @@ fn an_agent_is_as_its_document_says() {
         let domain = json!({ "attempt": attempt("4", &other, ("b", "a")), "offer": offer });
         api.exchange("POST /v2/incoming-domain", domain.clone(), 400);
         api.exchange("POST /v2/incoming-granted", domain, 403);
-        let offer = json!({ "is_barred": true, "autostart": false, "checkpoints": [] });
-        let order = |attempt: Value| json!({ "outgoing": { "attempt": attempt, "address": "127.0.0.1:1" }, "offer": offer });
         let (leaving, coming) =
             (attempt("5", &vm["spec"], ("a", "b")), attempt("6", &other, ("b", "a")));
-        api.exchange("POST /v2/fallback/offer", leaving.clone(), 400);
-        api.exchange("POST /v2/fallback/outgoing", order(leaving.clone()), 409);
-        api.exchange("POST /v2/fallback/incoming", order(coming.clone()), 400);
         api.exchange("POST /v2/migrations/5/tidy", json!({ "is_elsewhere": false }), 400);
         let needs = api.call("POST /v2/dry-run/outgoing", json!({ "id": "7", "vm": vm["spec"] }));
         api.call("POST /v2/dry-run/incoming", needs);
@@ -216,8 +211,7 @@ fn an_agent_is_as_its_document_says() {
         api.call("DELETE /v2/drained", NONE);
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
-        api.call("POST /v2/incoming-disks", disks.clone());
-        api.exchange("POST /v2/fallback/unlocked-files", disks, 400);
+        api.call("POST /v2/incoming-disks", disks);
         // Only another host may ask these.
         api.exchange("GET /v2/domains/1/state", NONE, 403);
         api.exchange("GET /v2/migrations/5/arrival", NONE, 403);
