@@ -4,7 +4,7 @@
 First with a poll under way, and an agent that was restarted during the move. Then in a move that is left to libvirt.
 In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies.
 With `child`, the proxy's stand-by has died before it. With `all`, both hold.
-With `twice`, whoever has taken the proxy's place answers the open poll, and then dies too."""
+With `stream`, QEMU's stream makes the last two moves. With `twice`, whoever has taken the proxy's place answers the open poll, and then dies too."""
 from rig import *
 
 BOTH, CHILD = ({"all", it} & set(sys.argv) for it in ("both", "child"))
@@ -13,13 +13,14 @@ TWICE = "twice" in sys.argv
 def test():
     a, b, wrong = Host("a", mbit=100), Host("b"), []
     for vm, disk_more in ("one", ""), ("two", "<shareable/>"), ("three", "<shareable/>"):
-        if vm != "one" and (BOTH or CHILD or TWICE):
-            break
+        if vm != "one" and (BOTH or CHILD or TWICE) or vm == "one" and WAY == "stream":
+            continue
         a.boot_guest(vm, mib=64, disk_more=disk_more)
-        nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"))
+        nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"), **PASSING_ON if vm != "one" and WAY != "stream" else {})
         if vm != "one":
             nova.await_precopy()
             b.signal("libvirtd", signal.SIGSTOP)
+            WAY == "stream" and wait(lambda: a.phase(vm).startswith("postcopy"), 25, "the commit")
             wait(lambda: "postmigrate" in a.virsh(f"qemu-monitor-command {vm} query-status"), 25, "Finish")
         else:
             nova.await_postcopy(b, vm)

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """The destination's agent fails when libvirt has started its QEMU, and libvirtd never notices that it has hung up.
 
-libvirt's own migration, which follows at once, must not meet that QEMU.
+libvirt's own migration, or with `stream` QEMU's stream, follows at once, and must not meet that QEMU.
 """
 import glob
 from rig import *
@@ -13,11 +13,12 @@ def test():
         send()
     b.relay(take_socket, passes_hang_ups=False)
     b.start("agent")
+    a.allow_postcopy(), b.allow_postcopy()
     a.define("web", mib=32)
     a.virsh("start web")
-    said = a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
+    said = a.virsh(f"migrate --live --p2p {'--postcopy' * (WAY != 'stream')} web qemu+tcp://b/system", proxied=True, check=False)
     say(a.log("proxy"))
-    assert taken and "leaving a migration to libvirt" in a.log("proxy"), "b did not fail after its Prepare"
+    assert taken and a.last_way() == ("stream" if WAY == "stream" else "libvirt"), "b did not fail after its Prepare"
     return [] if b.state("web").startswith("running") else [f"web did not move: {said}"]
 
 taken = []

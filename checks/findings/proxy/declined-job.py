@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""libvirtd never notices that a client has hung up. A move that decant declines must still be made by libvirt.
+"""libvirtd never notices that a client has hung up. A move that decant declines must still be made by libvirt, or with `stream` by QEMU's stream.
 
 This is `fallback-fails.py` without the luck: a relay between the agent and libvirtd keeps each connection open.
 """
@@ -11,6 +11,7 @@ def test():
     a.relay(lambda _, send, ends: send(), passes_hang_ups=False)
     a.start("agent")
     a.start("proxy")
+    a.allow_postcopy(), b.allow_postcopy()
     # Only an agent can prove the disks. This one refuses the engine.
     text = open(f"{b.dir}/agent.toml").read()
     open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false"))
@@ -19,11 +20,11 @@ def test():
     for vm, disk_more in ("web", "<shareable/>"), ("db", ""):
         a.define(vm, mib=32, disk_more=disk_more)
         a.virsh(f"start {vm}")
-        said = a.virsh(f"migrate --live --p2p {vm} qemu+tcp://b/system", proxied=True, check=False)
+        said = a.virsh(f"migrate --live --p2p {'--postcopy' * (WAY != 'stream')} {vm} qemu+tcp://b/system", proxied=True, check=False)
         say(f"{vm}: {said or 'success'}; on b it is {b.state(vm)}")
         b.state(vm).startswith("running") or wrong.append(f"{vm} did not move: {said}")
     say(a.log("proxy"))
-    assert a.log("proxy").count("leaving a migration to libvirt") == 2, "decant did not decline both"
+    assert (a.log("agent").count("trying QEMU's own stream") if WAY == "stream" else a.log("proxy").count("leaving a migration to libvirt")) == 2, "decant did not decline both"
     return wrong
 
 main(test)

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A qcow2 image on FUSE grows once b has cached its size, in a move that the proxy leaves to libvirt. No fault.
 
-With `stopped`, b's agent gets SIGTERM in precopy, and stays away. It must first resume the guest, which arrives paused.
+With `stream`, QEMU's stream makes it. With `stopped`, b's agent gets SIGTERM in precopy, and stays away. It must first resume the guest, which arrives paused.
 With `unseen` it gets that after the proof, while a hook holds Prepare back, so that it has not seen the domain."""
 from rig import *
 
@@ -19,9 +19,9 @@ def test():
         options = f"fd={fuse},rootmode=40000,user_id=0,group_id=0,allow_other"
         subprocess.run(host.enter() + ["mount", "-nit", "fuse", "-o", options, "server", f"{W}/shared/fuse"], pass_fds=[fuse], check=True)
         subprocess.Popen([sys.executable, "-B", f"{os.path.dirname(__file__)}/../libvirt/lib/client.py", str(fuse), f"{W}/server"], pass_fds=[fuse])
-    a.boot_guest(mib=64, disk_more=f"</disk><disk type='file'><driver type='qcow2' cache='none'/><source file='{W}/shared/fuse/disk'/><target dev='vdb' bus='virtio'/>")
+    a.boot_guest(mib=64, more=BY_STREAM, disk_more=f"</disk><disk type='file'><driver type='qcow2' cache='none'/><source file='{W}/shared/fuse/disk'/><target dev='vdb' bus='virtio'/>")
     io = lambda host, words: host.virsh(f"""qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk1/virtio-backend "{words}"'""")
-    nova = Nova(a.connect().domain(), "b", NOVA | UNSAFE, listen_address="0.0.0.0", bandwidth=1)
+    nova = Nova(a.connect().domain(), "b", NOVA | UNSAFE, bandwidth=1, **{} if WAY == "stream" else PASSING_ON)
     if is_unseen:
         wait(lambda: os.path.exists(f"{W}/held"), 90, "Prepare")
         b.signal("agent", signal.SIGTERM)
@@ -42,11 +42,10 @@ def test():
         if not (state := b.state()).startswith("running"):
             return [f"the guest has left a, and on b, which has no agent, it is {state}"]
     wait(lambda: nova.said, 90, "the end")
-    assert nova.said == "success" and "leaving a migration to libvirt" in a.log("proxy"), nova.said
+    assert nova.said == "success" and a.last_way() == ("stream" if WAY == "stream" else "libvirt"), nova.said
     if not b.state().startswith("running"):
         return [f"on b it is {b.state()}"]
     io(b, "read -v 1048560 16")
     return ["the guest reads zeros where it has written"] * ("NNNN" not in open(f"{b.dir}/var/log/libvirt/qemu/web.log", errors="replace").read())
 
-UNSAFE = 1 << 9
 main(test)

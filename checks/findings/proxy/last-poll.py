@@ -1,12 +1,12 @@
 #!/usr/bin/env -S python3 -B
-"""last-poll.py engine|libvirt DAEMON...: those daemons restart after Migrate has succeeded, and before Nova's next poll.
+"""last-poll.py engine|stream|libvirt DAEMON...: those daemons restart after Migrate has succeeded, and before Nova's next poll.
 
 With `libvirt` the proxy leaves the move to libvirt."""
 from rig import *
 
 def test():
     a, b = Host("a", mbit=100), Host("b")
-    a.boot_guest(mib=64, disk_more="<shareable/>" * (sys.argv[1] == "libvirt"))
+    a.boot_guest(mib=64, disk_more=WAY_DISK)
     domain, is_held, is_free = a.connect().domain(), threading.Event(), threading.Event()
     def poll():
         if polls and polls[-1][0] == "UNBOUNDED":
@@ -14,7 +14,7 @@ def test():
         polls.append(Domain.job(domain))
         return polls[-1]
     domain.job, polls = poll, []
-    nova = Nova(domain, "b")
+    nova = Nova(domain, "b", **WAY_PARAMETERS)
     wait(is_held.is_set, 60, "a poll of the move")
     a.slow(None)
     assert wait(lambda: nova.said, 90) == "success", nova

@@ -1,14 +1,15 @@
 #!/usr/bin/env -S python3 -B
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
-With `libvirt`, the domain is one that the proxy leaves to libvirt. With `kept`, the caller has asked to keep the definition.
+It takes a way. With `kept`, the caller has asked to keep the definition.
 With `destination`, that host loses power when it has defined the domain, and the source's copy is resumed."""
 from rig import *
 
 def drop_from(*last):
     """Drops the message of that procedure and kind, and all that follow it on its connection."""
     def on_message(message, send, _):
-        if (message.procedure, message.kind) == last:
+        is_cancel = message.procedure == CONFIRM and message[-1]
+        if (message.procedure, message.kind) == last and not is_cancel:
             reached.append(True)
             threading.Event().wait()
         send()
@@ -20,9 +21,9 @@ def test():
     config = open(f"{a.dir}/agent.toml").read()
     b.relay_peers(drop_from(FINISH, REPLY)) if by_libvirt else a.relay(drop_from(CONFIRM, CALL))
     a.start("agent")
-    a.boot_guest(mib=32, disk_more="<shareable/>" * by_libvirt)
+    a.boot_guest(mib=32, disk_more=WAY_DISK)
     a.virsh("autostart web")
-    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", NOVA & ~(UNDEFINE * is_kept), migrate_uri="tcp://b", **(PASSING_ON if by_libvirt else {}))
+    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", NOVA & ~(UNDEFINE * is_kept), migrate_uri="tcp://b", **WAY_PARAMETERS)
     wait(lambda: reached or nova.said, 60, "the last step")
     assert reached and ("leaving a migration" in a.log("proxy")) == by_libvirt, nova
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
@@ -39,7 +40,7 @@ def test_destination():
     config = open(f"{b.dir}/agent.toml").read()
     b.relay(drop_from(RESUME, CALL))
     b.start("agent")
-    a.boot_guest(mib=32)
+    a.boot_guest(mib=32, disk_more=WAY_DISK)
     nova = Nova(a.connect().domain(), "b")
     wait(lambda: reached or nova.said, 60, "the resume")
     assert reached and os.path.exists(f"{b.dir}/etc/libvirt/qemu/web.xml"), nova

@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Moves that the proxy leaves to libvirt, in each of its callers' manners. Each must be refused while the destination has
-other contents in an image that libvirt does not copy, or cannot say, and must succeed once it has the same."""
+other contents in an image that libvirt does not copy, or cannot say, and must succeed once it has the same.
+With `stream`, QEMU's stream makes those that are peer to peer."""
 from rig import *
 
 def test():
@@ -27,17 +28,18 @@ def test():
     a.define("block", mib=32)
     a.sh(f"sed -i \"s,type='raw',type='qcow2',; s,{W}/shared/block.raw,/var/own/top,\" {W}/shared/block.xml")
     a.virsh(f"create {W}/shared/block.xml")
-    expect("block", "--p2p --copy-storage-inc", "has other contents")
+    expect("block", f"--p2p --copy-storage-inc {PASSED_ON * (WAY != 'stream')}", "has other contents")
     b.sh(f"cp {a.dir}/var/own/base /var/own")
-    wrong or expect("block", "--p2p --copy-storage-inc", None)
+    wrong or expect("block", f"--p2p --copy-storage-inc {PASSED_ON * (WAY != 'stream')}", None)
+    assert wrong or a.last_way() == ("stream" if WAY == "stream" else "libvirt")
 
-    a.define("marked", mib=32)
+    a.define("marked", mib=32, more=BY_STREAM)
     a.sh(f"cd {W}/shared && qemu-img create -qf qcow2 marked.raw 16M && sed -i \"s,type='raw',type='qcow2',\" marked.xml")
     a.virsh(f"define {W}/shared/marked.xml"), a.virsh("start marked"), a.virsh("checkpoint-create-as marked monday")
     b.kill("agent")
     expect("marked", "--p2p", "needs a running agent")
     b.start("agent")
-    wrong or expect("marked", "--p2p --persistent --listen-address 0.0.0.0", None)
+    wrong or expect("marked", f"--p2p --persistent {PASSED_ON * (WAY != 'stream')}", None)
     wrong += ["its checkpoint is lost"] * ("monday" not in b.virsh("checkpoint-list marked", check=False))
     return wrong + ["a grant is left"] * ("grant" in b.virsh("list --all"))
 

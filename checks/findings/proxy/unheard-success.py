@@ -18,7 +18,7 @@ def test():
         polls.append(Domain.job(domain))
         return polls[-1]
     domain.job, polls = poll, []
-    nova = Nova(domain, "b")
+    nova = Nova(domain, "b", **PASSING_ON)
     wait(is_held.is_set, 90, "a poll of the move")
     wait(lambda: any(b"\0stand-by\0" in sh(f"cat /proc/{it}/cmdline", check=False).encode() for it in a.processes()), 60, "the stand-by")
     a.signal("proxy", signal.SIGSTOP)

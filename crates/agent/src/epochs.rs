@@ -54,10 +54,12 @@ impl Epochs {
         self.vms.retain(|_, newest| newest.epoch <= counter_limit(now_ms));
     }
 
-    /// Whether `attempt` was seen before, or a later one was.
+    /// Whether `attempt` was seen before, or a later one was. A proxy's move keeps its ID when it is tried
+    /// again by another carrier, at a higher epoch.
     pub fn is_stale(&self, attempt: &Attempt) -> bool {
         self.vms.get(&attempt.vm.name).is_some_and(|newest| {
-            attempt.epoch < newest.epoch || newest.attempts.contains(&attempt.id)
+            attempt.epoch < newest.epoch
+                || attempt.epoch == newest.epoch && newest.attempts.contains(&attempt.id)
         })
     }
 

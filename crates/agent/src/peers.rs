@@ -2,7 +2,8 @@
 
 use std::net::ToSocketAddrs;
 
-use decant_api::agent::Arrival;
+use decant_api::agent::{Arrival, GrantedDisks};
+use decant_api::disks::{Finding, Image};
 use decant_api::{MigrationId, Problem};
 use decant_http::{AgentClient, Error};
 use decant_trust::{Identity, Principal};
@@ -16,6 +17,17 @@ pub struct Peers {
     pub port: u16,
     pub virsh: Virsh,
     pub runtime: tokio::runtime::Handle,
+}
+
+/// The host that a caller has named.
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    /// Its agent's name.
+    pub name: &'a str,
+    /// Its address, or a name for that.
+    pub host: &'a str,
+    /// Its libvirtd, if the caller is peer to peer. Without it no grant can be left.
+    pub uri: Option<&'a str>,
 }
 
 /// Why another host's agent has not done as asked.
@@ -60,6 +72,30 @@ impl Peers {
             grant.iter().for_each(|(uri, grant)| self.virsh.withdraw(uri, grant));
             PeerError::of(destination, error)
         })
+    }
+
+    /// Asks what the destination has at the paths of a domain's images.
+    pub fn examine(
+        &self,
+        destination: Destination,
+        uuid: &str,
+        images: Vec<Image>,
+    ) -> Result<Vec<Finding>, PeerError> {
+        self.ask_of_files(
+            destination,
+            GrantedDisks { uuid: uuid.into(), images, ..Default::default() },
+        )
+    }
+
+    /// Sends `request`, with a grant if one can be left.
+    pub fn ask_of_files(
+        &self,
+        Destination { name, host, uri }: Destination,
+        request: GrantedDisks,
+    ) -> Result<Vec<Finding>, PeerError> {
+        let request = GrantedDisks { ticket: uri.map(|_| grant::new_ticket()), ..request };
+        let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
+        self.ask(name, host, uri.zip(request.ticket.as_deref()), ask)
     }
 
     /// What became of the move `id` on its destination.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
 use decant_api::{
-    Failure, Migration, MigrationId, Milestone, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
+    Failure, Migration, MigrationEngine, MigrationId, Milestone, Phase, Postcopy, Problem,
+    ProblemKind, VmOutcome,
 };
 use decant_threads::BACKGROUND;
 use decant_trust::Identity;
@@ -131,7 +132,9 @@ fn answer(
             Ok(()) => id,
             Err(error) => {
                 let outcome = match error {
-                    StartError::Declined(problem) => Outcome::Declined(problem.message),
+                    StartError::Declined(problem) | StartError::NoAgent(problem) => {
+                        Outcome::Declined(problem.message)
+                    }
                     StartError::Failed(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
                 };
                 return send(socket, &Update::Ended(outcome));
@@ -182,6 +185,7 @@ fn progress(migration: &Migration) -> Progress {
         is_postcopy: parameters.postcopy != Postcopy::Never
             && matches!(phase, Phase::PostcopyActive | Phase::PostcopyPaused)
             && stats.downtime_us.is_some(),
+        is_streamed: migration.engine == MigrationEngine::Libvirt,
         downtime_ms: stats.downtime_us.map(|us| us.div_ceil(1000)),
     }
 }

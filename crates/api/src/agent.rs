@@ -383,7 +383,7 @@ pub struct Accepted {
 }
 
 /// Asks a destination what it has at the paths of a domain that the proxy leaves to libvirt.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantedDisks {
     /// The secret behind the grant. Without one, libvirt must be expecting the domain already.
     pub ticket: Option<String>,

@@ -6,13 +6,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::MigrationId;
+use crate::stream::Stream;
 
 /// From the proxy, or from root.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Request {
     /// Starts a migration, and then follows it.
-    Start(MigrationId, Order),
+    Start(MigrationId, Box<Order>),
     /// Is answered by [`Update`]s. If the proxy hangs up before the commit, the migration is cancelled.
     Follow(MigrationId),
     /// Is answered by one `Result<(), String>`.
@@ -63,9 +64,16 @@ pub struct Order {
     pub needs_tls: bool,
     /// A limit in bytes a second.
     pub bandwidth: Option<u64>,
+    /// The disks to copy. The engine copies none.
+    #[serde(default)]
+    pub copies: Copies,
+    /// How QEMU's own stream is to carry a domain that the engine does not, if it may. Its `migrate_uri`
+    /// is empty unless the caller gave one.
+    #[serde(default)]
+    pub stream: Option<Stream>,
 }
 
-/// A migration that the engine does not serve.
+/// A migration that decant does not make itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Unserved {
@@ -191,4 +199,6 @@ pub struct Progress {
     pub is_postcopy: bool,
     /// Known once the guest runs on the destination.
     pub downtime_ms: Option<u64>,
+    /// Whether QEMU's own stream carries the guest, so that libvirt has figures and events of its own.
+    pub is_streamed: bool,
 }

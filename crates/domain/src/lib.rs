@@ -150,7 +150,7 @@ impl Default for Libvirt {
             // Set it where a cloud keeps its own record of where VMs are. See journal/proxy.md.
             proxy_socket: None,
             // Generous, since it also ends a guest whose source's agent is only slow to come back.
-            proxy_timeout_s: NonZeroU32::new(120).expect("it is not zero"),
+            proxy_timeout_s: NonZeroU32::new(600).expect("it is not zero"),
         }
     }
 }

@@ -105,7 +105,7 @@ impl Jobs {
 impl Job {
     /// Has the agent make the move, and follows it to its end.
     pub fn run(&self, order: Order, on_progress: impl FnMut(&Progress)) -> Outcome {
-        match self.agent.ask(&Request::Start(self.id, order)) {
+        match self.agent.ask(&Request::Start(self.id, order.into())) {
             Ok(answers) => self.follow(Some(answers), on_progress),
             Err(error) => self.end(Outcome::Declined(format!("no agent answers: {error}"))),
         }

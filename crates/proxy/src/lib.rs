@@ -1,4 +1,4 @@
-//! A socket that passes everything to libvirtd, except that decant's engine makes its live migrations.
+//! A socket that passes everything to libvirtd, except that decant makes its live migrations.
 //!
 //! ```text
 //! Nova, virsh ──> proxy ── as the caller ──> libvirtd <── agent ══ pages ══> the destination's agent
@@ -16,6 +16,7 @@ mod caller;
 mod channel;
 mod job;
 mod limits;
+mod order;
 mod replies;
 mod session;
 #[cfg(test)]

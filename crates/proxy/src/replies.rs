@@ -10,6 +10,9 @@ use crate::job::Status;
 /// The event that libvirtd sends when a job has completed.
 pub const JOB_COMPLETED: Procedure = Procedure::remote(363);
 
+/// The `virDomainJobType` of a migration under way.
+pub const UNBOUNDED: u32 = 2;
+
 const PAGE_BYTES: u64 = decant_memory::PAGE_BYTES as u64;
 
 /// An error, by its `virErrorNumber`.
@@ -84,7 +87,7 @@ pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Enco
 /// A `virDomainJobType`.
 fn job_type(status: &Status) -> u32 {
     match status.outcome {
-        None => 2,
+        None => UNBOUNDED,
         Some(Outcome::Completed | Outcome::Performed(_)) => 3,
         Some(Outcome::Failed(_) | Outcome::Declined(_)) => 4,
         Some(Outcome::Cancelled) => 5,

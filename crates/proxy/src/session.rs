@@ -154,6 +154,7 @@ impl Session {
             let mut body = Decoder::new(&message.body);
             if let (Ok(callback), Ok(handle)) = (body.u32(), Handle::decode(&mut body))
                 && let Some(status) = self.jobs.find(handle.domain.uuid).and_then(|it| it.status())
+                && !status.progress.is_streamed
             {
                 message.body = replies::job_completed(callback, &handle, status).finish();
             }
@@ -187,7 +188,7 @@ impl Session {
                     match order {
                         Ok(order) => {
                             let bandwidth = order.bandwidth.or(bandwidth);
-                            this.perform(&handle, Order { bandwidth, ..order }, unserved, &call)
+                            this.perform(&handle, Order { bandwidth, ..*order }, unserved, &call)
                         }
                         Err(why) => this.decline(&handle, &why, unserved, &call),
                     }

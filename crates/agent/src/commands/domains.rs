@@ -160,13 +160,22 @@ impl Agent {
 
     /// Prepares for a domain, by whichever carrier its offer names.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
+        self.prepare_domain(incoming, Chooser::Decant)
+    }
+
+    /// The same. `chooser` has said where the domain's disks are.
+    pub(super) fn prepare_domain(
+        &self,
+        incoming: &IncomingDomain,
+        chooser: Chooser,
+    ) -> Result<Migration, Problem> {
         let IncomingDomain { attempt, offer, images } = incoming;
         let VmSpec { name, memory_mib, .. } = &attempt.vm;
         let _vm_lock = self.vm_locks.lock(name);
         if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
-        let disks = self.take_disks(attempt, images, Chooser::Decant)?;
+        let disks = self.take_disks(attempt, images, chooser)?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let size_mib = match offer.stream {
             // libvirt allocates that RAM as the domain's XML says.
@@ -223,16 +232,26 @@ impl Agent {
 
     /// Sends a domain away as it was offered. The caller has the VM's lock.
     pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
-        let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
-        let (mover, guest) = self.begin_departure(attempt)?;
+        let (mover, guest) = self.begin_departure(&outgoing.attempt)?;
         // Begin's job keeps the disks from changing after this.
-        self.check_disks_unchanged(attempt)?;
+        self.check_disks_unchanged(&outgoing.attempt)?;
+        self.send_domain(&outgoing.attempt, mover, || self.engine.send(outgoing.clone(), guest))
+    }
+
+    /// Records that a domain whose job is open is leaving, and has `send` start its move.
+    pub(super) fn send_domain(
+        &self,
+        attempt: &Attempt,
+        mover: Arc<dyn Mover>,
+        send: impl FnOnce() -> Result<Move, decant_engine::Error>,
+    ) -> Result<Migration, Problem> {
+        let name = &attempt.vm.name;
         let mut host = self.fresh_host();
         let entry = Self::admit_outgoing(&host, attempt)?;
         host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
         host.attach_mover(name, mover.clone());
         drop(host);
-        let moving = self.engine.send(outgoing.clone(), guest).map_err(from_engine);
+        let moving = send().map_err(from_engine);
         let moving = moving.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))?;
         Ok(self.follow_domain(name, moving, mover, true))
     }

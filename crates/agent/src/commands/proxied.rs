@@ -1,306 +1,37 @@
 //! Moves that libvirt's callers order through the proxy. The source does what a controller would.
 
+mod arrival;
+mod departure;
+
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{
-    Accepted, Arrival, Attempt, DomainState, GrantedArrival, GrantedDisks, IncomingDomain, Offer,
-    Outgoing, Resolve,
-};
-use decant_api::disks::{Finding, REFUSAL};
-use decant_api::proxy::{Order, Steer};
-use decant_api::{
-    Migration, MigrationId, Parameters, Phase, Postcopy, Problem, ProblemKind, VmOutcome,
-};
-use decant_domain::definition::{self, Stamp};
-use decant_domain::{
-    ALIGN_LIBRARY, Departure, DomainQemu, End, Libvirt, Mover, Purpose, overwritten_files,
-};
-use decant_engine::{DestinationStep, Guest};
-use decant_http::AgentClient;
-use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State};
-use decant_trust::{Identity, Principal};
+use decant_api::agent::{Arrival, Resolve};
+use decant_api::proxy::Steer;
+use decant_api::{Migration, MigrationId, Phase, Problem, ProblemKind, VmOutcome};
+use decant_domain::Libvirt;
+use decant_engine::DestinationStep;
+use decant_trust::Identity;
 
+pub use self::departure::StartError;
 use super::Agent;
-use super::disks::refusal;
-use crate::domains::passthrough::arrivals::{self, Announced};
-use crate::domains::{handle_of, leftover};
-use crate::epochs::now_ms;
-use crate::grant::{self, Virsh, VirshError};
+use crate::domains::leftover;
+use crate::domains::passthrough::arrivals;
+use crate::grant::Virsh;
 use crate::inventory::{CopyState, Entry, RequestError};
-use crate::moving::{from_engine, internal};
+use crate::moving::from_engine;
 use crate::peers::Peers;
 
 /// How long the inventory may lag behind a domain that has just started, or whose move has just ended.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long a destination that may be preparing is asked for its answer.
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// How much longer than the destination the source waits in postcopy. The source's timeout fails the
-/// call, after which a cloud takes the guest for the source's. It must not still be saved there.
-const SOURCE_GRACE_MS: u64 = 10_000;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How often a destination is asked about a move that has left a definition here.
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Why a move did not start. Either way the domain is as it was.
-pub enum StartError {
-    /// libvirt may make the move instead.
-    Declined(Problem),
-    /// The destination may have started a QEMU, which would be in libvirt's way for a while.
-    Failed(Problem),
-}
-
-impl<E: Into<Problem>> From<E> for StartError {
-    fn from(error: E) -> Self {
-        Self::Declined(error.into())
-    }
-}
-
 impl Agent {
-    /// Has the destination prepare, and starts the engine.
-    pub fn start_proxied(
-        &self,
-        id: MigrationId,
-        order: &Order,
-        peers: &Peers,
-    ) -> Result<(), StartError> {
-        let identity = peers.identity.as_ref();
-        self.check_not_stopping()?;
-        if order.needs_tls && identity.is_none() {
-            return Err(
-                invalid("the caller asks for TLS, and the agent has `plaintext = true`").into()
-            );
-        }
-        let entry =
-            self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
-        let Entry { spec, epoch, .. } = entry.ok_or(RequestError::Unknown(order.uuid.clone()))?;
-        let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
-        let _vm_lock = self.vm_locks.lock(&domain.name);
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let max_downtime_ms = connection.max_downtime(&domain).map_err(internal)?;
-        let timeout_ms = u64::from(libvirt.proxy_timeout_s.get()) * 1000;
-        let mut attempt = Attempt {
-            id,
-            ticket: grant::new_ticket(),
-            vm: spec,
-            epoch: now_ms().max(epoch + 1),
-            source: self.config.name.clone(),
-            destination: String::new(),
-            parameters: parameters(order, max_downtime_ms, timeout_ms),
-            timed_by_controller: false,
-        };
-        let file = {
-            let host = self.fresh_host();
-            Self::admit_outgoing(&host, &attempt)?;
-            host.vm_dir(&domain.name).expect("an entry has a directory").ram.clone()
-        };
-
-        // Whatever this host can refuse comes first, so that libvirt finds no QEMU of ours waiting
-        // at the destination if it has to make the move instead.
-        let own = Departure::offer(libvirt, &domain).map_err(internal)?;
-        let offer = amend(own.clone(), order, &mut connection, &domain).map_err(internal)?;
-        if let (Some(xml), None) = (&order.destination_xml, &order.persistent_xml)
-            && order.persists
-            && own.definition.is_some()
-        {
-            let fits = libvirt.check_definition_fits(&domain, xml);
-            fits.map_err(refusal).map_err(StartError::Failed)?;
-        }
-        // Before Begin compares the definition with the one that was offered.
-        let stamp = Stamp::of(&domain).map_err(internal)?;
-        let departure = Departure::begin(libvirt, &own, &file).map_err(internal)?;
-        let start = || {
-            if !order.undefines_source {
-                decant_vmm::Vmm::keep_definition(&*departure).map_err(internal)?;
-            }
-            // libvirt's own migration would take the guest to the wrong disk all the same.
-            let marked = libvirt
-                .mark_disks(&domain, Purpose::Move)
-                .map_err(refusal)
-                .map_err(StartError::Failed)?;
-            let (disks, _marks, mut images) = marked;
-            if !order.persists || order.persistent_xml.is_some() {
-                images.retain(|it| !it.only_defined);
-            }
-            disks.redirect(&mut images, &offer.xml).map_err(internal)?;
-            let addresses = (order.host.as_str(), self.config.listen.port()).to_socket_addrs();
-            let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;
-            let grant = grant::of(&attempt);
-            attempt.destination = peers.virsh.leave(&order.uri, &grant).map_err(|it| match it {
-                // libvirt would only wait for it once more.
-                VirshError::Silent(..) => StartError::Failed(invalid(it)),
-                VirshError::Failed(why) => invalid(why).into(),
-            })?;
-            // This agent would wait for its own lock on the VM.
-            if attempt.destination == attempt.source {
-                peers.virsh.withdraw(&order.uri, &grant);
-                let why = format!("`{}` is the domain's own host; name another", attempt.source);
-                return Err(StartError::Failed(invalid(why)));
-            }
-            let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
-            let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms));
-            let address = prepare_destination(addresses, &incoming, identity, patience)
-                .inspect_err(|_| peers.virsh.withdraw(&order.uri, &grant))?;
-            let asked = leftover::Asked {
-                destination: attempt.destination.clone(),
-                host: order.host.clone(),
-                keeps_definition: !order.undefines_source,
-            };
-            leftover::save_asking(id, &domain, (stamp, own.autostart), Some(asked))
-                .map_err(|it| StartError::Failed(internal(it)))?;
-            attempt.parameters.postcopy_timeout_ms = Some(timeout_ms + SOURCE_GRACE_MS);
-            self.send_proxied(Outgoing { attempt, address }, departure.clone(), file)
-                .map_err(StartError::Failed)
-        };
-        // The job must be over before the caller hears, and another thread may drop `departure` last.
-        start().inspect_err(|_| _ = departure.conclude(End::Runs))
-    }
-
-    fn send_proxied(
-        &self,
-        outgoing: Outgoing,
-        departure: Arc<Departure>,
-        file: PathBuf,
-    ) -> Result<(), Problem> {
-        let (attempt, name) = (&outgoing.attempt, &outgoing.attempt.vm.name);
-        let mut host = self.fresh_host();
-        let entry = Self::admit_outgoing(&host, attempt)?;
-        host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
-        host.attach_mover(name, departure.clone());
-        drop(host);
-        let guest = Guest { vmm: departure.clone(), ram: file };
-        let moving = self.engine.send_supervised(outgoing.clone(), guest).map_err(|error| {
-            self.host.lock().observe(name, CopyState::Running);
-            from_engine(error)
-        })?;
-        self.follow_domain(name, moving, departure, true);
-        Ok(())
-    }
-
-    /// Prepares for a domain whose source has left a [grant] in this host's libvirtd.
-    pub fn incoming_granted(&self, incoming: &IncomingDomain) -> Result<Accepted, Problem> {
-        let (attempt, libvirt) = (&incoming.attempt, self.proxied_libvirt()?);
-        let take = |mut connection: Connection| grant::take(&mut connection, &grant::of(attempt));
-        if libvirt.connect().and_then(take).map_err(internal)? {
-            let uuid = handle_of(&attempt.vm)?.uuid.to_string();
-            self.await_entry(&uuid, |it| it.is_none_or(Entry::has_failed));
-            self.incoming_domain(incoming)?;
-        } else {
-            // A retry waits here for the request that took the grant.
-            let _vm_lock = self.vm_locks.lock(&attempt.vm.name);
-            let known = self.repeated(attempt).ok().flatten();
-            known.ok_or_else(no_grant)?;
-        }
-        Ok(Accepted { stream_port: self.engine.port() })
-    }
-
-    /// Says what this host has at the paths of a domain that libvirt itself will bring.
-    pub fn granted_disks(&self, request: &GrantedDisks) -> Result<Vec<Finding>, Problem> {
-        let libvirt = self.proxied_libvirt()?;
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let arriving = match &request.ticket {
-            Some(ticket) => take_grant(&mut connection, ticket).map(|()| None)?,
-            // A caller that is not peer to peer gives no URI, but has had libvirt prepare.
-            None => {
-                let domain = find_active(&mut connection, &request.uuid)?.ok_or_else(no_grant)?;
-                match connection.state(&domain).map_err(internal)? {
-                    State::Paused(PauseReason::Migration | PauseReason::StartingUp) => Some(domain),
-                    _ => return Err(no_grant()),
-                }
-            }
-        };
-        let is_other = |it: &decant_libvirt::Domain| it.uuid.to_string() != request.uuid;
-        let mut files = request.overwritten_files.clone();
-        // A host with no grant learns nothing of other paths.
-        if let Some(domain) = arriving.as_ref().filter(|_| !files.is_empty()) {
-            files = overwritten_files(&mut connection, domain).map_err(internal)?;
-        }
-        // Only the request for a watch has files.
-        if let Some(id) = request.watch {
-            let uuid = request.uuid.parse().map_err(invalid)?;
-            let domain = arriving.clone().unwrap_or(Domain { name: request.uuid.clone(), uuid });
-            let reservation =
-                match libvirt.reserve_files(&domain, &files, is_other).map_err(internal)? {
-                    Ok(reservation) => reservation,
-                    Err(why) => {
-                        let difference = Some(why);
-                        return Ok(vec![Finding {
-                            difference,
-                            may_miss_growth: false,
-                            is_unlocked: false,
-                        }]);
-                    }
-                };
-            let is_prepared = arriving.is_some();
-            let awaits_hand_over = !is_prepared && !request.needs_no_hand_over;
-            let announced = Announced { id, uuid, is_prepared, awaits_hand_over, reservation };
-            arrivals::follow(libvirt, &self.config.state_dir, announced).map_err(internal)?;
-            // Afterwards, so that a stop either waits for the arrival or is seen here.
-            if awaits_hand_over {
-                self.check_not_stopping().inspect_err(|_| arrivals::on_hand_over(uuid))?;
-            }
-        }
-        libvirt.examine_disks(&request.images, arriving.as_ref()).map_err(internal)
-    }
-
-    /// Finishes the arrival of that domain. It may be repeated.
-    pub fn granted_arrival(&self, request: &GrantedArrival) -> Result<(), Problem> {
-        let uuid = request.uuid.parse().map_err(invalid)?;
-        let mut connection = self.proxied_libvirt()?.connect().map_err(internal)?;
-        take_grant(&mut connection, &request.ticket)?;
-        if let Some(domain) = find_active(&mut connection, &request.uuid)? {
-            self.finish_arrival(connection, domain, request)?;
-        }
-        arrivals::on_hand_over(uuid);
-        Ok(())
-    }
-
-    fn finish_arrival(
-        &self,
-        mut connection: Connection,
-        domain: Domain,
-        request: &GrantedArrival,
-    ) -> Result<(), Problem> {
-        let _vm_lock = self.vm_locks.lock(&domain.name);
-        let is_waiting = request.arrives_paused
-            && connection.state(&domain).map_err(internal)? == State::Paused(PauseReason::User);
-        if request.discards {
-            return if is_waiting {
-                decant_domain::end_old_copy(self.libvirt()?, &domain).map_err(internal)
-            } else {
-                Ok(())
-            };
-        }
-        if is_waiting && let Some(qemu) = DomainQemu::find(&domain).map_err(internal)? {
-            qemu.refresh_disk_sizes(&mut connection, &domain).map_err(internal)?;
-            if request.resumes {
-                connection.resume(&domain).map_err(internal)?;
-            }
-        }
-        definition::restore_checkpoints(&mut connection, &domain, &request.checkpoints)
-            .map_err(internal)
-    }
-
-    /// For a source that has no URI by which to ask this host's libvirtd, or needs its agent's word.
-    pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
-        let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?;
-        let (libvirt, peers) = self.peers(None)?;
-        let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
-        let state = peers.virsh.state(&uri, &uuid.to_string()).map_err(internal)?;
-        let has_no_qemu = state.as_ref().is_none_or(|it| it.starts_with("shut off"));
-        Ok(DomainState {
-            state,
-            never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
-        })
-    }
-
     /// What became of a move on this host. Only its other host is told.
     pub fn arrival(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
         if arrivals::has_ended_unused(&self.config.state_dir, id) {
@@ -430,21 +161,6 @@ impl Agent {
     }
 }
 
-/// A cloud plugs the guest's network only when the move ends, so a brownout is an outage like the
-/// pause, and has the same limit.
-fn parameters(order: &Order, max_downtime_ms: u64, postcopy_timeout_ms: u64) -> Parameters {
-    let throttle = if order.allows_throttling { Parameters::MAX_THROTTLE_PERCENT } else { 0 };
-    Parameters {
-        postcopy: if order.allows_postcopy { Postcopy::Auto } else { Postcopy::Never },
-        max_downtime_ms,
-        max_brownout_ms: max_downtime_ms,
-        max_throttle_percent: throttle,
-        postcopy_timeout_ms: Some(postcopy_timeout_ms),
-        bandwidth: order.bandwidth,
-        ..Parameters::default()
-    }
-}
-
 /// What a destination at `step` has against resuming its source's held copy, or discarding it.
 fn objection(step: DestinationStep, resume: bool) -> Option<&'static str> {
     use DestinationStep::*;
@@ -456,79 +172,6 @@ fn objection(step: DestinationStep, resume: bool) -> Option<&'static str> {
         (Lost, true) => Some("ran the guest before losing it, so this copy is stale; discard it"),
         (Renounced | Unknown, true) | (_, false) => None,
     }
-}
-
-/// Makes the offer what libvirt's own migration would give the destination.
-fn amend(
-    offer: Offer,
-    order: &Order,
-    connection: &mut Connection,
-    domain: &Domain,
-) -> Result<Offer, decant_libvirt::Error> {
-    let xml = match &order.destination_xml {
-        Some(xml) => connection.check_destination_xml(domain, xml)?,
-        None => offer.xml,
-    };
-    let definition = order.persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&xml);
-    let definition = DomainXml::parse(definition)?.without_preload(ALIGN_LIBRARY);
-    Ok(Offer { xml, definition: order.persists.then_some(definition), autostart: false, ..offer })
-}
-
-/// Asks the agent at each address in turn until one answers. Gives the address for the streams.
-fn prepare_destination(
-    addresses: impl Iterator<Item = SocketAddr>,
-    incoming: &IncomingDomain,
-    identity: Option<&Identity>,
-    patience: Duration,
-) -> Result<SocketAddr, StartError> {
-    let destination = &incoming.attempt.destination;
-    Principal::Host(destination.clone()).check().map_err(invalid)?;
-    let deadline = Instant::now() + patience;
-    let mut last = invalid("the destination has no address");
-    for address in addresses {
-        let peer = AgentClient::new(destination, address, identity)
-            .allowing(decant_api::prepare_timeout(incoming.attempt.vm.memory_mib));
-        let mut was_sent = false;
-        last = loop {
-            match tokio::runtime::Handle::current().block_on(peer.incoming_granted(incoming)) {
-                Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
-                Err(decant_http::Error::Refused(problem)) => {
-                    let is_final = was_sent || problem.message.starts_with(REFUSAL);
-                    let message = format!("{destination} refuses: {}", problem.message);
-                    let problem = Problem { message, ..problem };
-                    return Err(if is_final {
-                        StartError::Failed(problem)
-                    } else {
-                        problem.into()
-                    });
-                }
-                Err(decant_http::Error::Unanswered { sent: true, cause, .. })
-                    if !was_sent || Instant::now() < deadline =>
-                {
-                    tracing::warn!(destination, cause, "asking again");
-                    was_sent = true;
-                    std::thread::sleep(10 * RETRY_INTERVAL);
-                }
-                Err(error) if was_sent => return Err(StartError::Failed(error.into())),
-                Err(error) => break error.into(),
-            }
-        };
-    }
-    Err(last.into())
-}
-
-fn take_grant(connection: &mut Connection, ticket: &str) -> Result<(), Problem> {
-    let was_there = grant::take(connection, &grant::of_ticket(ticket)).map_err(internal)?;
-    was_there.then_some(()).ok_or_else(no_grant)
-}
-
-fn find_active(connection: &mut Connection, uuid: &str) -> Result<Option<Domain>, Problem> {
-    let mut active = connection.active_domains().map_err(internal)?.into_iter();
-    Ok(active.find(|it| it.uuid.to_string() == uuid))
-}
-
-fn no_grant() -> Problem {
-    Problem::new(ProblemKind::Forbidden, "this host's libvirtd has no grant for the move")
 }
 
 fn invalid(cause: impl ToString) -> Problem {

@@ -218,7 +218,7 @@ impl Inventory {
         living.map(|entry| entry.spec.memory_mib).sum()
     }
 
-    fn check_fresh(&self, attempt: &Attempt) -> Result<(), RequestError> {
+    pub fn check_fresh(&self, attempt: &Attempt) -> Result<(), RequestError> {
         let vm = attempt.vm.name.clone();
         let here = self.entries.get(&vm).map_or(0, |entry| entry.epoch);
         if self.epochs.is_stale(attempt) || attempt.epoch < here {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::agent::{Attempt, IncomingDomain, Offer};
 use decant_api::controller::MigrateVm;
 use decant_api::{BrownoutMiss, Migration, MigrationId, Milestone, Parameters, Phase, Postcopy};
-use decant_api::{ProblemKind, word};
+use decant_api::{MigrationEngine, ProblemKind, word};
 use decant_http::AgentClient;
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig};
 use decant_lab::testbed::{Libvirtd, QEMU_UID, Testbed};
@@ -235,6 +235,57 @@ fn virsh_follows_and_steers_decants_moves() {
         it.virsh(&format!("migrate {manner} {NAME} qemu+tcp://a/system"))?;
         assert_eq!(rig.virsh("a", &format!("domstate --reason {NAME}"))?, "running (migrated)");
         site.guest.expect_on("a")
+    });
+}
+
+#[test]
+fn virsh_follows_and_steers_a_move_that_the_engine_declines() {
+    with_site(Kind::Plain, |site| {
+        let rig = site.rig;
+        let mark = "urn:decant:engine --key decant --set <engine>libvirt</engine>";
+        rig.virsh("a", &format!("metadata {NAME} --live {mark}"))?;
+
+        let (said, aborted) = site.migrate(&format!("{AS_NOVA} {CRAWLING}"), |it| {
+            let job = it.expect_job()?;
+            ensure!(job.contains("Normal pages:"), "these are not libvirt's figures: {job}");
+            assert_refused(it.order("migrate-postcopy", ""), "VIR_MIGRATE_POSTCOPY");
+            it.order("domjobabort", "").map(drop)
+        })?;
+        assert_refused(said, "operation aborted");
+        assert_eq!((aborted.phase, aborted.engine), (Phase::Cancelled, MigrationEngine::Libvirt));
+        site.guest.expect_on("a")?;
+
+        let live = site.guest.domain.file("live");
+        let xml = rig.virsh("a", &format!("dumpxml --migratable {NAME}"))?;
+        fs::write(&live, xml.replace("</uuid>", "</uuid><title>moved</title>"))?;
+        let tuning = "--migrateuri tcp://b --parallel --parallel-connections 3 --auto-converge";
+        let manner = format!("{AS_NOVA} {CRAWLING} --xml {} {tuning}", live.display());
+        let steered = site.complete(&manner, |it| {
+            it.order("migrate-setmaxdowntime", 8000)?;
+            let set =
+                rig.virsh("a", &format!("qemu-monitor-command {NAME} query-migrate-parameters"))?;
+            for wanted in [r#""multifd-channels":3"#, r#""downtime-limit":8000"#] {
+                ensure!(set.contains(wanted), "QEMU lacks {wanted}: {set}");
+            }
+            it.order("migrate-setspeed", 5000).map(drop)
+        })?;
+        assert_eq!(steered.engine, MigrationEngine::Libvirt);
+        assert_eq!(rig.virsh("b", &format!("desc --live --title {NAME}"))?, "moved");
+        let defined = |host| rig.virsh(host, "list --all --persistent --name");
+        assert_eq!([defined("a")?, defined("b")?], ["", NAME]);
+
+        // Nova's force-complete is a pause. With no flag for it, the definition stays where it is.
+        let (said, forced) = site.migrate(&format!("--live --p2p {CRAWLING}"), |it| {
+            it.order("suspend", "")?;
+            it.order("migrate-setspeed", 5000).map(drop)
+        })?;
+        said?;
+        assert_eq!((forced.engine, rig.settle(NAME)?), (MigrationEngine::Libvirt, Some("a")));
+        assert_eq!([defined("a")?, defined("b")?], ["", NAME]);
+
+        let it = Move { from: "a", to: "b", ..site.next_move() };
+        it.virsh(&format!("migrate --live --p2p {NAME} qemu+tcp://b/system"))?;
+        site.guest.expect_on("b")
     });
 }
 

@@ -80,6 +80,9 @@ impl Session {
 
     /// Sends the events for what has happened since the caller was `told`.
     fn announce(&self, handle: &Handle, told: &mut Progress, now: &Progress) {
+        if now.is_streamed {
+            return;
+        }
         let rounds = (told.round + 1..=now.round).map(Event::Iteration);
         let postcopy = (now.is_postcopy && !told.is_postcopy).then_some(Event::Postcopy);
         told.round = told.round.max(now.round);

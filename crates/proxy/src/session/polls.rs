@@ -5,10 +5,11 @@ use std::sync::Arc;
 use decant_api::MigrationId;
 use decant_libvirt::Uuid;
 use decant_libvirt::message::Message;
-use decant_libvirt::xdr::Encoder;
+use decant_libvirt::xdr::{Decoder, Encoder};
 
 use super::Session;
 use crate::job::{Job, Status};
+use crate::replies::UNBOUNDED;
 
 impl Session {
     /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
@@ -29,6 +30,11 @@ impl Session {
             let Some(status) = job.status().filter(|_| reply.status == 0 || is_own) else {
                 return this.caller.send(&reply, &[]);
             };
+            // libvirt's own figures cover the disks too.
+            let has_job = reply.status == 0 && Decoder::new(&reply.body).u32() == Ok(UNBOUNDED);
+            if status.progress.is_streamed && status.outcome.is_none() && has_job {
+                return this.caller.send(&reply, &[]);
+            }
             if status.outcome.is_some() {
                 this.polled.lock().remove(&domain);
                 this.forget(domain, &job);

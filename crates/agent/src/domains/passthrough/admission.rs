@@ -4,17 +4,16 @@ use std::path::PathBuf;
 
 use decant_api::MigrationId;
 use decant_api::agent::GrantedDisks;
-use decant_api::disks::{Finding, Image, REFUSAL};
+use decant_api::disks::REFUSAL;
 use decant_api::proxy::Unserved;
 use decant_domain::definition::Stamp;
 use decant_domain::passthrough::{self, Passage, Record};
 use decant_domain::{Definition, DomainQemu};
-use decant_http::AgentClient;
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
 
 use super::{CALL_DELAY, Passages};
-use crate::grant::{self, VirshError};
-use crate::peers::PeerError;
+use crate::grant::VirshError;
+use crate::peers::{Destination, PeerError};
 
 const GROWTH: &str = "the destination could miss the growth of a qcow2 image on FUSE";
 const CHECKPOINTS: &str = "its checkpoints would be lost";
@@ -166,7 +165,12 @@ impl Admission<'_> {
             None => Definition::GoesUnproven,
         };
         let disks = (&call.copies, call.destination_xml.as_deref(), definition);
-        let examine = |images| self.ask(self.request(images)).map_err(|it| it.to_string());
+        let examine = |images| {
+            self.passages
+                .peers
+                .examine(self.destination(), &call.uuid, images)
+                .map_err(|it| it.to_string())
+        };
         self.passages.libvirt.prove_uncopied(&self.domain, disks, examine).map_err(Refusal::Disks)
     }
 
@@ -214,9 +218,10 @@ impl Admission<'_> {
             watch: Some(id),
             overwritten_files: files.clone(),
             needs_no_hand_over: risk.is_none(),
-            ..self.request(Vec::new())
+            uuid: call.uuid.clone(),
+            ..GrantedDisks::default()
         };
-        let error = match (self.ask(request), risk) {
+        let error = match (passages.peers.ask_of_files(self.destination(), request), risk) {
             (Ok(findings), _) => {
                 let difference = findings.into_iter().find_map(|it| it.difference);
                 return difference.map(in_use).map_or(Ok(()), Err);
@@ -237,20 +242,7 @@ impl Admission<'_> {
         Ok(())
     }
 
-    fn request(&self, images: Vec<Image>) -> GrantedDisks {
-        GrantedDisks {
-            ticket: self.call.uri.as_ref().map(|_| grant::new_ticket()),
-            uuid: self.call.uuid.clone(),
-            images,
-            watch: None,
-            overwritten_files: Vec::new(),
-            needs_no_hand_over: false,
-        }
-    }
-
-    fn ask(&self, request: GrantedDisks) -> Result<Vec<Finding>, PeerError> {
-        let grant = self.call.uri.as_deref().zip(request.ticket.as_deref());
-        let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
-        self.passages.peers.ask(&self.destination, self.host, grant, ask)
+    fn destination(&self) -> Destination<'_> {
+        Destination { name: &self.destination, host: self.host, uri: self.call.uri.as_deref() }
     }
 }

@@ -1,0 +1,336 @@
+//! Sets up a caller's move on its source, by the first carrier that both hosts accept.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
+use decant_api::disks::Image;
+use decant_api::proxy::{Copies, Order};
+use decant_api::stream::{Stream, StreamValue};
+use decant_api::{MigrationId, Parameters, Postcopy, Problem, ProblemKind};
+use decant_domain::definition::Stamp;
+use decant_domain::{ALIGN_LIBRARY, Definition, Departure, End, Libvirt, Mover, Purpose};
+use decant_engine::Guest;
+use decant_http::AgentClient;
+use decant_libvirt::{Domain, DomainXml};
+use decant_trust::Principal;
+use decant_vmm::Vmm;
+use decant_vmm::disks::Marks;
+
+use super::{RETRY_INTERVAL, invalid};
+use crate::commands::Agent;
+use crate::commands::disks::refusal;
+use crate::domains::{handle_of, leftover};
+use crate::epochs::now_ms;
+use crate::grant::{self, VirshError};
+use crate::inventory::{CopyState, Entry, RequestError};
+use crate::moving::internal;
+use crate::peers::{Destination, Peers};
+
+/// How long a destination that may be preparing is asked for its answer.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How much longer than the destination the source waits in postcopy. The source's timeout fails the
+/// call, after which a cloud takes the guest for the source's. It must not still be saved there.
+const SOURCE_GRACE_MS: u64 = 10_000;
+
+/// Why a move did not start. Either way the domain is as it was.
+pub enum StartError {
+    /// Another carrier, or libvirt, may make the move instead.
+    Declined(Problem),
+    /// The destination has no agent, so only libvirt may.
+    NoAgent(Problem),
+    /// Nothing may: the disks are not the same, or the destination may have a QEMU that is in the way.
+    Failed(Problem),
+}
+
+impl<E: Into<Problem>> From<E> for StartError {
+    fn from(error: E) -> Self {
+        Self::Declined(error.into())
+    }
+}
+
+impl From<VirshError> for StartError {
+    fn from(error: VirshError) -> Self {
+        match error {
+            // libvirt would only wait for it once more.
+            VirshError::Silent(..) => Self::Failed(invalid(error)),
+            VirshError::Failed(_) => Self::NoAgent(invalid(error)),
+        }
+    }
+}
+
+/// One caller's move, until a carrier has it. The VM's lock is held.
+struct SetUp<'a> {
+    agent: &'a Agent,
+    libvirt: &'a Libvirt,
+    peers: &'a Peers,
+    order: &'a Order,
+    domain: Domain,
+    /// It names no destination yet.
+    attempt: Attempt,
+    /// The stand-in for the copy's RAM file.
+    file: PathBuf,
+}
+
+impl Agent {
+    /// Has the destination prepare, and starts the move.
+    pub fn start_proxied(
+        &self,
+        id: MigrationId,
+        order: &Order,
+        peers: &Peers,
+    ) -> Result<(), StartError> {
+        self.check_not_stopping()?;
+        if order.needs_tls && peers.identity.is_none() {
+            return Err(
+                invalid("the caller asks for TLS, and the agent has `plaintext = true`").into()
+            );
+        }
+        let entry =
+            self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
+        let Entry { spec, epoch, .. } = entry.ok_or(RequestError::Unknown(order.uuid.clone()))?;
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
+        let name = spec.name.clone();
+        let _vm_lock = self.vm_locks.lock(&name);
+        let max_downtime_ms = libvirt.connect().and_then(|mut it| it.max_downtime(&domain));
+        let attempt = Attempt {
+            id,
+            ticket: grant::new_ticket(),
+            vm: spec,
+            epoch: now_ms().max(epoch + 1),
+            source: self.config.name.clone(),
+            destination: String::new(),
+            parameters: parameters(order, max_downtime_ms.map_err(internal)?, timeout_ms(libvirt)),
+            timed_by_controller: false,
+        };
+        let file = {
+            let host = self.fresh_host();
+            Self::admit_outgoing(&host, &attempt)?;
+            host.vm_dir(&name).expect("an entry has a directory").ram.clone()
+        };
+        let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
+        let by_engine = match order.copies {
+            Copies::None => set_up.by_engine(),
+            _ => Err(invalid("it copies disks").into()),
+        };
+        match (by_engine, &order.stream) {
+            (Err(StartError::Declined(why)), Some(stream)) => {
+                tracing::info!(vm = name, %why, "trying QEMU's own stream");
+                // The destination may have noted the first try.
+                set_up.attempt.epoch += 1;
+                set_up.by_stream(stream)
+            }
+            (outcome, _) => outcome,
+        }
+    }
+}
+
+impl SetUp<'_> {
+    fn by_engine(&self) -> Result<(), StartError> {
+        let Self { libvirt, order, domain, .. } = self;
+        let own = Departure::offer(libvirt, domain).map_err(internal)?;
+        let mut sent = own.clone();
+        if let Some(xml) = &order.destination_xml {
+            let checked =
+                libvirt.connect().and_then(|mut it| it.check_destination_xml(domain, xml));
+            sent.xml = checked.map_err(internal)?;
+            if self.definition() == Definition::Goes && own.definition.is_some() {
+                let fits = libvirt.check_definition_fits(domain, xml);
+                fits.map_err(refusal).map_err(StartError::Failed)?;
+            }
+        }
+        self.start(&own, sent, |sent| {
+            let marked = libvirt.mark_disks(domain, Purpose::Move);
+            let (disks, marks, mut images) = marked.map_err(refusal).map_err(StartError::Failed)?;
+            images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
+            disks.redirect(&mut images, &sent.xml).map_err(internal)?;
+            Ok((marks, images))
+        })
+    }
+
+    fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
+        let Self { libvirt, order, domain, peers, .. } = self;
+        let own = Departure::offer_stream(libvirt, domain, self.complete(stream.clone())?);
+        let own = own.map_err(internal)?;
+        self.start(&own, own.clone(), |_| {
+            let name = peers.virsh.hostname(&order.uri)?;
+            let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
+            let examine = |images| peers.examine(destination, &order.uuid, images);
+            let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
+            // A call that is passed on has the same proof.
+            let marked = libvirt
+                .mark_for_caller(domain, disks, |it| examine(it).map_err(|it| it.to_string()));
+            Ok(marked.map_err(refusal)?)
+        })
+    }
+
+    /// Adds to the caller's stream what only this host knows.
+    fn complete(&self, mut stream: Stream) -> Result<Stream, Problem> {
+        let Self { libvirt, order, domain, .. } = self;
+        let xml = order.destination_xml.clone().map(StreamValue::Text);
+        stream.parameters.extend(xml.map(|it| ("destination_xml".into(), it)));
+        if stream.migrate_uri.is_empty() {
+            let host = &order.host;
+            stream.migrate_uri = if host.contains(':') {
+                format!("tcp://[{host}]")
+            } else {
+                format!("tcp://{host}")
+            };
+        }
+        let mut connection = libvirt.connect().map_err(internal)?;
+        let disks = libvirt.plan_disks(&mut connection, domain).map_err(internal)?;
+        stream.images_with_bitmaps =
+            disks.with_bitmaps(&mut connection, domain).map_err(internal)?;
+        Ok(stream)
+    }
+
+    fn definition(&self) -> Definition {
+        let is_sources = self.order.persists && self.order.persistent_xml.is_none();
+        if is_sources { Definition::Goes } else { Definition::Stays }
+    }
+
+    /// Opens the job for the domain's `own` offer, has the destination prepare for what is `sent`, and
+    /// starts the carrier. Whatever this host can refuse comes first, so that no QEMU is left waiting
+    /// there if the move has to be made in another way.
+    fn start(
+        &self,
+        own: &Offer,
+        sent: Offer,
+        mark_disks: impl FnOnce(&Offer) -> Result<(Marks, Vec<Image>), StartError>,
+    ) -> Result<(), StartError> {
+        let Self { agent, libvirt, order, domain, file, .. } = self;
+        let offer = self.with_callers_definition(sent).map_err(internal)?;
+        // Before Begin compares the definition with the one that was offered.
+        let stamp = Stamp::of(domain).map_err(internal)?;
+        let departure = Departure::begin(libvirt, own, file).map_err(internal)?;
+        let start = || {
+            if !order.undefines_source {
+                departure.keep_definition().map_err(internal)?;
+            }
+            let (_marks, images) = mark_disks(&offer)?;
+            let mut outgoing = self.prepare_destination(offer, images)?;
+            let asked = leftover::Asked {
+                destination: outgoing.attempt.destination.clone(),
+                host: order.host.clone(),
+                keeps_definition: !order.undefines_source,
+            };
+            leftover::save_asking(self.attempt.id, domain, (stamp, own.autostart), Some(asked))
+                .map_err(|it| StartError::Failed(internal(it)))?;
+            outgoing.attempt.parameters.postcopy_timeout_ms =
+                Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
+            let guest = Guest { vmm: departure.clone(), ram: file.clone() };
+            let send = || agent.engine.send_supervised(outgoing.clone(), guest);
+            let sent = agent.send_domain(&outgoing.attempt, departure.clone(), send);
+            sent.map(drop).map_err(StartError::Failed)
+        };
+        // The job must be over before the caller hears, and another thread may drop `departure` last.
+        start().inspect_err(|_| _ = departure.conclude(End::Runs))
+    }
+
+    /// Gives the offer the definition that libvirt's own migration would give the destination.
+    fn with_callers_definition(&self, offer: Offer) -> Result<Offer, decant_libvirt::Error> {
+        let Order { persistent_xml, persists, .. } = self.order;
+        let definition =
+            persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&offer.xml);
+        let definition = DomainXml::parse(definition)?.without_preload(ALIGN_LIBRARY);
+        Ok(Offer { definition: persists.then_some(definition), autostart: false, ..offer })
+    }
+
+    /// Leaves the move's grant, and has the destination take it and prepare.
+    fn prepare_destination(
+        &self,
+        offer: Offer,
+        images: Vec<Image>,
+    ) -> Result<Outgoing, StartError> {
+        let Self { order, peers, .. } = self;
+        let addresses = (order.host.as_str(), peers.port).to_socket_addrs();
+        let addresses = addresses
+            .map_err(|it| StartError::NoAgent(invalid(format!("{}: {it}", order.host))))?;
+        let grant = grant::of(&self.attempt);
+        let destination = peers.virsh.leave(&order.uri, &grant)?;
+        let attempt = Attempt { destination, ..self.attempt.clone() };
+        let incoming = IncomingDomain { attempt, offer, images };
+        let address = self.announce(addresses, &incoming);
+        let address = address.inspect_err(|_| peers.virsh.withdraw(&order.uri, &grant))?;
+        Ok(Outgoing { attempt: incoming.attempt, address })
+    }
+
+    /// Asks the agent at each address in turn until one answers. Gives the address for the streams.
+    fn announce(
+        &self,
+        addresses: impl Iterator<Item = SocketAddr>,
+        incoming: &IncomingDomain,
+    ) -> Result<SocketAddr, StartError> {
+        let Attempt { source, destination, vm, .. } = &incoming.attempt;
+        // This agent would wait for its own lock on the VM.
+        if destination == source {
+            let why = format!("`{source}` is the domain's own host; name another");
+            return Err(StartError::Failed(invalid(why)));
+        }
+        let principal = Principal::Host(destination.clone());
+        principal.check().map_err(|it| StartError::NoAgent(invalid(it)))?;
+        let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms(self.libvirt)));
+        let deadline = Instant::now() + patience;
+        let mut last = invalid("the destination has no address");
+        for address in addresses {
+            let peer = AgentClient::new(destination, address, self.peers.identity.as_ref())
+                .allowing(decant_api::prepare_timeout(vm.memory_mib));
+            let mut was_sent = false;
+            last = loop {
+                match self.peers.runtime.block_on(peer.incoming_granted(incoming)) {
+                    Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
+                    Err(decant_http::Error::Refused(Problem { kind, message })) => {
+                        let problem =
+                            Problem::new(kind, format!("{destination} refuses: {message}"));
+                        return Err(match was_sent || is_final(kind, &incoming.offer) {
+                            true => StartError::Failed(problem),
+                            false => StartError::Declined(problem),
+                        });
+                    }
+                    Err(decant_http::Error::Unanswered { sent: true, cause, .. })
+                        if !was_sent || Instant::now() < deadline =>
+                    {
+                        tracing::warn!(destination, cause, "asking again");
+                        was_sent = true;
+                        std::thread::sleep(10 * RETRY_INTERVAL);
+                    }
+                    Err(error) if was_sent => return Err(StartError::Failed(error.into())),
+                    Err(error) => break error.into(),
+                }
+            };
+        }
+        Err(StartError::NoAgent(last))
+    }
+}
+
+/// Whether a destination's refusal of that kind also rules out any other way to make the move.
+fn is_final(kind: ProblemKind, offer: &Offer) -> bool {
+    match kind {
+        // Its disks or files are not the source's, or are another domain's.
+        ProblemKind::Conflict => true,
+        // Prepare has failed, or its QEMU has opened what nothing has proven. libvirt's own would too.
+        ProblemKind::Internal => offer.stream.is_some(),
+        _ => false,
+    }
+}
+
+fn timeout_ms(libvirt: &Libvirt) -> u64 {
+    u64::from(libvirt.proxy_timeout_s.get()) * 1000
+}
+
+/// A cloud plugs the guest's network only when the move ends, so a brownout is an outage like the
+/// pause, and has the same limit.
+fn parameters(order: &Order, max_downtime_ms: u64, postcopy_timeout_ms: u64) -> Parameters {
+    let throttle = if order.allows_throttling { Parameters::MAX_THROTTLE_PERCENT } else { 0 };
+    Parameters {
+        postcopy: if order.allows_postcopy { Postcopy::Auto } else { Postcopy::Never },
+        max_downtime_ms,
+        max_brownout_ms: max_downtime_ms,
+        max_throttle_percent: throttle,
+        postcopy_timeout_ms: Some(postcopy_timeout_ms),
+        bandwidth: order.bandwidth,
+        ..Parameters::default()
+    }
+}

@@ -1,0 +1,256 @@
+//! Turns a Perform call's flags and parameters into what the agent is asked.
+
+use decant_api::proxy::{Copies, Order, Unserved};
+use decant_api::stream::{Stream, StreamValue};
+use decant_libvirt::{Parameter, Uuid, flags};
+
+use crate::call::bandwidth;
+
+/// The flags that say what becomes of the domain, which the agents carry out.
+const OWN_FLAGS: u32 = flags::LIVE
+    | flags::PEER2PEER
+    | flags::PERSIST_DEST
+    | flags::UNDEFINE_SOURCE
+    | flags::CHANGE_PROTECTION;
+
+/// The flags that go to QEMU's stream as they are. The engine heeds TLS and auto-converge, copies no
+/// disk, and chooses the rest by itself.
+const STREAM_FLAGS: u32 = flags::NON_SHARED_DISK
+    | flags::NON_SHARED_INC
+    | flags::UNSAFE
+    | flags::ABORT_ON_ERROR
+    | flags::AUTO_CONVERGE
+    | flags::TLS
+    | flags::COMPRESSED
+    | flags::PARALLEL
+    | flags::ZEROCOPY;
+
+/// The flags that only the engine honours. A caller that allows postcopy counts on it to bound the
+/// pause of a busy guest, so the stream, which has none, must not take its place.
+const ENGINE_FLAGS: u32 = flags::POSTCOPY | flags::TUNNELLED;
+
+/// How the names begin of the parameters that only tune QEMU's stream.
+const TUNING: [&str; 4] = ["compression", "parallel.", "auto_converge.", "tls.destination"];
+/// Those that say how disks are copied.
+const COPYING: [&str; 3] = ["migrate_disks", "migrate_disks_detect_zeroes", "disks_port"];
+/// libvirt takes any other number among them as an `int`.
+const WIDE_NUMBERS: [&str; 2] = ["bandwidth", "compression.xbzrle.cache"];
+
+/// The transports that name a host. Others, such as `qemu+ext`, run a command of the caller's.
+const SCHEMES: [&str; 6] =
+    ["qemu", "qemu+tls", "qemu+tcp", "qemu+ssh", "qemu+libssh", "qemu+libssh2"];
+
+/// Fails, with the reason, if neither of decant's carriers would do all that the call asks.
+pub fn order(
+    uuid: Uuid,
+    uri: Option<String>,
+    parameters: Vec<(String, Parameter)>,
+    flags: u32,
+) -> Result<Order, String> {
+    let has = |flag| flags & flag != 0;
+    let unknown = flags & !(OWN_FLAGS | STREAM_FLAGS | ENGINE_FLAGS);
+    let copies = copies(&parameters, flags);
+    let uri = match uri {
+        _ if !has(flags::LIVE) => return Err("it is not live".into()),
+        _ if unknown != 0 => return Err(format!("decant does not serve the flags {unknown:#x}")),
+        _ if copies != Copies::None && has(ENGINE_FLAGS) => {
+            return Err("it copies disks, and is tunnelled or allows postcopy".into());
+        }
+        Some(uri) if has(flags::PEER2PEER) => uri,
+        _ => return Err("it is not peer to peer".into()),
+    };
+    let mut order = Order {
+        uuid: uuid.to_string(),
+        host: host_of(&uri, &SCHEMES).ok_or("decant does not serve its URI's transport")?,
+        uri,
+        persists: has(flags::PERSIST_DEST),
+        undefines_source: has(flags::UNDEFINE_SOURCE),
+        allows_postcopy: has(flags::POSTCOPY),
+        allows_throttling: has(flags::AUTO_CONVERGE),
+        needs_tls: has(flags::TLS | flags::TUNNELLED),
+        copies,
+        ..Order::default()
+    };
+    let mut stream = Stream { flags: flags & STREAM_FLAGS, ..Stream::default() };
+    for (name, value) in parameters {
+        let is_for_stream = TUNING.iter().any(|prefix| name.starts_with(prefix))
+            || order.copies != Copies::None && COPYING.contains(&&*name);
+        let value = match (&*name, value) {
+            ("destination_xml", Parameter::Text(xml)) => {
+                order.destination_xml = Some(xml);
+                continue;
+            }
+            ("persistent_xml", Parameter::Text(xml)) => {
+                order.persistent_xml = Some(xml);
+                continue;
+            }
+            ("migrate_uri", Parameter::Text(uri)) => {
+                order.host = host_of(&uri, &["tcp"]).ok_or("its `migrate_uri` is not for TCP")?;
+                stream.migrate_uri = uri;
+                continue;
+            }
+            ("bandwidth.postcopy", Parameter::Number(0)) => continue,
+            ("bandwidth", Parameter::Number(mib)) => {
+                order.bandwidth = bandwidth(mib);
+                StreamValue::Number(mib)
+            }
+            (_, Parameter::Text(text)) if is_for_stream => StreamValue::Text(text),
+            (name, Parameter::Number(number)) if is_for_stream => {
+                match WIDE_NUMBERS.contains(&name) {
+                    true => StreamValue::Number(number),
+                    false => StreamValue::Int(number as i32),
+                }
+            }
+            _ => return Err(format!("decant does not serve the parameter {name:.40?}")),
+        };
+        stream.parameters.push((name, value));
+    }
+    Ok(Order { stream: (!has(ENGINE_FLAGS)).then_some(stream), ..order })
+}
+
+fn copies(parameters: &[(String, Parameter)], flags: u32) -> Copies {
+    let named = texts(parameters, "migrate_disks").collect();
+    match (flags & flags::NON_SHARED_INC != 0, flags & flags::NON_SHARED_DISK != 0) {
+        (true, _) => Copies::Top(named),
+        (false, true) => Copies::Whole(named),
+        (false, false) => Copies::None,
+    }
+}
+
+fn texts(parameters: &[(String, Parameter)], wanted: &str) -> impl Iterator<Item = String> {
+    parameters.iter().filter_map(move |(name, value)| match value {
+        Parameter::Text(text) if name == wanted => Some(text.clone()),
+        _ => None,
+    })
+}
+
+/// `None` if the call starts no guest: it moves only a definition, or goes on with a postcopy.
+pub fn unserved(
+    uuid: Uuid,
+    uri: Option<&str>,
+    parameters: &[(String, Parameter)],
+    cookie: &[u8],
+    flags: u32,
+) -> Option<Box<Unserved>> {
+    let has = |flag| flags & flag != 0;
+    let texts = |wanted| texts(parameters, wanted);
+    let uri = uri.filter(|it| has(flags::PEER2PEER) && host_of(it, &SCHEMES).is_some());
+    let host = texts("migrate_uri").next().and_then(|it| host_of(&it, &["tcp", "rdma"]));
+    let cookie = String::from_utf8_lossy(cookie);
+    let name = cookie.split_once("<hostname>").and_then(|it| it.1.split(['<', '.']).next());
+    let unserved = Unserved {
+        uuid: uuid.to_string(),
+        uri: uri.map(String::from),
+        host: host.or_else(|| host_of(uri?, &SCHEMES)),
+        destination: name.map(String::from),
+        destination_xml: texts("destination_xml").next(),
+        persistent_xml: texts("persistent_xml").next(),
+        copies: copies(parameters, flags),
+        undefines_source: has(flags::UNDEFINE_SOURCE),
+        persists: has(flags::PERSIST_DEST),
+        stays_paused: has(flags::PAUSED),
+        allows_postcopy: has(flags::POSTCOPY),
+    };
+    (!has(flags::OFFLINE | flags::POSTCOPY_RESUME)).then(|| unserved.into())
+}
+
+/// The host in `SCHEME://[USER@]HOST[:PORT][/...]`. libvirt also takes `tcp:HOST`.
+fn host_of(uri: &str, schemes: &[&str]) -> Option<String> {
+    let (_, rest) = uri.split_once(':').filter(|(scheme, _)| schemes.contains(scheme))?;
+    let authority = rest.strip_prefix("//").unwrap_or(rest).split(['/', '?', '#']).next()?;
+    let host_and_port = authority.rsplit('@').next()?;
+    let host = match host_and_port.strip_prefix('[') {
+        Some(address) => address.split_once(']')?.0,
+        None => host_and_port.split(':').next()?,
+    };
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
+    (!host.is_empty() && host.bytes().all(is_plain)).then(|| host.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOVA: u32 = flags::LIVE | flags::PEER2PEER | flags::PERSIST_DEST | flags::UNDEFINE_SOURCE;
+
+    fn ask(uri: &str, parameters: &[(&str, Parameter)], flags: u32) -> Result<Order, String> {
+        let parameters = parameters.iter().map(|(name, value)| (name.to_string(), value.clone()));
+        order(Uuid([1; 16]), Some(uri.into()), parameters.collect(), flags)
+    }
+
+    #[test]
+    fn the_memory_goes_to_the_host_of_migrate_uri_or_else_of_the_uri() {
+        for (uri, migrate_uri, host) in [
+            ("qemu+ssh://nova@b.example:8022/system?keyfile=/a@c", None, "b.example"),
+            ("qemu+tls://[fd00::2]/system", None, "fd00::2"),
+            ("qemu+tcp://b/system", Some("tcp://10.0.0.2:49152"), "10.0.0.2"),
+            ("qemu+tcp://b/system", Some("tcp:b-data"), "b-data"),
+        ] {
+            let parameters = Vec::from_iter(migrate_uri.map(|it| ("migrate_uri", it.into())));
+            assert_eq!(ask(uri, &parameters, NOVA).unwrap().host, host);
+        }
+    }
+
+    #[test]
+    fn what_neither_carrier_would_honour_is_left_to_libvirt() {
+        let uri = "qemu+tcp://b/system";
+        for refused in [
+            ask(uri, &[], NOVA | flags::NON_SHARED_DISK | flags::POSTCOPY),
+            ask(uri, &[], NOVA | flags::NON_SHARED_INC | flags::TUNNELLED),
+            ask(uri, &[("migrate_disks", "vda".into())], NOVA),
+            ask(uri, &[("listen_address", "::".into())], NOVA),
+            ask(uri, &[], NOVA | flags::PAUSED),
+            ask(uri, &[], NOVA | 1 << 31),
+            ask(uri, &[], NOVA & !flags::LIVE),
+            ask(uri, &[("destination_name", "other".into())], NOVA),
+            ask(uri, &[("bandwidth.postcopy", Parameter::Number(5))], NOVA),
+            ask(uri, &[("migrate_uri", "rdma://b".into())], NOVA),
+            ask("qemu+ext://b/system?command=/bin/sh", &[], NOVA),
+            ask("qemu:///system", &[], NOVA),
+        ] {
+            assert!(refused.is_err(), "{refused:?}");
+        }
+    }
+
+    #[test]
+    fn the_stream_gets_what_tunes_it_with_libvirts_types_and_nothing_that_decides_the_outcome() {
+        let tuning = flags::NON_SHARED_INC | flags::TLS | flags::PARALLEL | flags::AUTO_CONVERGE;
+        let parameters = [
+            ("bandwidth", Parameter::Number(0)),
+            ("persistent_xml", "<domain/>".into()),
+            ("migrate_uri", "tcp://b-data".into()),
+            ("migrate_disks", "vda".into()),
+            ("parallel.connections", Parameter::Number(4)),
+        ];
+        let order = ask("qemu+tcp://b/system", &parameters, NOVA | tuning).unwrap();
+        let parameters = vec![
+            ("bandwidth".into(), StreamValue::Number(0)),
+            ("migrate_disks".into(), StreamValue::Text("vda".into())),
+            ("parallel.connections".into(), StreamValue::Int(4)),
+        ];
+        let migrate_uri = "tcp://b-data".into();
+        assert_eq!(
+            order.stream,
+            Some(Stream { flags: tuning, parameters, migrate_uri, ..Stream::default() })
+        );
+        assert_eq!(order.copies, Copies::Top(vec!["vda".into()]));
+    }
+
+    #[test]
+    fn the_stream_serves_no_call_that_allows_postcopy_or_is_tunnelled() {
+        for flag in [flags::POSTCOPY, flags::TUNNELLED] {
+            assert_eq!(ask("qemu://b/system", &[], NOVA | flag).unwrap().stream, None);
+        }
+    }
+
+    #[test]
+    fn postcopy_and_throttling_need_their_flags() {
+        let allowed = |flags| {
+            let order = ask("qemu://b/system", &[], NOVA | flags).unwrap();
+            (order.allows_postcopy, order.allows_throttling)
+        };
+        assert_eq!(allowed(flags::PARALLEL), (false, false));
+        assert_eq!(allowed(flags::POSTCOPY), (true, false));
+        assert_eq!(allowed(flags::AUTO_CONVERGE), (false, true));
+    }
+}
