@@ -61,7 +61,7 @@ def test():
         a.virsh("destroy web")
         a.slow(None)
         wait(lambda: b.state() == "undefined", 60, "b's copy to end")
-        CASE == "unvouched" and (b.kill("agent"), b.start("agent"))
+        CASE == "unvouched" and (wait(lambda: os.path.exists(f"{b.dir}/run/decant/state/unused-arrivals"), 20), b.kill("agent"), b.start("agent"))
         CASE == "doubted" and b.start("agent")
         a.start("agent")
         if CASE == "doubted":
