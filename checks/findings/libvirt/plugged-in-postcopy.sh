@@ -3,7 +3,7 @@
 # resume and the job, or after libvirtd's restart while the agent is down. Its backend must not get the RAM's file, which holds pages that are
 # not final. The guest must run on, and a disk that is plugged in after the move must get that file.
 . "$(dirname "$0")/lib/hosts.sh"
-host a; [ "$1" != resume ] || TABLE="socket = '$W/relay.sock'"; host b; MACHINE=pc-i440fx-10.0 FILL=96 boot a web
+host a; [ "$1" != resume ] || TABLE="socket = '$W/relay.sock'"; host b; MACHINE=pc-i440fx-10.0 FILL=96 boot a web "" "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
 # backend TARGET SLOT: starts one, and writes the script $W/plug for its disk.
 backend() {
     daemon b backend qemu-storage-daemon --blockdev null-co,node-name=disk \

@@ -369,10 +369,6 @@ fn read_status(domain: &Domain) -> io::Result<String> {
     fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))
 }
 
-fn install_align_library() -> io::Result<()> {
-    install(ALIGN_LIBRARY, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
-}
-
 /// Replaces the file by `rename(2)`, since QEMUs may be using the old one.
 fn install(path: &str, contents: &[u8]) -> io::Result<()> {
     let path = Path::new(path);

@@ -74,7 +74,7 @@ impl Accepted {
         let offered = parse(&offer.xml)?;
         let mut xml = if is_unchecked { offered.rewritten() } else { files.close_chains(&offered) };
         if is_engine {
-            xml = parse(&xml)?.with_shared_memory(ALIGN_LIBRARY);
+            xml = parse(&xml)?.with_preload(ALIGN_LIBRARY);
         }
         vet(&xml)?;
         let parsed = parse(&xml)?;

@@ -151,21 +151,19 @@ impl<'a> DomainXml<'a> {
         Edits::default().write(self.root())
     }
 
-    /// The XML for a destination: RAM in shared files, and `library` preloaded into QEMU.
+    /// The XML for a destination, with `library` preloaded into QEMU. The domain keeps this XML until
+    /// it stops, on any host, so all else stays as it is, and the library puts the RAM in shared files.
     ///
-    /// Shared access alone makes libvirt use files. Naming that source would fail libvirt's ABI
-    /// check in a later migration to the domain's original XML.
-    pub fn with_shared_memory(&self, library: &str) -> String {
-        const SHARED: &str = "<access mode='shared'/>";
+    /// Only huge pages are made shared here, which costs nothing later. Naming files as their source
+    /// would fail libvirt's ABI check in a later migration to the domain's original XML.
+    pub fn with_preload(&self, library: &str) -> String {
         let mut edits = Edits::default();
-        let replaced =
-            ["memoryBacking/source", "memoryBacking/access", "qemu:commandline/qemu:env"];
-        edits.remove(replaced.into_iter().flat_map(|path| self.all(path)));
-        self.all("cpu/numa/cell").for_each(|cell| edits.remove_attribute(cell, "memAccess"));
-        self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
-        match self.all("memoryBacking").next() {
-            Some(backing) => edits.append(backing, SHARED),
-            None => edits.append(self.root(), &format!("<memoryBacking>{SHARED}</memoryBacking>")),
+        edits.remove(self.all("qemu:commandline/qemu:env"));
+        if let Some(backing) = self.all("memoryBacking/hugepages").find_map(|it| it.parent()) {
+            edits.remove(self.all("memoryBacking/source").chain(self.all("memoryBacking/access")));
+            self.all("cpu/numa/cell").for_each(|cell| edits.remove_attribute(cell, "memAccess"));
+            self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
+            edits.append(backing, "<access mode='shared'/>");
         }
         let (namespace, library) = (format!("xmlns:qemu='{QEMU_NAMESPACE}'"), escaped(library));
         let preload = format!("<qemu:env {namespace} name='LD_PRELOAD' value='{library}'/>");

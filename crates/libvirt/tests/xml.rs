@@ -61,10 +61,19 @@ fn only_the_balloon_may_differ_in_the_same_machine() {
 }
 
 #[test]
-fn shared_memory_replaces_any_backing_and_does_not_pile_up() {
-    let share = |xml: &str| DomainXml::parse(xml).unwrap().with_shared_memory(LIBRARY);
-    let memfd = "<memoryBacking><source type='memfd'/><access mode='private'/></memoryBacking>";
-    for backing in ["", "<memoryBacking/>", memfd] {
+fn a_destination_adds_only_the_library_to_a_domain_without_huge_pages() {
+    let given = DomainXml::parse(WEB).unwrap().with_preload(LIBRARY);
+    assert!(given.contains(LIBRARY));
+    let given = DomainXml::parse(&given).unwrap();
+    assert_eq!(given.without_preload(LIBRARY), DomainXml::parse(WEB).unwrap().rewritten());
+}
+
+#[test]
+fn huge_pages_are_made_shared_and_nothing_piles_up() {
+    let share = |xml: &str| DomainXml::parse(xml).unwrap().with_preload(LIBRARY);
+    let memfd = "<source type='memfd'/><access mode='private'/>";
+    for backing in ["", memfd] {
+        let backing = format!("<memoryBacking><hugepages/>{backing}</memoryBacking>");
         let before = edited("<vcpu ", &format!("{backing}<vcpu "))
             .replace("<cell ", "<cell memAccess='private' ");
         let after = share(&share(&before));
@@ -189,7 +198,7 @@ fn l3_no_edit_turns_a_comment_into_markup() {
     for hidden in [format!("     {script}"), "ééé".into()] {
         let backing = "<memoryBacking/><memoryBacking><source/></memoryBacking>";
         let offered = edited("</domain>", &format!("{backing}<!--{hidden}--></domain>"));
-        let given = DomainXml::parse(&offered).unwrap().with_shared_memory(LIBRARY);
+        let given = DomainXml::parse(&offered).unwrap().with_preload(LIBRARY);
         assert!(!given.contains(hidden.trim()), "{given}");
         assert_eq!(vet(&offered).unwrap_err(), "it has a second <memoryBacking>");
     }

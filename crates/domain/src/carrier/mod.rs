@@ -4,6 +4,7 @@ pub(crate) mod device_stream;
 pub(crate) mod layout;
 pub(crate) mod loader;
 pub(crate) mod nesting;
+pub(crate) mod preload;
 pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;

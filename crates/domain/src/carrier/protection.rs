@@ -6,7 +6,7 @@
 //! domain were about to leave. libvirtd itself keeps that job's connection open, so it outlives the agent.
 //!
 //! No job can be open round the resume, or outlive libvirtd. A device that gets in then is refused
-//! the files by `align.c`, and so fails where it would have waited.
+//! the files by `preload/devices.c`, and so fails where it would have waited.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};

@@ -11,6 +11,7 @@ use decant_vmm::{Error, Process, Region};
 
 use super::{Arrival, Carrier, Waiting};
 use crate::carrier::loader::Loader;
+use crate::carrier::preload::RamFiles;
 use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::disks::arriving::ArrivingDisks;
@@ -20,7 +21,7 @@ use crate::metadata::Belongings;
 use crate::offer::Accepted;
 use crate::record::{Record, Side};
 use crate::workarounds::tpm_placeholder;
-use crate::{ALIGN_LIBRARY, Libvirt, check_for_bitmaps, find_qemu};
+use crate::{Libvirt, check_for_bitmaps, find_qemu};
 
 /// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
 /// libvirtd notices, and until then any other migration of the domain is refused.
@@ -78,8 +79,7 @@ impl Arrival {
                 Some(qemu::prepare(&mut job, &offer, stream, timeout).map_err(failed)?)
             }
             None => {
-                crate::install_align_library()
-                    .map_err(|it| failed(format!("{ALIGN_LIBRARY}: {it}")))?;
+                let _ram_files = RamFiles::request(libvirt, domain).map_err(failed)?;
                 let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
                 let uri = format!("unix://{}", Loader::socket_path(domain).display());
                 job.prepare(&begun, &uri, flags::LIVE, timeout).map_err(failed)?;

@@ -28,7 +28,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
 
     // Whatever passes, its edited form passes too, and is the same domain with the same files.
     let closed = offered.with_closed_chains(|_| &[]);
-    let given = DomainXml::parse(&closed).ok()?.with_shared_memory(LIBRARY);
+    let given = DomainXml::parse(&closed).ok()?.with_preload(LIBRARY);
     let given = DomainXml::parse(&given).ok()?;
     let paths = |xml: &DomainXml<'_>| Vec::from_iter(xml.files().into_iter().map(|it| it.path));
     assert_eq!(policy.vet(&given).for_engine(false), Ok(()));

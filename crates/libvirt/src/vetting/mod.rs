@@ -4,6 +4,7 @@
 //! that it names, as root. So whatever carries the domain, XML that is not known to be safe is
 //! taken only from a host that is trusted.
 
+mod immovable;
 mod list;
 
 use std::path::{Component, Path, PathBuf};
@@ -23,7 +24,7 @@ pub struct Policy<'a> {
     pub emulators: &'a [PathBuf],
     /// The networks, bridges and taps. A name that ends in `*` stands for all that begin so.
     pub interfaces: &'a [String],
-    /// The one library that may be preloaded: see [`DomainXml::with_shared_memory`].
+    /// The one library that may be preloaded: see [`DomainXml::with_preload`].
     pub library: &'a str,
 }
 

@@ -1,5 +1,4 @@
-/* Preloaded into the QEMU of an arriving libvirt domain. It gives the RAM huge mappings, and keeps the
- * RAM's files from devices until the last page has come. */
+/* Keeps the RAM's files from devices until the last page has come. */
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -9,37 +8,15 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#define HUGE_PAGE ((size_t)2 << 20)
-#define GUARD_PAGE 4096
 #define IOMMU_IOAS_MAP_FILE _IO(';', 0x8f)
 #define VHOST_VDPA_SET_STATUS _IOW(0xaf, 0x72, uint8_t)
 #define ANY_FILE (-1)
-
-/* QEMU aligns RAM in a file only to that file system's page size, which is 4 KiB on a tmpfs, and no
- * XML asks for more. It first reserves the range and a guard page, with PROT_NONE, and then maps the
- * file over that. So it is enough to align the reservation. */
-void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64_t offset)
-{
-    int is_for_ram = !hint && protection == PROT_NONE && fd == -1 && length > HUGE_PAGE &&
-                     length % (HUGE_PAGE / 2) == GUARD_PAGE;
-    size_t slack = is_for_ram ? HUGE_PAGE : 0;
-    char *start = (char *)syscall(SYS_mmap, hint, length + slack, (long)protection, (long)flags, (long)fd, offset);
-    if (!is_for_ram || start == MAP_FAILED)
-        return start;
-
-    size_t before = -(uintptr_t)start % HUGE_PAGE;
-    if (before)
-        munmap(start, before);
-    munmap(start + before + length, slack - before);
-    return start + before;
-}
 
 /* In postcopy a RAM file holds pages that are not final, and only QEMU's own mapping hides them. The
  * kernel marks that mapping "ui" (minor faults) until the agent has the last page. So this needs

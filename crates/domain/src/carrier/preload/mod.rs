@@ -1,0 +1,54 @@
+//! The library that is preloaded into an arriving QEMU, whose sources are beside this file.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::Domain;
+
+use crate::{ALIGN_LIBRARY, Libvirt};
+
+/// While it is kept, the library puts the RAM of a domain that starts here in shared files. At any
+/// other start it leaves the RAM as the XML has it.
+pub struct RamFiles {
+    link: PathBuf,
+    directory: PathBuf,
+}
+
+impl RamFiles {
+    /// Also installs the library.
+    pub fn request(libvirt: &Libvirt, domain: &Domain) -> io::Result<Self> {
+        let named = |path: &Path| {
+            let path = path.display().to_string();
+            move |error: io::Error| io::Error::new(error.kind(), format!("{path}: {error}"))
+        };
+        crate::install(ALIGN_LIBRARY, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
+            .map_err(named(ALIGN_LIBRARY.as_ref()))?;
+        let name = format!("decant-ram-{}", domain.uuid);
+        let (link, directory) =
+            (Path::new("/run/libvirt").join(&name), libvirt.memory_backing_dir.join(name));
+        let this = Self { link, directory };
+        // An agent may have died with one.
+        this.remove();
+        let make = || {
+            fs::create_dir(&this.directory)?;
+            // Only libvirt knows QEMU's user. Each file has a random name, which it loses at once.
+            fs::set_permissions(&this.directory, fs::Permissions::from_mode(0o1733))?;
+            symlink(&this.directory, &this.link)
+        };
+        make().map_err(named(&this.directory))?;
+        Ok(this)
+    }
+
+    fn remove(&self) {
+        _ = fs::remove_file(&self.link);
+        _ = fs::remove_dir_all(&self.directory);
+    }
+}
+
+impl Drop for RamFiles {
+    fn drop(&mut self) {
+        self.remove();
+    }
+}
