@@ -19,6 +19,8 @@ Exit codes:
 pub enum Error {
     #[error("{0}")]
     Usage(&'static str),
+    #[error("cannot read {0}: {1}")]
+    Unreadable(String, std::io::Error),
     #[error(transparent)]
     Certificates(#[from] decant_trust::Error),
     #[error(transparent)]
@@ -51,7 +53,7 @@ impl Error {
         ExitCode::from(match self {
             Self::Failed(_) | Self::Controller(controller::Error::Store(_)) => 1,
             Self::Usage(_) | Self::Certificates(_) | Self::Agent(_) | Self::Controller(_) => 2,
-            Self::Proxy(_) => 2,
+            Self::Proxy(_) | Self::Unreadable(..) => 2,
             Self::Blocked(_) | Self::NoThread(_) => 3,
             Self::Call(Unanswered { .. }) | Self::ControllerLost(..) | Self::Unreachable(_) => 4,
             Self::Call(Refused(problem)) => match problem.kind {

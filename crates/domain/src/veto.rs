@@ -1,8 +1,11 @@
-//! What keeps a domain from moving at all, or by libvirt's own migration. None of it asks QEMU.
+//! What keeps a domain from moving at all, or by one carrier. None of it asks QEMU.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use decant_api::MigrationEngine;
+use decant_libvirt::files::Role;
+use decant_libvirt::vetting::Verdict;
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
 use crate::workarounds::interrupts;
@@ -29,7 +32,48 @@ pub fn of_domain(
     Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
 }
 
+/// Where distributions put QEMU, besides the default `emulators`.
+const OTHER_EMULATORS: [&str; 4] = [
+    "/usr/libexec/qemu-kvm",
+    "/usr/bin/qemu-kvm",
+    "/usr/bin/kvm-spice",
+    "/usr/local/bin/qemu-system-x86_64",
+];
+
+/// These are each host's own, whatever storage the hosts share.
+const SYSTEM_DIRECTORIES: [&str; 5] = ["/boot", "/etc", "/proc", "/sys", "/dev"];
+
 impl Libvirt {
+    /// What would carry a domain, and why, on hosts that share its storage and have its QEMU.
+    pub fn forecast(text: &str) -> (Option<MigrationEngine>, Vec<String>) {
+        let xml = match DomainXml::parse(text) {
+            Ok(xml) => xml,
+            Err(error) => return (None, vec![error.to_string()]),
+        };
+        let immovable = xml.immovable_parts().map(|it| format!("libvirt cannot migrate {it}"));
+        let vetoes = Vec::from_iter(immovable.chain(check_no_mapped_file(&xml).err()));
+        if !vetoes.is_empty() {
+            return (None, vetoes);
+        }
+        let is_systems = |path: &Path| SYSTEM_DIRECTORIES.iter().any(|it| path.starts_with(it));
+        let (sockets, stored): (Vec<_>, Vec<_>) =
+            xml.files().into_iter().partition(|it| it.role == Role::Listener);
+        let stored = stored.into_iter().map(|it| it.path);
+        let mut host = Self::default();
+        host.directories.extend(stored.filter(|it| it.is_absolute() && !is_systems(it)));
+        host.emulators.extend(OTHER_EMULATORS.map(PathBuf::from));
+
+        let Verdict { risks, mut blockers } = host.vet(&xml);
+        let misplaced = sockets.iter().filter(|it| is_systems(&it.path));
+        blockers
+            .extend(misplaced.map(|it| format!("{} is no place for a socket", it.path.display())));
+        let carrier =
+            if blockers.is_empty() { MigrationEngine::Decant } else { MigrationEngine::Libvirt };
+        let consent = risks.first().map(|it| format!("it needs `fallback_uri` or the proxy: {it}"));
+        let cloud = xml.cloud().map(|it| format!("{it} runs it, and must order its moves"));
+        (Some(carrier), blockers.into_iter().chain(consent).chain(cloud).collect())
+    }
+
     /// Whether libvirt's own migration can be encrypted from here, unless it need not be.
     pub fn check_fallback_tls(&self) -> Result<(), String> {
         let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();

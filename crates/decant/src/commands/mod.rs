@@ -7,3 +7,4 @@ pub mod migration;
 mod revoke;
 pub mod rollout;
 pub mod vm;
+mod vm_check;

@@ -22,6 +22,13 @@ pub enum Command {
     Start(Start),
     /// List the VMs
     List,
+    /// Say how each libvirt domain would move, from its XML alone; it needs no agent or controller
+    #[command(after_help = "Example:\n  virsh dumpxml web >web.xml && decant vm check web.xml")]
+    Check {
+        /// A domain's XML. Its storage is taken for shared, and its QEMU for supported
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
     /// Print the latest output of a VM's serial console
     #[command(after_help = "Example:\n  decant vm console web --follow")]
     Console {
@@ -174,8 +181,12 @@ impl Command {
             session.output().done(resolved(&name, resume));
             return Ok(());
         }
+        if let Self::Check { files } = &self {
+            return super::vm_check::run(files, session.output());
+        }
         let session @ Session { controller, output } = &session.open()?;
         match self {
+            Self::Check { .. } => unreachable!("it needs no session"),
             Self::Start(start) => {
                 let vm = controller.start_vm(&start.into()).await?;
                 output.result(&vm, |vm| format!("{} runs on {}", vm.spec.name, vm.host));

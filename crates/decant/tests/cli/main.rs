@@ -4,6 +4,7 @@ mod mishaps;
 mod mistakes;
 mod revocation;
 mod site;
+mod vm_check;
 
 use site::Site;
 
