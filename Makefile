@@ -12,7 +12,7 @@ CORES := $(shell nproc)
 # With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.
 SHARE_JOBS := $(if $(findstring n,$(firstword -$(MAKEFLAGS))),,+)
 # The suites of Debian whose libvirt and QEMU the tests run.
-SUITES := trixie trixie-backports
+SUITES := trixie trixie-backports trixie+devices
 
 # Test tools that the machine lacks are installed here, and `cargo clean` removes them.
 TOOLS := $(CURDIR)/target/tools
@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging vhost-net simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -78,7 +78,7 @@ test-programs:
 	$(SHARE_JOBS)cargo build --workspace --locked --bins --tests
 
 test-guests:
-	$(MAKE) -C guests all nested
+	$(MAKE) -C guests all nested devices
 
 doc-tests:
 	cargo test --workspace --locked --doc
@@ -119,6 +119,7 @@ page-soak: sabotage
 libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt --moves 50
 	$(SUDO) target/release/decant-lab libvirt --moves 10 --debian trixie-backports
+	$(SUDO) target/release/decant-lab libvirt kinds
 	$(SUDO) target/release/decant-lab libvirt drain
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	scripts/test --test lab --run-ignored only libvirt::
@@ -131,6 +132,10 @@ openstack: build corpus-packages
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
 paging: test-packages nextest
 	scripts/test --test lab --run-ignored only paging::
+
+# Linux with vhost-net, under the nested machine's KVM: moves, and agents killed in mid-move. It takes minutes.
+vhost-net: test-packages nextest
+	scripts/test --test lab --run-ignored only kinds::vhost_net
 
 # The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
 simulate: build

@@ -15,6 +15,13 @@ $(OUT)/linux.initrd: linux/build linux/init
 	mkdir -p $(OUT)
 	linux/build $(OUT)
 
+# The Linux guest with drivers for emulated devices. Also makes devices.kernel.
+.PHONY: devices
+devices: $(OUT)/devices.initrd
+
+$(OUT)/devices.initrd: devices/build devices/use $(OUT)/linux.initrd $(OUT)/nested/initrd
+	devices/build $(OUT)
+
 # The machine that crates/nested boots. Making its initrd also makes its kernel and modules.
 .PHONY: nested
 nested: $(OUT)/nested/initrd $(OUT)/nested/move-pages

@@ -287,6 +287,17 @@ pub enum Libvirt {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Move each kind of domain there in precopy and back in postcopy, while its guest uses its devices
+    Kinds {
+        /// Only the kinds that have this in their name
+        #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+        only: String,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Move domains while agents and libvirtd are killed, links are cut, and virsh interferes
     Faults {
         /// The seed of the faults

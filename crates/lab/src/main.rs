@@ -92,7 +92,12 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Libvirt { other: Some(command), .. } => execute_libvirt(command),
         Command::Libvirt { other: None, moves, domains, json, testbed } => {
             let domains = domains.list();
-            let rig = libvirt::Rig::start(2, libvirt::Domain::gbit(&domains), testbed.options()?)?;
+            let rig = libvirt::Rig::start_for(
+                2,
+                libvirt::Domain::gbit(&domains),
+                &domains,
+                testbed.options()?,
+            )?;
             let report = libvirt::to_and_fro(&rig, domains, moves.map_or(0, u64::from));
             print(&report, report.ok, json)
         }
@@ -140,8 +145,18 @@ fn execute_libvirt(command: Libvirt) -> Result<ExitCode> {
         Libvirt::Drain { count, upgrade, json, testbed } => {
             let domains: Vec<_> =
                 Domain::series(&Kind::available(), 384, 1).take(count.into()).collect();
-            let rig = Rig::start(3, Domain::gbit(&domains), testbed.options()?)?;
+            let rig = Rig::start_for(3, Domain::gbit(&domains), &domains, testbed.options()?)?;
             let report = libvirt::drain_and_patch(&rig, domains, upgrade.as_deref());
+            print(&report, report.ok, json)
+        }
+        Libvirt::Kinds { only, json, testbed } => {
+            let mut kinds = Kind::available();
+            kinds.retain(|kind| kind.name().contains(&only));
+            if kinds.is_empty() {
+                eprintln!("decant-lab: this machine can run no kind that has `{only}` in its name");
+                return Ok(ExitCode::from(2));
+            }
+            let report = libvirt::kinds::run(&kinds, testbed.options()?)?;
             print(&report, report.ok, json)
         }
         Libvirt::Faults { seed, moves, domains, json, testbed } => {
@@ -153,7 +168,7 @@ fn execute_libvirt(command: Libvirt) -> Result<ExitCode> {
             };
             let domains: Vec<_> = Domain::series(&kinds, 384, 2).collect();
             let trials = libvirt::strikes::Trial::draw_many(seed, moves.into());
-            let rig = Rig::start(3, Domain::gbit(&domains), testbed.options()?)?;
+            let rig = Rig::start_for(3, Domain::gbit(&domains), &domains, testbed.options()?)?;
             let summary = libvirt::faults::run(&rig, &trials, domains);
             print(&summary, summary.ok, json)
         }

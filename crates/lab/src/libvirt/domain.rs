@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
 
+use super::devices::Devices;
 use crate::progress::progress;
 use crate::qemu::{BRIDGE, linux};
 use crate::testbed::Libvirtd;
@@ -50,6 +51,34 @@ pub enum Kind {
     Unshared,
     /// As Nova makes them: its metadata, virtio video, and a tap that libvirt does not plug
     Nova,
+    /// Its guest uses little of its RAM
+    Sparse,
+    /// SPICE, QXL, sound, USB redirection, SATA, and e1000e on one of libvirt's networks
+    Desktop,
+    /// i440FX with IDE, rtl8139, AC97 and an ISA watchdog
+    Legacy,
+    /// A USB disk, e1000, Bochs video, sound and a PCI watchdog
+    Usb,
+    /// An emulated TPM
+    Tpm,
+    /// Limits, a NUMA binding, a channel's own socket, and a link and a vCPU that were changed while it ran
+    Tuned,
+    /// A disk that an I/O thread serves
+    IoThread,
+    /// A port of Open vSwitch
+    OpenVswitch,
+    /// A network filter
+    Filtered,
+    /// A macvtap
+    Macvtap,
+    /// A card with two queues
+    Multiqueue,
+    /// As virt-install makes one for Debian
+    VirtInstallLinux,
+    /// As virt-install makes one for a system that it does not know
+    VirtInstallGeneric,
+    /// As virt-install makes one for Windows 11, with UEFI and a TPM
+    VirtInstallWindows,
 }
 
 impl Kind {
@@ -73,6 +102,11 @@ impl Kind {
             kinds.retain(|kind| *kind != Self::VhostNet);
         }
         kinds
+    }
+
+    /// As the command line has it.
+    pub fn name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).expect("none is hidden").get_name().into()
     }
 
     /// The links that suit it. Under decant's engine an emulated guest, whose pages compress well,
@@ -112,6 +146,18 @@ impl Domain {
         Self { name, kind, memory_mib, vcpus, number }
     }
 
+    /// With the least RAM and vCPUs that show what its kind is for.
+    pub fn typical(number: u8, kind: Kind) -> Self {
+        let memory_mib = match kind {
+            Kind::Sparse => 2048,
+            Kind::VhostNet => 192,
+            _ if Devices::of(kind).is_some() => 512,
+            _ => 384,
+        };
+        let vcpus = if matches!(kind, Kind::Tuned | Kind::Multiqueue) { 2 } else { 1 };
+        Self::new(number, kind, memory_mib, vcpus)
+    }
+
     /// Domains of these kinds in turn, for as long as the guests' network has addresses.
     pub fn series(kinds: &[Kind], memory_mib: u64, vcpus: u64) -> impl Iterator<Item = Self> {
         let kinds = (0..=u8::MAX - 3).zip(kinds.iter().cycle());
@@ -133,9 +179,24 @@ impl Domain {
         Libvirtd::shared_directory().join(&self.name).with_extension(extension)
     }
 
+    pub(super) fn uuid(&self) -> String {
+        format!("{:08x}-d0a1-4000-8000-000000000000", self.number)
+    }
+
+    pub(super) fn mac(&self) -> String {
+        format!("52:54:00:00:00:{:02x}", self.number)
+    }
+
+    pub(super) fn cmdline(&self) -> String {
+        linux::cmdline(self.address(), self.checked_mib())
+    }
+
     /// Its definition.
     pub fn xml(&self) -> String {
-        let Self { name, kind, memory_mib, vcpus, number } = self;
+        if let Some(devices) = Devices::of(self.kind) {
+            return devices.xml(self);
+        }
+        let Self { name, kind, memory_mib, vcpus, .. } = self;
         let [kernel, initrd, disk, console] =
             ["kernel", "initrd", "qcow2", "console"].map(|it| self.file(it).display().to_string());
         let (general, firmware, cells, devices) =
@@ -155,15 +216,20 @@ impl Domain {
         };
         let (interface, port) = match kind {
             Kind::Nova => ("ethernet", format!("<target dev='{name}' managed='no'/>")),
+            // A limit needs modules that only the nested machine is sure to have.
+            Kind::VhostNet => {
+                let limit = "<inbound average='100000'/><outbound average='100000'/>";
+                ("bridge", format!("<source bridge='{BRIDGE}'/><bandwidth>{limit}</bandwidth>"))
+            }
             _ => ("bridge", format!("<source bridge='{BRIDGE}'/>")),
         };
         let features = if *kind == Kind::Nova { "<vmcoreinfo/>" } else { "" };
-        let cmdline = linux::cmdline(self.address(), self.checked_mib());
+        let (uuid, mac, cmdline) = (self.uuid(), self.mac(), self.cmdline());
         let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
         format!(
             "<domain type='{accelerator}'>
                <name>{name}</name>
-               <uuid>{number:08x}-d0a1-4000-8000-000000000000</uuid>
+               <uuid>{uuid}</uuid>
                <memory unit='MiB'>{memory_mib}</memory>
                <vcpu>{vcpus}</vcpu>
                {general}
@@ -185,7 +251,7 @@ impl Domain {
                  </disk>
                  <interface type='{interface}'>
                    {port}
-                   <mac address='52:54:00:00:00:{number:02x}'/>
+                   <mac address='{mac}'/>
                    <model type='virtio'/>
                  </interface>
                  <serial type='pty'><log file='{console}' append='on'/></serial>
@@ -202,7 +268,13 @@ impl Domain {
 
     /// How much memory stressapptest takes.
     fn checked_mib(&self) -> u64 {
-        self.memory_mib * 3 / 4 - 160
+        match self.kind {
+            Kind::Sparse => 32,
+            // Under two emulators.
+            Kind::VhostNet => 8,
+            _ if Devices::of(self.kind).is_some() => self.memory_mib / 8,
+            _ => self.memory_mib * 3 / 4 - 160,
+        }
     }
 
     fn general(&self) -> String {
@@ -213,6 +285,11 @@ impl Domain {
             Kind::Memfd | Kind::VhostUser => {
                 "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
                     .into()
+            }
+            // In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
+            Kind::VhostNet => {
+                let pin = |it| format!("<vcpupin vcpu='{it}' cpuset='1-3'/>");
+                format!("<cputune>{}</cputune>", String::from_iter((0..self.vcpus).map(pin)))
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
             Kind::Nova => "<metadata>

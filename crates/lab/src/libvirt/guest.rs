@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
 use rustix::mount::{UnmountFlags, unmount};
 
+use super::devices::Devices;
 use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
 use super::rig::Rig;
@@ -28,8 +29,10 @@ pub struct Guest<'a> {
 impl<'a> Guest<'a> {
     /// Defines and starts a domain, and returns once all its checks are running.
     pub fn boot(rig: &'a Rig, host: &'static str, domain: Domain) -> Result<Self> {
+        let devices = Devices::of(domain.kind);
+        let image = if devices.is_some() { "devices" } else { "linux" };
         for part in ["kernel", "initrd"] {
-            fs::copy(rig.images.join("linux").with_extension(part), domain.file(part))?;
+            fs::copy(rig.images.join(image).with_extension(part), domain.file(part))?;
         }
         make_disk(rig, host, &domain.file("qcow2"))?;
         if matches!(domain.kind, Kind::VhostUser | Kind::I440fx | Kind::Assorted) {
@@ -40,9 +43,13 @@ impl<'a> Guest<'a> {
             rig.run(host, &format!("qemu-img create -f qcow2 -F raw -b {raw} {overlay}"))?;
         }
         rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
-        fs::write(domain.file("xml"), domain.xml())?;
-        rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
-        rig.virsh(host, &format!("start {}", domain.name))?;
+        if let Some(script) = devices.and_then(|it| it.virt_install(&domain)) {
+            rig.script(host, &script)?;
+        } else {
+            fs::write(domain.file("xml"), domain.xml())?;
+            rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
+            rig.virsh(host, &format!("start {}", domain.name))?;
+        }
         let console = linux::follow(File::open(domain.file("console"))?);
         let linux = Linux::watch(domain.address(), console)?;
         alter(rig, host, &domain)?;
@@ -64,6 +71,7 @@ impl<'a> Guest<'a> {
         let Some(host) = rig.settle(&domain.name)? else { return Ok(false) };
         self.host = host;
         self.linux.await_progress()?;
+        Devices::of(domain.kind).map_or(Ok(()), |it| it.await_use(rig, host, domain))?;
         rig.retry(&format!("{} to be an ordinary domain on {host}", domain.name), || {
             inspection::check_definitions(rig, host, &domain.name)?;
             let now = Invariants::of(rig, host, domain)?;
@@ -91,6 +99,14 @@ impl<'a> Guest<'a> {
         texts.flatten().map(end).collect::<Vec<_>>().join("\n")
     }
 
+    /// What its guest has found wrong, for when it cannot give its verdict.
+    pub fn failures_so_far(&self) -> Result<Vec<String>> {
+        let console = fs::read(self.domain.file("console"))?;
+        let console = String::from_utf8_lossy(&console);
+        let failures = console.lines().filter(|it| it.contains("lab: FAIL"));
+        Ok(failures.chain(linux::complaints(&console)).map(String::from).collect())
+    }
+
     /// For a domain that has just been moved. What libvirt's own migration moves stays as it was.
     pub fn expect_huge_mappings(&self) -> Result<()> {
         let Self { rig, domain, host, .. } = self;
@@ -107,6 +123,7 @@ impl<'a> Guest<'a> {
         let Self { rig, domain, host, linux, .. } = self;
         let name = &domain.name;
         let mut tally = linux.finish().with_context(|| format!("asking {name} for its verdict"))?;
+        tally.checks += Devices::count_checks(&domain)?;
         tally.failures.iter_mut().for_each(|failure| *failure = format!("{name}: {failure}"));
         inspection::check_console(rig, host, name)?;
         rig.virsh(host, &format!("destroy {name}"))?;
@@ -144,6 +161,7 @@ pub fn side_by_side<T: Send, U: Send>(
 
 /// Starts what a domain needs on a host, after each of that host's boots.
 pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
+    Devices::of(domain.kind).map_or(Ok(()), |it| it.prepare_host(rig, host, domain))?;
     if domain.kind == Kind::VhostUser {
         let (disk, socket) = (domain.file("raw"), domain.vhost_user_socket());
         let serve = format!(
@@ -187,6 +205,12 @@ fn alter(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         }
         Kind::Ballooned => {
             rig.virsh(host, &format!("setmem {name} {}M --live", domain.memory_mib - 32))?;
+        }
+        Kind::Tuned => {
+            for state in ["down", "up"] {
+                rig.virsh(host, &format!("domif-setlink {name} {} {state}", domain.mac()))?;
+            }
+            rig.virsh(host, &format!("setvcpus {name} {} --live", domain.vcpus))?;
         }
         Kind::Assorted => drop(rig.virsh(host, &format!("autostart {name}"))?),
         _ => {}

@@ -7,6 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::OFlags;
 
+use super::devices::Devices;
 use super::domain::{Domain, Kind};
 use super::rig::Rig;
 use crate::cgroups;
@@ -31,7 +32,8 @@ impl Invariants {
     pub fn of(rig: &Rig, host: &str, domain: &Domain) -> Result<Self> {
         let (name, pid) = (&domain.name, rig.pid(host, &domain.name)?);
         let virsh = |command| rig.virsh(host, &format!("{command} {name}"));
-        check_network(rig, host, name)?;
+        let bridge = Devices::of(domain.kind).map_or(Some(BRIDGE), |it| it.bridge());
+        bridge.map_or(Ok(()), |bridge| check_network(rig, host, name, bridge))?;
         check_disk_locks(rig, host, domain)?;
         ensure!(virsh("dommemstat")?.contains("actual"), "its balloon gives no statistics");
 
@@ -57,7 +59,13 @@ impl Invariants {
         let starts_at_boot =
             rig.read(host, &format!("/etc/libvirt/qemu/autostart/{name}.xml")).is_ok();
         ensure!(starts_at_boot == (domain.kind == Kind::Assorted), "autostart is {starts_at_boot}");
-        Ok(Self { definition: virsh("dumpxml --inactive")?, hardware, confinement, cgroups })
+        let mut definition = virsh("dumpxml --inactive")?;
+        // libvirt leaves this out of any migration's XML, and puts it back in another place.
+        if Devices::of(domain.kind).is_some() {
+            definition =
+                definition.replace("    <controller type='pci' index='0' model='pci-root'/>\n", "");
+        }
+        Ok(Self { definition, hardware, confinement, cgroups })
     }
 }
 
@@ -65,10 +73,10 @@ fn lines(text: &str, is_wanted: impl Fn(&str) -> bool) -> Vec<String> {
     text.lines().filter(|line| is_wanted(line)).map(String::from).collect()
 }
 
-fn check_network(rig: &Rig, host: &str, name: &str) -> Result<()> {
+fn check_network(rig: &Rig, host: &str, name: &str, bridge: &str) -> Result<()> {
     let interfaces = rig.virsh(host, &format!("domiflist {name}"))?;
     let tap = interfaces.split_whitespace().next().context("it has no interface")?;
-    rig.read(host, &format!("/sys/class/net/{BRIDGE}/brif/{tap}/state")).map(drop)
+    rig.read(host, &format!("/sys/class/net/{bridge}/brif/{tap}/state")).map(drop)
 }
 
 /// QEMU's own lock keeps `qemu-img` out, and the host's virtlockd holds a lease.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
-use decant_api::{Migration, MigrationId, Postcopy, VmState};
+use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, VmState};
 use decant_domain::Libvirt;
 
-use super::domain::LOCAL_DIRECTORY;
+use super::devices::Devices;
+use super::domain::{Domain, LOCAL_DIRECTORY};
 use crate::clock::{self, Seconds};
 use crate::qemu::{build_images, lay_network};
 use crate::testbed::{Libvirtd, Options, Testbed};
@@ -36,20 +37,50 @@ pub struct Rig {
 impl Rig {
     /// Starts that many hosts, with links of `gbit`, and no agent yet.
     pub fn start(hosts: usize, gbit: f64, options: Options) -> Result<Self> {
-        Self::start_with(hosts, gbit, options, toml::Table::new())
+        Self::start_with(hosts, gbit, options, |_| {})
+    }
+
+    /// The same, with the packages and guests that these domains need. libvirt's own migration
+    /// is allowed only if one of them needs it.
+    pub fn start_for(
+        hosts: usize,
+        gbit: f64,
+        domains: &[Domain],
+        mut options: Options,
+    ) -> Result<Self> {
+        let has_devices = domains.iter().any(|it| Devices::of(it.kind).is_some());
+        if has_devices {
+            let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../guests");
+            let mut make = Command::new("flock");
+            make.arg(&sources).arg("flock").arg(sources.join("nested"));
+            make.args(["make", "devices", "-sC"]).arg(&sources).stdout(std::io::stderr());
+            ensure!(make.status()?.success(), "cannot build the guests in {}", sources.display());
+            if options.debian.is_empty() {
+                options.debian.push(STABLE.into());
+            }
+            options.debian.iter_mut().for_each(|suite| suite.push_str("+devices"));
+        }
+        let needs_fallback = domains.iter().any(|it| it.kind.engine() == MigrationEngine::Libvirt);
+        Self::start_with(hosts, gbit, options, |table| {
+            table.extend(toml::toml!(interfaces = ["*", "card"]));
+            if !needs_fallback {
+                table.remove("fallback_uri");
+            }
+        })
     }
 
     /// The same, with `decant proxy` on each host.
     pub fn start_proxied(hosts: usize, gbit: f64, options: Options) -> Result<Self> {
-        Self::start_with(hosts, gbit, options, toml::toml!(proxy_socket = (Libvirtd::PROXY_SOCKET)))
+        let more = toml::toml!(proxy_socket = (Libvirtd::PROXY_SOCKET));
+        Self::start_with(hosts, gbit, options, |table| table.extend(more))
     }
 
-    /// `more` is added to each agent's `[vmm.libvirt]`.
+    /// `edit` may change each agent's `[vmm.libvirt]`.
     fn start_with(
         hosts: usize,
         gbit: f64,
         mut options: Options,
-        more: toml::Table,
+        edit: impl FnOnce(&mut toml::Table),
     ) -> Result<Self> {
         let (images, mut fleet) = (build_images()?, String::from("drain = []\n"));
         for name in &HOSTS[..hosts] {
@@ -68,7 +99,7 @@ impl Rig {
             fallback_uri = "qemu+tcp://{host}/system"
             fallback_plaintext = true
         };
-        table.extend(more);
+        edit(&mut table);
         options.libvirt = Some(toml::Table::from_iter([("libvirt".into(), table.into())]));
         let testbed = Testbed::without_agents(Fleet::parse(&fleet, Path::new(""))?, options)?;
         lay_network(&testbed)?;
@@ -96,8 +127,17 @@ impl Rig {
 
     /// Runs a command, whose words have no spaces, on a host. Returns what it printed.
     pub fn run(&self, host: &str, command: &str) -> Result<String> {
-        let mut limited = Command::new("timeout");
-        limited.arg(PATIENCE.to_string()).args(command.split_whitespace());
+        self.run_words(host, &Vec::from_iter(command.split_whitespace()))
+    }
+
+    /// Runs a shell script on a host, until a command of it fails. Returns what it printed.
+    pub fn script(&self, host: &str, script: &str) -> Result<String> {
+        self.run_words(host, &["env", "PATH=/usr/sbin:/usr/bin", "sh", "-ec", script])
+    }
+
+    fn run_words(&self, host: &str, words: &[&str]) -> Result<String> {
+        let (mut limited, command) = (Command::new("timeout"), words.join(" "));
+        limited.arg(PATIENCE.to_string()).args(words);
         limited.stdin(Stdio::null()).env("LC_ALL", "C");
         let output = self.testbed.host(host).enter(|| Ok(limited.output()?))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
@@ -133,6 +173,23 @@ impl Rig {
         let parameters = crate::qemu::parameters(postcopy);
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
         Ok(self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id)
+    }
+
+    /// Has decant start a move, and ends its precopy when hardly a page has gone.
+    pub fn send_in_postcopy(&self, name: &str, to: &str) -> Result<MigrationId> {
+        let parameters =
+            Parameters { bandwidth: Some(1 << 20), ..crate::qemu::parameters(Postcopy::Force) };
+        let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
+        let id = self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id;
+        let has_ended = self.retry("its precopy", || {
+            let migration = self.testbed.runtime.block_on(self.testbed.api.migration(id))?;
+            ensure!(migration.stats.sent_bytes > 0 || migration.phase.is_over());
+            Ok(migration.phase.is_over())
+        })?;
+        if !has_ended {
+            self.testbed.insist(async |api| api.postcopy(id).await)?;
+        }
+        Ok(id)
     }
 
     /// Waits until the controller says that a move is over.

@@ -21,7 +21,7 @@ pub fn up(
     options: Options,
 ) -> Result<Infallible> {
     let door = Door::open()?;
-    let rig = Rig::start(hosts, Domain::gbit(&domains), options)?;
+    let rig = Rig::start_for(hosts, Domain::gbit(&domains), &domains, options)?;
     progress(format_args!("starting {} domains with virsh", domains.len()));
     let _guests = Guest::boot_all(&rig, "a", domains)?;
     if agents {

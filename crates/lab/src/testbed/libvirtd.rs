@@ -48,6 +48,23 @@ impl Libvirtd {
             ("passwd", format!("root:x:0:0::/:\nlibvirt-qemu:x:{QEMU_UID}:{QEMU_UID}::/:\n")),
             ("group", format!("root:x:0:\nlibvirt-qemu:x:{QEMU_UID}:\n")),
             (
+                "swtpm_setup.conf",
+                "create_certs_tool = /usr/bin/swtpm_localca\n\
+                 create_certs_tool_config = /etc/swtpm-localca.conf\n\
+                 create_certs_tool_options = /etc/swtpm-localca.options\n"
+                    .into(),
+            ),
+            (
+                "swtpm-localca.conf",
+                "statedir = /var/tpm\nsigningkey = /var/tpm/key\n\
+                 issuercert = /var/tpm/issuer\ncertserial = /var/tpm/serial\n"
+                    .into(),
+            ),
+            (
+                "swtpm-localca.options",
+                "--platform-manufacturer lab\n--platform-version 1\n--platform-model lab\n".into(),
+            ),
+            (
                 "libvirt/libvirtd.conf",
                 format!(
                     "listen_tls = 0\nlisten_tcp = 1\nauth_tcp = 'none'\n\
@@ -62,7 +79,8 @@ impl Libvirtd {
                 format!(
                     "security_driver = 'none'\nlock_manager = 'lockd'\nstdio_handler = 'file'\n\
                      remember_owner = 0\nshared_filesystems = [{shared:?}]\n\
-                     hugetlbfs_mount = '{HUGETLBFS}'\n"
+                     hugetlbfs_mount = '{HUGETLBFS}'\n\
+                     swtpm_user = 'libvirt-qemu'\nswtpm_group = 'libvirt-qemu'\n"
                 ),
             ),
         ];

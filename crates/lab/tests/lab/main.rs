@@ -1,11 +1,13 @@
 //! The whole system, in the lab. These tests need root, and `decant` built beside `decant-lab`.
 
+mod after_a_move;
 mod answers;
 mod chaos;
 mod checker;
 mod cli;
 mod contents;
 mod disks;
+mod kinds;
 mod leaks;
 mod libvirt;
 mod links;

@@ -17,7 +17,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "",
         "type id",
         "name uuid genid title description metadata memory currentMemory maxMemory memoryBacking \
-         vcpu vcpus ~iothreads ~iothreadids ~defaultiothread cputune numatune memtune blkiotune \
+         vcpu vcpus iothreads iothreadids defaultiothread cputune numatune memtune blkiotune \
          resource sysinfo+ os features cpu clock on_poweroff on_reboot on_crash on_lockfailure pm \
          perf devices seclabel+ commandline ^capabilities",
     ),
@@ -88,20 +88,20 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "devices",
         "",
         "emulator disk+ controller+ interface+ serial+ parallel+ console+ channel+ input+ graphics+ \
-         audio+ sound+ video+ hub+ redirdev+ redirfilter smartcard+ watchdog+ ~panic+ ~tpm vsock \
+         audio+ sound+ video+ hub+ redirdev+ redirfilter smartcard+ watchdog+ panic+ tpm vsock \
          memballoon rng+ memory+ ~iommu",
     ),
     (
         "devices/disk",
         "type device model snapshot",
         "driver source backingStore target readonly ~shareable serial wwn vendor product geometry \
-         blockio ~iotune boot alias address",
+         blockio iotune boot alias address",
     ),
     (
         "devices/disk/driver",
         "name type cache io error_policy rerror_policy discard discard_no_unref detect_zeroes \
-         copy_on_read ioeventfd event_idx queues queue_size ~iothread iommu ats packed page_per_vq",
-        "metadata_cache ~iothreads",
+         copy_on_read ioeventfd event_idx queues queue_size iothread iommu ats packed page_per_vq",
+        "metadata_cache iothreads",
     ),
     ("devices/disk/driver/metadata_cache", "unit", "*"),
     ("devices/disk/source", "file index startupPolicy", "seclabel+"),
@@ -119,8 +119,8 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ),
     (
         "devices/controller/driver",
-        "queues cmd_per_lun max_sectors ioeventfd ~iothread iommu ats packed page_per_vq",
-        "~iothreads",
+        "queues cmd_per_lun max_sectors ioeventfd iothread iommu ats packed page_per_vq",
+        "iothreads",
     ),
     ("devices/controller/model", "name", ""),
     ("devices/controller/target", "chassis chassisNr port busNr index hotplug memReserve", "node"),
@@ -259,12 +259,12 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("seclabel", "model", "dac none ~apparmor ~selinux"),
     ("commandline/env", "name!", "LD_PRELOAD"),
     ("devices/disk", "type", "file"),
-    ("devices/disk", "device", "disk cdrom ~floppy"),
+    ("devices/disk", "device", "disk cdrom floppy"),
     ("devices/disk/backingStore", "type", "file"),
     ("devices/disk/backingStore/format", "type", "raw qcow2"),
     ("devices/disk/driver", "type", "raw qcow2"),
     ("devices/disk/driver", "io", "threads native io_uring"),
-    ("devices/disk/target", "bus", "virtio scsi sata ide usb ~fdc"),
+    ("devices/disk/target", "bus", "virtio scsi sata ide usb fdc"),
     ("devices/controller", "type!", "pci usb sata ide scsi virtio-serial ccid fdc"),
     ("devices/interface", "type!", "bridge ethernet network direct"),
     // `passthrough` takes the card from its host.

@@ -51,7 +51,8 @@ fn await_calls(
     let began = Instant::now();
     let mut busy = Vec::new();
     for thread in threads::list(pid)? {
-        if !vcpus.contains(&thread.id) && may_be_in(calls, thread)? {
+        if !vcpus.contains(&thread.id) && !is_vhost_worker(pid, thread) && may_be_in(calls, thread)?
+        {
             busy.push((thread, thread.completed_io_calls()));
         }
     }
@@ -80,6 +81,12 @@ pub fn await_sleeping_requests(pid: i32, timeout: Duration) -> io::Result<()> {
 /// Whether a thread is asleep in a disk request, to tell why QEMU does not answer.
 pub fn is_waiting_for_storage(pid: i32) -> bool {
     threads::list(pid).into_iter().flatten().any(is_in_request)
+}
+
+/// The kernel's thread for vhost-net makes no disk request, and may never sleep under a flood of packets.
+fn is_vhost_worker(pid: i32, thread: Thread) -> bool {
+    let name = std::fs::read_to_string(format!("/proc/{pid}/task/{}/comm", thread.id));
+    name.is_ok_and(|it| it.starts_with("vhost-"))
 }
 
 fn is_in_request(thread: Thread) -> bool {

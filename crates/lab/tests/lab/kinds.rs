@@ -1,0 +1,95 @@
+//! The kinds of domain that real hosts have, moved while their guests use their devices.
+//! `decant-lab libvirt kinds` runs every kind.
+
+use anyhow::{Result, ensure};
+use decant_api::Milestone::{Copying, Resumed};
+use decant_api::{MigrationEngine, Phase, Postcopy};
+use decant_lab::libvirt::strikes::Side::{Destination, Source};
+use decant_lab::libvirt::strikes::{Action, Strike, Trial};
+use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults, kinds};
+use decant_lab::workload::Kind::AgentCrash;
+
+use crate::qemu::in_sandbox;
+
+fn assert_moved_by_the_engine(kinds: &[Kind]) {
+    in_sandbox(|options| {
+        let report = kinds::run(kinds, options)?;
+        assert!(report.ok && report.kinds.len() == kinds.len(), "{report}");
+        for kind in &report.kinds {
+            assert_eq!((kind.carrier, kind.moves), (Some(MigrationEngine::Decant), 2), "{report}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_desktop_and_a_tpm_move_while_in_use() {
+    assert_moved_by_the_engine(&[Kind::Desktop, Kind::Tpm]);
+}
+
+#[test]
+fn a_tuned_domain_and_a_switchs_port_move_while_in_use() {
+    assert_moved_by_the_engine(&[Kind::Tuned, Kind::OpenVswitch]);
+}
+
+/// The hosts have no `fallback_uri`, as by default.
+#[test]
+fn a_host_of_virt_installs_domains_is_drained_by_the_engine() {
+    in_sandbox(|options| {
+        let kinds = [Kind::VirtInstallLinux, Kind::VirtInstallGeneric, Kind::VirtInstallWindows];
+        let domains = Vec::from_iter((0..).zip(kinds).map(|(at, kind)| Domain::typical(at, kind)));
+        let rig = Rig::start_for(2, 2.0, &domains, options)?;
+        let mut guests = Guest::boot_all(&rig, "a", domains)?;
+        rig.testbed.start_agents()?;
+        guests.iter_mut().try_for_each(|guest| guest.expect_on("a"))?;
+        for arguments in ["host drain a --dry-run", "host drain a"] {
+            let output = rig.testbed.cli()?.args(arguments.split(' ')).output()?;
+            ensure!(output.status.success(), "`decant {arguments}`: {output:?}");
+        }
+        let moves = rig.testbed.insist(async |api| api.migrations().await)?;
+        let outcomes = Vec::from_iter(moves.iter().map(|it| (it.engine, it.phase)));
+        assert_eq!(outcomes, [(MigrationEngine::Decant, Phase::Completed); 3], "{moves:?}");
+        for mut guest in guests {
+            guest.expect_on("b")?;
+            assert_eq!(guest.finish()?.failures, [""; 0]);
+        }
+        Ok(())
+    });
+}
+
+/// On Debian's kernel, which has vhost-net, and a KVM on the emulator's SVM.
+fn with_vhost_net(test: impl FnOnce()) {
+    decant_nested::test("", || {
+        let modules = ["kvm_amd", "vhost_net", "tun", "veth", "bridge", "sch_tbf"];
+        let loaded = std::process::Command::new("modprobe").arg("-a").args(modules).status();
+        assert!(loaded.unwrap().success());
+        test();
+    });
+}
+
+#[test]
+#[ignore = "it takes minutes; `make vhost-net` runs it"]
+fn vhost_net_moves_in_precopy_and_in_postcopy() {
+    with_vhost_net(|| assert_moved_by_the_engine(&[Kind::VhostNet]));
+}
+
+#[test]
+#[ignore = "it takes minutes; `make vhost-net` runs it"]
+fn vhost_net_outlives_either_agent_in_precopy_and_in_postcopy() {
+    with_vhost_net(|| in_sandbox(|options| outlives_agents(Kind::VhostNet, options)));
+}
+
+fn outlives_agents(kind: Kind, options: decant_lab::testbed::Options) -> Result<()> {
+    let trial = |side, step| {
+        let action = Action::Fault(AgentCrash);
+        let strike = Strike { action, side, step: Some(step), delay: 0.0, length: 0.2 };
+        Trial { postcopy: Postcopy::Force, strikes: vec![strike] }
+    };
+    let trials = [Copying, Resumed].map(|step| [Source, Destination].map(|side| trial(side, step)));
+    let domains = Vec::from_iter((0..8).map(|number| Domain::typical(number, kind)));
+    let rig = Rig::start_for(2, 0.1, &domains, options)?;
+    let summary = faults::run(&rig, trials.as_flattened(), domains);
+    println!("{summary}");
+    assert!(summary.ok && summary.faults_fired == 4 && summary.postcopy_moves >= 2, "{summary}");
+    Ok(())
+}
