@@ -56,6 +56,8 @@ pub struct Agent {
     scanned_us: Mutex<Option<u64>>,
     /// See [`Report::cloud`].
     cloud: Mutex<Option<String>>,
+    /// See [`Report::networks`].
+    networks: Mutex<Option<Vec<decant_api::Network>>>,
     /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
@@ -102,6 +104,7 @@ impl Agent {
             engines,
             scanned_us: Default::default(),
             cloud: cloud.into(),
+            networks: crate::networks::of_host().into(),
             is_primed: false.into(),
             vm_locks,
             memory_stats,
@@ -192,6 +195,7 @@ impl Agent {
             refuses_starts,
             is_shutdown_scheduled: crate::shutdown::is_scheduled(),
             cloud: self.cloud.lock().clone(),
+            networks: self.networks.lock().clone(),
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -59,8 +59,8 @@ impl Baseline {
 }
 
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
-    let Found { name, memory_mib, settings, activity, .. } = found;
-    let spec = settings.clone().into_spec(name, *memory_mib);
+    let Found { name, memory_mib, settings, activity, networks, .. } = found;
+    let spec = settings.clone().into_spec(name, *memory_mib).with_networks(networks);
     let state = match activity {
         Activity::Starting => CopyState::Booting,
         Activity::Incoming => CopyState::Incoming,

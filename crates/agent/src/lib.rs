@@ -18,6 +18,7 @@ mod host;
 mod inventory;
 mod metrics;
 mod moving;
+mod networks;
 mod owner;
 mod peers;
 mod processes;

@@ -91,6 +91,9 @@ pub struct Report {
     /// The cloud that places VMs on this host, and how that is known. A controller puts none here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
+    /// What the host has for domains' NICs, sorted. Absent if the agent cannot tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub networks: Option<Vec<crate::Network>>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -149,6 +152,7 @@ impl Delta {
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),
             cloud: new.cloud.clone(),
+            networks: new.networks.clone(),
             vmms: new.vmms.clone(),
             vms,
             unlisted: new.unlisted.clone(),

@@ -62,7 +62,8 @@ impl VmSpec {
         let domain = self.domain().filter(|it| it.engine == Some(MigrationEngine::Decant))?;
         let domain =
             DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
-        Some(Self { settings: domain.into_spec(&self.name, 0).settings, ..self.clone() })
+        let settings = domain.into_spec(&self.name, 0).with_networks(&self.networks()).settings;
+        Some(Self { settings, ..self.clone() })
     }
 
     /// Why decant's engine would not move it, fit for a terminal.

@@ -7,6 +7,7 @@ pub mod disks;
 mod domain;
 pub mod events;
 mod migration;
+mod network;
 pub mod overview;
 mod problem;
 pub mod proxy;
@@ -24,6 +25,7 @@ pub use migration::{
     WarningKind,
 };
 pub use migration::{Mark, Migration, MigrationId, Milestone, Parameters, Phase, Postcopy, Stats};
+pub use network::Network;
 pub use problem::{Problem, ProblemKind};
 pub use revocation::RevocationList;
 pub use vm::{Console, Vm, VmSpec, VmState};

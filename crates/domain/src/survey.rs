@@ -1,12 +1,12 @@
 //! Finds the host's domains, and works out how each would be moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use decant_api::{DomainSettings, MigrationEngine};
+use decant_api::{DomainSettings, MigrationEngine, Network};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
 };
@@ -54,6 +54,8 @@ pub struct Found {
     pub activity: Activity,
     /// The cloud that runs the domain.
     pub cloud: Option<&'static str>,
+    /// What the domain's NICs are plugged into.
+    pub networks: Vec<Network>,
 }
 
 /// What a domain is doing.
@@ -209,7 +211,14 @@ impl Survey {
             let why = Some(BUSY.into());
             let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
             let memory_mib = self.connection.memory_mib(domain)?;
-            return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
+            return Ok(Some(Found {
+                name,
+                memory_mib,
+                settings,
+                activity,
+                cloud: None,
+                networks: vec![],
+            }));
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
@@ -223,8 +232,9 @@ impl Survey {
         {
             tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
         }
-        let facts = DomainXml::parse(&xml).and_then(|it| Ok((it.memory_mib()?, it.cloud())));
-        let (memory_mib, cloud) = match facts {
+        let facts = DomainXml::parse(&xml)
+            .and_then(|it| Ok((it.memory_mib()?, it.cloud(), networks_of(&it))));
+        let (memory_mib, cloud, networks) = match facts {
             Ok(facts) if is_printable => facts,
             facts => {
                 let why = match facts {
@@ -234,7 +244,14 @@ impl Survey {
                 let why = Some(format!("{why}; mend that, or move it with `virsh migrate`"));
                 let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
                 let memory_mib = self.connection.memory_mib(domain)?;
-                return Ok(Some(Found { name, memory_mib, settings, activity, cloud: None }));
+                return Ok(Some(Found {
+                    name,
+                    memory_mib,
+                    settings,
+                    activity,
+                    cloud: None,
+                    networks: vec![],
+                }));
             }
         };
         let (engine, why) = match cloud.filter(|_| !self.is_for_callers) {
@@ -247,7 +264,7 @@ impl Survey {
         };
         let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
-        Ok(Some(Found { name, memory_mib, settings, activity, cloud }))
+        Ok(Some(Found { name, memory_mib, settings, activity, cloud, networks }))
     }
 
     /// Also says why, unless it is decant's.
@@ -405,6 +422,12 @@ impl Libvirt {
         }
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
     }
+}
+
+fn networks_of(xml: &DomainXml) -> Vec<Network> {
+    let devices = xml.network_devices().map(|it| Network::Device(it.into()));
+    let all = devices.chain(xml.libvirt_networks().map(|it| Network::Libvirt(it.into())));
+    Vec::from_iter(BTreeSet::from_iter(all.filter(|it| !it.is_guest_port())))
 }
 
 /// Whether the status shows a migration, a save, a backup or the like.

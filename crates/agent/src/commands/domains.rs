@@ -83,6 +83,7 @@ impl Agent {
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         *kept = Some(survey);
         *self.cloud.lock() = crate::cloud::of_host(libvirt, &found);
+        *self.networks.lock() = crate::networks::of_host();
         if is_new {
             self.prime(libvirt);
         }

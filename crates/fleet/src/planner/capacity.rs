@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ptr::from_ref;
 
-use decant_api::VmSpec;
+use decant_api::{Network, VmSpec};
 
 use super::snapshot::{Compatibility, Host, Mobility, Patch, Service, Snapshot, Vm};
 
@@ -61,6 +61,8 @@ pub(super) enum Unsuitable<'a> {
     GoingDown,
     #[error("is a cloud's, which would not know of the VM: {0}")]
     Cloud(&'a str),
+    #[error("has no {0}")]
+    NoNetwork(&'a Network),
     #[error("has a copy of it already")]
     HasCopy,
     #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
@@ -248,6 +250,8 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::GoingDown);
         } else if let Some(cloud) = host.cloud {
             return Err(Unsuitable::Cloud(cloud));
+        } else if let Some(network) = subject.vm.missing_network(host) {
+            return Err(Unsuitable::NoNetwork(network));
         } else if !host.vmms.contains(&spec.vmm) {
             return Err(Unsuitable::NoVmm(&spec.vmm));
         } else if spec.vmm == decant_api::LIBVIRT && !host.verifies_disks {

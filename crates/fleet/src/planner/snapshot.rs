@@ -1,10 +1,11 @@
 //! The planner's input: a snapshot of the fleet.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use decant_api::agent::{EngineRefusal, MemoryStats};
 use decant_api::controller::Refusal;
-use decant_api::{MigrationEngine, VmSpec};
+use decant_api::{MigrationEngine, Network, VmSpec};
 
 use super::PathRates;
 
@@ -83,6 +84,8 @@ pub struct Host<'a> {
     pub is_shutdown_scheduled: bool,
     /// The cloud that places VMs on the host.
     pub cloud: Option<&'a str>,
+    /// What the host has for domains' NICs, if that is known.
+    pub networks: Option<&'a [Network]>,
     /// The host's rack.
     pub rack: Option<&'a str>,
     /// The limit on the sum of its VMs' memory.
@@ -177,6 +180,8 @@ pub struct Vm<'a> {
     pub failed_moves: &'a [FailedMoves],
     /// The destination of the VM's last move, if the planner cancelled that.
     pub redirected_from: Option<&'a str>,
+    /// Read from the spec only for a VM that is being placed.
+    pub networks: OnceCell<Vec<Network>>,
 }
 
 impl<'a> Vm<'a> {
@@ -196,7 +201,14 @@ impl<'a> Vm<'a> {
             must_converge: true,
             failed_moves: &[],
             redirected_from: None,
+            networks: OnceCell::new(),
         }
+    }
+
+    /// A network that the VM needs, and that the host is known to lack.
+    pub(super) fn missing_network(&self, host: &Host) -> Option<&Network> {
+        let present = host.networks?;
+        self.networks.get_or_init(|| self.spec.networks()).iter().find(|it| !present.contains(it))
     }
 
     pub(super) fn mib(&self) -> i64 {

@@ -57,6 +57,7 @@ impl HostCapacity {
             patch: Patch::Done,
             is_shutdown_scheduled: false,
             cloud: None,
+            networks: None,
             rack: None,
             capacity_mib: machine.capacity_mib,
             features: &machine.features,

@@ -8,6 +8,8 @@ mod drain_tests;
 mod forecast;
 mod hosts;
 #[cfg(test)]
+mod network_tests;
+#[cfg(test)]
 mod tests;
 
 use std::time::{Duration, Instant};

@@ -151,6 +151,7 @@ impl HostRecord {
             || report.refuses_starts != last.refuses_starts
             || report.is_shutdown_scheduled != last.is_shutdown_scheduled
             || report.cloud != last.cloud
+            || report.networks != last.networks
             || report.unlisted != last.unlisted;
         let changed = std::mem::replace(&mut report.vms, last.vms);
         report.vms.retain(|vm| {
@@ -312,6 +313,7 @@ impl HostRecord {
             is_clearing: self.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             is_shutdown_scheduled: self.report.as_ref().is_some_and(|it| it.is_shutdown_scheduled),
             cloud: self.report.as_ref().and_then(|report| report.cloud.as_deref()),
+            networks: self.report.as_ref().and_then(|report| report.networks.as_deref()),
             rack: self.intent.rack.as_deref(),
             capacity_mib: self.capacity_mib(),
             features: self.features(),

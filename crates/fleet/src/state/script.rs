@@ -92,6 +92,7 @@ impl Script {
             refuses_starts: None,
             is_shutdown_scheduled: false,
             cloud: None,
+            networks: None,
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Migration, Parameters, VmSpec, VmState};
+use decant_api::{Migration, Network, Parameters, VmSpec, VmState};
 use serde_json::Value;
 
 use super::HostRecord;
@@ -26,6 +26,8 @@ const MAX_TEXT_CHARS: usize = 1000;
 const MAX_MILESTONES: usize = 16;
 /// For features, VMMs and rounds.
 const MAX_ITEMS: usize = 256;
+/// A bridge and a device for each VLAN.
+const MAX_NETWORKS: usize = 8192;
 const MAX_STREAMS: usize = 1024;
 
 /// What is wrong with a report, or with a VM in it.
@@ -76,6 +78,7 @@ pub(super) fn validate(
         memory_stats,
         unlisted,
         cloud,
+        networks,
         untidy,
         engine_refusals,
         parameters_version,
@@ -86,6 +89,10 @@ pub(super) fn validate(
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
     unlisted.iter_mut().chain(cloud).for_each(make_printable);
+    // A list that was cut short would rule the host out wrongly.
+    networks.take_if(|all| {
+        all.len() > MAX_NETWORKS || check_names(all.iter().map(Network::name)).is_err()
+    });
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]).chain(&*version))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
@@ -128,6 +135,7 @@ fn depth(value: &Value) -> usize {
 }
 
 fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
+    check_names(spec.networks().iter().map(Network::name))?;
     check_names(uuid(spec).map(String::from).as_ref())?;
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
     if spec.memory_mib > MAX_MIB {

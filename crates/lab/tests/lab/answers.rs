@@ -98,3 +98,25 @@ fn a_host_returns_to_its_rollout_with_a_domain_that_its_boot_has_started() {
         await_answer(rig, "rollout status", 0, "finished: 1 of 1 hosts patched")
     });
 }
+
+#[test]
+fn a_domain_goes_only_to_a_host_that_has_its_bridge() {
+    in_sandbox(|options| {
+        let rig = &Rig::start(3, 10.0, options)?;
+        let add_bridge = |host| rig.run(host, "ip link add br77 up type bridge");
+        add_bridge("a")?;
+        let nic =
+            "<interface type='bridge'><source bridge='br77'/><model type='e1000'/></interface>";
+        start(rig, "a", "web", &format!("<devices>{nic}</devices>"))?;
+        rig.testbed.start_agents()?;
+        let lack = "host `b` has no bridge or network device `br77`";
+        await_answer(rig, "vm migrate web --to b", 3, lack)?;
+        await_answer(rig, "host drain a", 3, lack)?;
+
+        add_bridge("c")?;
+        await_answer(rig, "host drain a", 0, "drained")?;
+        let moves = rig.testbed.insist(async |api| api.migrations().await)?;
+        assert_eq!(Vec::from_iter(moves.iter().map(|it| &*it.destination)), ["c"]);
+        Ok(())
+    });
+}

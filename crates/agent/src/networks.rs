@@ -1,0 +1,53 @@
+//! What this host has for a domain's NICs to be plugged into.
+
+use std::fs;
+use std::path::Path;
+
+use decant_api::Network;
+
+/// Unlike `/sys/class/net`, this lists the devices of the reader's own network namespace.
+const DEVICES: &str = "/proc/self/net/dev";
+/// libvirt keeps `NAME.xml` here for each network that is active.
+const ACTIVE_NETWORKS: &str = "/run/libvirt/network";
+const HOOKS: &str = "/etc/libvirt/hooks";
+
+/// See [`Report::networks`](decant_api::agent::Report::networks).
+pub fn of_host() -> Option<Vec<Network>> {
+    list(&fs::read_to_string(DEVICES).ok()?, ACTIVE_NETWORKS.as_ref(), HOOKS.as_ref())
+}
+
+fn list(devices: &str, active_networks: &Path, hooks: &Path) -> Option<Vec<Network>> {
+    // An operator's hook may make a bridge as the domain arrives, or plug the domain into another.
+    if hooks.join("qemu").exists() || names_in(&hooks.join("qemu.d")).any(|it| it != "decant") {
+        return None;
+    }
+    let devices = devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim().into()));
+    let active = names_in(active_networks).filter_map(|it| Some(it.strip_suffix(".xml")?.into()));
+    let all = devices.map(Network::Device).chain(active.map(Network::Libvirt));
+    let mut all = Vec::from_iter(all.filter(|it| !it.is_guest_port()));
+    all.sort();
+    Some(all)
+}
+
+fn names_in(directory: &Path) -> impl Iterator<Item = String> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_lists_its_bridges_and_active_networks_unless_a_hook_may_make_more() {
+        let root = tempfile::tempdir().unwrap();
+        let touch = |name: &str| fs::write(root.path().join(name), "").unwrap();
+        fs::create_dir(root.path().join("qemu.d")).unwrap();
+        ["default.xml", "driver.pid", "qemu.d/decant"].into_iter().for_each(touch);
+        let devices = "Inter-| Receive\n face |bytes\n   br0: 1 2\n vnet7: 3 4\n";
+        let expected = [Network::Device("br0".into()), Network::Libvirt("default".into())];
+        assert_eq!(list(devices, root.path(), root.path()).unwrap(), expected);
+        touch("qemu.d/vlans");
+        assert_eq!(list(devices, root.path(), root.path()), None);
+    }
+}
