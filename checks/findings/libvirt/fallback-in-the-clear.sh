@@ -1,16 +1,22 @@
 #!/bin/bash
-# fallback-in-the-clear.sh [no-certificates|allowed]: on a fleet with TLS, libvirt's own migration must not put the guest's memory
+# fallback-in-the-clear.sh [no-certificates|no-server-key|no-client-key|allowed]: on a fleet with TLS, libvirt's own migration must not put the guest's memory
 # on the wire in the clear, unless `fallback_plaintext` says so. Without certificates for QEMU, a dry run must say that.
 [ "$1" != allowed ] || TABLE='fallback_plaintext = true'
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
-[ -z "$1" ] || rm -r "$W"/[ab]/etc/pki/qemu
+case $1 in
+no-server-key) rm "$W/b/etc/pki/qemu/server-key.pem" || fail rm ;;
+no-client-key) rm "$W/a/etc/pki/qemu/client-key.pem" || fail rm ;;
+?*) rm -r "$W"/[ab]/etc/pki/qemu ;;
+esac
 boot a web "" "$BY_LIBVIRT"; fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$1" = no-certificates ]; then
+if [[ $1 = no-* ]]; then
+    decant doctor >/dev/null && bug "the doctor passes"
     decant host drain a --dry-run 2>&1 | grep -q fallback_plaintext || bug "the dry run does not ask for certificates"
     decant vm migrate web --to b && bug "it has moved with no certificates"
     fine "it is refused, with the reason"
 fi
+decant host drain a --dry-run || bug "the dry run fails a move that works"
 # QEMU's stream has the name of each RAM block, and of its machine type.
 nsenter -t "${INIT[b]}" -n python3 - "$W" <<'END' &
 import socket, sys

@@ -184,7 +184,9 @@ impl Survey {
             State::Paused(PauseReason::Migration) => {
                 Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
             }
-            State::Paused(PauseReason::IoError) => Activity::Stopped("a disk request has failed"),
+            State::Paused(PauseReason::IoError) => Activity::Stopped(
+                "a disk request has failed; mend its storage, then say `virsh resume`",
+            ),
             State::Paused(_) => Activity::Stopped("it is paused in libvirt; see `virsh resume`"),
             State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),

@@ -91,7 +91,7 @@ impl Libvirt {
 }
 
 /// Where libvirt looks for a migration's certificates, by its `qemu.conf`.
-fn certificate_directory(settings: &str) -> PathBuf {
+pub(crate) fn certificate_directory(settings: &str) -> PathBuf {
     let find = |key: &str| {
         settings.lines().find_map(|line| {
             let value = line.trim_start().strip_prefix(key)?.trim_start().strip_prefix('=')?;

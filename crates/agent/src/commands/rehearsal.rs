@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use decant_api::agent::{Consent, Needs, Rehearsal};
+use decant_api::agent::{Consent, Needs, Offer, Rehearsal};
 use decant_api::{LIBVIRT, MigrationEngine, Problem};
 use decant_domain::{
     Arrival, Departure, Purpose, check_for_bitmaps, definition, overwritten_files,
@@ -38,6 +38,12 @@ impl Agent {
                 // The engine does not ask for them.
                 needs.images_with_bitmaps = bitmaps.unwrap_or_default();
             } else {
+                // The destination's name goes only where nothing is checked before the move.
+                let stream = libvirt.stream_for(&domain, &vm.parameters, "destination");
+                let stream = stream.map_err(internal)?;
+                libvirt.rehearse_sending(&stream).map_err(internal)?;
+                let offer = Departure::offer_stream(libvirt, &domain, stream);
+                needs.offer = Some(offer.map_err(internal)?);
                 needs.images_with_bitmaps = bitmaps.map_err(internal)?;
             }
         }
@@ -59,12 +65,17 @@ impl Agent {
         libvirt.rehearse_disks(&domain, images, other_copies).map_err(conflict)?;
         definition::check_no_managed_save(&domain).map_err(internal)?;
         let engine_refusal = match offer {
+            Some(offer @ Offer { stream: Some(stream), .. }) => {
+                let domain = (&domain, vm.memory_mib);
+                libvirt.rehearse_receiving(domain, offer, stream).map_err(internal)?;
+                None
+            }
             Some(offer) => {
                 Arrival::rehearse(libvirt, (&domain, vm.memory_mib), offer).map_err(internal)?
             }
             None => None,
         };
-        if offer.is_none() || engine_refusal.is_some() {
+        if vm.engine() != Some(MigrationEngine::Decant) || engine_refusal.is_some() {
             check_for_bitmaps(images_with_bitmaps).map_err(internal)?;
         }
         let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);

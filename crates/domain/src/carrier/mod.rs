@@ -9,3 +9,4 @@ pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;
 pub(crate) mod saver;
+mod stream_rehearsal;

@@ -6,7 +6,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, Offer};
+use decant_api::Parameters;
+use decant_api::agent::Offer;
 use decant_api::stream::{Stream, StreamValue};
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::Invitation;
@@ -33,11 +34,12 @@ const PASSED_ON: u32 = flags::NON_SHARED_DISK
     | flags::ZEROCOPY;
 
 impl Libvirt {
-    /// How this host's settings and a controller's `attempt` have QEMU send a domain.
+    /// How this host's settings and a controller's parameters have QEMU send a domain to `destination`.
     pub fn stream_for(
         &self,
         domain: &Domain,
-        attempt: &Attempt,
+        wanted: &Parameters,
+        destination: &str,
     ) -> Result<Stream, decant_vmm::Error> {
         let failed = |why: &dyn ToString| decant_vmm::Error::failed("be sent", why.to_string());
         if self.fallback_uri.is_none() {
@@ -46,7 +48,6 @@ impl Libvirt {
         let mut connection = self.connect().map_err(|it| failed(&it))?;
         let disks = self.plan_disks(&mut connection, domain).map_err(|it| failed(&it))?;
         let images_with_bitmaps = disks.with_bitmaps(&mut connection, domain);
-        let Attempt { parameters: wanted, destination, .. } = attempt;
         let flag_if = |is_wanted, flag| if is_wanted { flag } else { 0 };
         let copied = disks.copy_parameters(&mut connection).map_err(|it| failed(&it))?;
         let mut named = Vec::from_iter(copied.into_iter().filter_map(|(name, disk)| match disk {
@@ -66,7 +67,7 @@ impl Libvirt {
         named.extend(mib_per_second.map(|rate| ("bandwidth", StreamValue::Number(rate))));
         if !self.fallback_plaintext && !self.fallback_migrate_uri.contains("{host}") {
             // A certificate names its host, and seldom its address.
-            named.push(("tls.destination", StreamValue::Text(destination.clone())));
+            named.push(("tls.destination", StreamValue::Text(destination.into())));
         }
         Ok(Stream {
             flags,

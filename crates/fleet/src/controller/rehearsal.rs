@@ -9,7 +9,7 @@ use decant_api::agent::Rehearsal;
 use decant_api::controller::{DrainPlan, ProposedMove, Refusal};
 use decant_api::disks::{Expected, Image};
 use decant_api::rollout::{DryRun, Forecast};
-use decant_api::{MigrationId, ProblemKind};
+use decant_api::{MigrationId, ProblemKind, VmSpec};
 use decant_http::{Error, ErrorResponse};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
@@ -107,11 +107,27 @@ impl Leader {
         }
     }
 
-    async fn rehearse(&self, (name, source, destination): &Question, copies: &Copies) -> Answer {
-        let Some((vm, _)) = self.read(|fleet| fleet.for_rehearsal(name, source, destination))
-        else {
+    async fn rehearse(&self, question: &Question, copies: &Copies) -> Answer {
+        let (name, source, destination) = question;
+        let sent = self.read(|fleet| fleet.for_rehearsal(name, source, destination));
+        let Some((vm, can_fall_back)) = sent else {
             return Answer::Doubt(format!("it is not at rest on host `{source}`"));
         };
+        match self.rehearse_as(vm.clone(), question, copies).await {
+            // The plan will have libvirt carry it instead, so that must work.
+            Answer::Refusal(it) if it.is_of_engine && can_fall_back => {
+                let vm = fall_back(&vm, destination, &it.reason);
+                match self.rehearse_as(vm, question, copies).await {
+                    Answer::Consent => Answer::Refusal(it),
+                    answer => answer,
+                }
+            }
+            answer => answer,
+        }
+    }
+
+    async fn rehearse_as(&self, vm: VmSpec, question: &Question, copies: &Copies) -> Answer {
+        let (name, source, destination) = question;
         let refusal = |destination: Option<&String>, reason, is_of_engine| {
             let (vm, destination) = (name.clone(), destination.cloned());
             Answer::Refusal(Refusal { vm, destination, reason, is_of_engine })

@@ -1,0 +1,82 @@
+//! What a dry run can tell of a move by QEMU's own stream, with no QEMU started.
+
+use std::fs;
+use std::path::Path;
+
+use decant_api::MigrationEngine;
+use decant_api::agent::Offer;
+use decant_api::stream::Stream;
+use decant_libvirt::{Domain, flags};
+
+use super::qemu::check_harmless;
+use crate::Libvirt;
+use crate::offer::Accepted;
+use crate::veto::certificate_directory;
+
+impl Libvirt {
+    /// Fails if this host could not send the stream.
+    pub fn rehearse_sending(&self, stream: &Stream) -> Result<(), String> {
+        let settings = qemu_conf();
+        // The destination's setting decides, and is taken to be the same as this host's.
+        let files: &[_] = match verifies_clients(&settings) {
+            true => &["ca-cert.pem", "client-cert.pem", "client-key.pem"],
+            false => &["ca-cert.pem"],
+        };
+        check_certificates(stream, &certificate_directory(&settings), files)
+    }
+
+    /// Fails if this host would refuse a domain that is offered with that stream.
+    pub fn rehearse_receiving(
+        &self,
+        domain: (&Domain, u64),
+        offer: &Offer,
+        stream: &Stream,
+    ) -> Result<(), String> {
+        if !self.trusts_sources() {
+            check_harmless(stream)?;
+        }
+        let accepted = Accepted::for_carrier(self, domain, offer, MigrationEngine::Libvirt);
+        accepted.map_err(|refusal| refusal.to_string())?;
+        let files = ["ca-cert.pem", "server-cert.pem", "server-key.pem"];
+        check_certificates(stream, &certificate_directory(&qemu_conf()), &files)
+    }
+}
+
+fn qemu_conf() -> String {
+    fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default()
+}
+
+/// libvirt has QEMU ask for a client's certificate, unless it is told not to.
+fn verifies_clients(settings: &str) -> bool {
+    let find = |key: &str| {
+        settings.lines().find_map(|line| {
+            let value = line.trim_start().strip_prefix(key)?.trim_start().strip_prefix('=')?;
+            Some(!value.trim_start().starts_with('0'))
+        })
+    };
+    find("migrate_tls_x509_verify").or(find("default_tls_x509_verify")).unwrap_or(true)
+}
+
+fn check_certificates(stream: &Stream, directory: &Path, files: &[&str]) -> Result<(), String> {
+    let mut needed = files.iter().filter(|_| stream.flags & flags::TLS != 0);
+    match needed.find(|file| !directory.join(file).exists()) {
+        Some(file) => Err(format!(
+            "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
+             host, or set `fallback_plaintext = true` to send the guest's memory in the clear",
+            directory.join(file).display()
+        )),
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::verifies_clients;
+
+    #[test]
+    fn the_migrations_own_setting_comes_first() {
+        let all = "default_tls_x509_verify = 0\n#migrate_tls_x509_verify = 1\n";
+        let own = format!("{all}migrate_tls_x509_verify=1");
+        assert_eq!(["", all, &own].map(verifies_clients), [true, false, true]);
+    }
+}
