@@ -9,12 +9,12 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FEATURES_HEADER, GrantedArrival,
-    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, PAUSED_FEATURE,
-    QUEUED_FEATURE, Rehearsal, Report, Resolve, START_LOCK_FEATURE, SourceLost, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, DomainState, GrantedArrival, GrantedDisks,
+    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Rehearsal, Report, Resolve, SourceLost,
+    Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
-use decant_api::{Console, Migration, MigrationId, Phase, Problem, Vm, VmSpec, VmState};
+use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
     Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
@@ -147,31 +147,17 @@ async fn watch(ReadAccess(agent): ReadAccess) -> Response {
     lines(reports(agent))
 }
 
-fn knows(headers: &HeaderMap, feature: &str) -> bool {
-    let features = headers.get(FEATURES_HEADER).and_then(|value| value.to_str().ok());
-    features.is_some_and(|list| list.split(',').any(|it| it == feature))
-}
-
-async fn deltas(ReadAccess(agent): ReadAccess, headers: HeaderMap) -> Response {
-    if agent.gate.is_from_latest_term(&headers) && !knows(&headers, START_LOCK_FEATURE) {
-        agent.start_lock.release();
-    }
-    let [knows_paused, knows_queued] =
-        [PAUSED_FEATURE, QUEUED_FEATURE].map(|it| knows(&headers, it));
+async fn deltas(
+    ReadAccess(agent): ReadAccess,
+    headers: HeaderMap,
+) -> Result<Response, ErrorResponse> {
+    decant_http::check_controller_release(&headers)?;
     let mut last = Report::default();
-    lines(reports(agent).map(move |mut report| {
-        for vm in report.vms.iter_mut().filter(|vm| vm.state == VmState::Paused && !knows_paused) {
-            vm.state = VmState::Running;
-        }
-        for it in
-            report.migrations.iter_mut().filter(|it| it.phase == Phase::Queued && !knows_queued)
-        {
-            it.phase = Phase::Setup;
-        }
+    Ok(lines(reports(agent).map(move |report| {
         let delta = Delta::between(&last, &report);
         last = report;
         delta
-    }))
+    })))
 }
 
 async fn watermark(ReadAccess(agent): ReadAccess) -> Json<Watermark> {

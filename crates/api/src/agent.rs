@@ -25,23 +25,11 @@ pub fn counter_limit(now_ms: u64) -> u64 {
     now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
 }
 
-/// A request header that lists, with commas, the newer parts of the API that a client understands.
+/// A request header that lists, with commas, the parts of the API that a client understands.
 pub const FEATURES_HEADER: &str = "decant-features";
 
-/// The feature of understanding [`crate::VmState::Paused`]. A controller that lacks it could not
-/// parse the report, so it is told `running`, with the reason.
-pub const PAUSED_FEATURE: &str = "paused";
-
-/// The feature of understanding [`Phase::Queued`]. A controller that lacks it is told `setup`.
-pub const QUEUED_FEATURE: &str = "queued";
-
-/// The feature of passing [`Offer::checkpoints`] on. A controller that lacks it is offered no domain
-/// that has any.
-pub const CHECKPOINTS_FEATURE: &str = "checkpoints";
-
-/// The feature of heeding [`Report::refuses_starts`]. A controller that lacks it would never allow
-/// starts again, so an agent allows them once such a controller leads.
-pub const START_LOCK_FEATURE: &str = "start-lock";
+/// What every supported client lists. An agent of 39a7c91 holds these back from one that does not.
+pub const FEATURES: &str = "paused,queued,checkpoints,start-lock";
 
 /// The part of a [`Report::boot_id`] that stays if a host loses its records without a reboot.
 pub fn boot_of(boot_id: &str) -> &str {
@@ -73,7 +61,7 @@ pub struct Report {
     /// postcopy timeout defaults to 10 minutes, and the controller may keep it.
     #[serde(default, alias = "goals_version")]
     pub parameters_version: u8,
-    /// Whether the agent marks and verifies [disks](crate::disks). Earlier releases do not.
+    /// True of every supported agent, so a controller refuses one that does not say so.
     #[serde(default)]
     pub verifies_disks: bool,
     /// Whether a domain that the engine could move may be ordered away by libvirt's own migration.
@@ -342,7 +330,7 @@ pub struct Needs {
     /// The disks of other VMs that the same dry run would copy to the destination. The controller adds them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_copies: Vec<Image>,
-    /// For a domain that decant's engine would move.
+    /// For a domain.
     pub offer: Option<Offer>,
     /// The shared images that have persistent bitmaps, as checkpoints leave them.
     #[schema(value_type = Vec<String>)]

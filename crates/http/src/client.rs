@@ -7,10 +7,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{
-    CHECKPOINTS_FEATURE, FEATURES_HEADER, FencingToken, PAUSED_FEATURE, QUEUED_FEATURE,
-    START_LOCK_FEATURE,
-};
+use decant_api::agent::{FEATURES, FEATURES_HEADER, FencingToken};
 use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
@@ -113,9 +110,7 @@ impl Client {
         if body == "null" {
             body.clear();
         }
-        let features =
-            [PAUSED_FEATURE, QUEUED_FEATURE, CHECKPOINTS_FEATURE, START_LOCK_FEATURE].join(",");
-        let mut request = Request::builder().header(FEATURES_HEADER, features);
+        let mut request = Request::builder().header(FEATURES_HEADER, FEATURES);
         if let Some(token) = &self.token {
             request = request.header(TOKEN_HEADER, token);
         }

@@ -33,3 +33,4 @@ pub use server::serve;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Either end closes the connection when a ping goes unanswered for this long.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
+pub use fencing::check_controller_release;

@@ -2,7 +2,7 @@
 
 use axum::Router;
 use axum::http::HeaderMap;
-use axum::routing::{delete, get};
+use axum::routing::delete;
 use decant_api::agent::FencingToken;
 use decant_http::{AgentClient, FenceGate, serve};
 use decant_trust::{Authority, Identity, Principal};
@@ -66,22 +66,16 @@ async fn only_a_controllers_request_makes_a_host_busy() {
     }
 }
 
-#[tokio::test]
-async fn e15_a_deposed_controller_or_a_caller_with_no_fence_is_not_of_the_latest_term() {
-    let directory = tempfile::tempdir().unwrap();
-    let gate = FenceGate::new("boot".into(), directory.path().join("term"), NO_DISK.into());
-    let (inside, (tell, told)) = (gate.clone(), std::sync::mpsc::channel());
-    let judge =
-        async move |headers: HeaderMap| tell.send(inside.is_from_latest_term(&headers)).unwrap();
-    let router = gate.guard(Router::new().route("/v2/watermark", get(judge)));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = AgentClient::new("a", listener.local_addr().unwrap(), None);
-    tokio::spawn(async { serve(listener, None, router).await });
-
-    for term in [2, 1, 3] {
-        let token = FencingToken { term, store_revision: 0, boot_id: "".into(), until_us: 0 };
-        _ = client.fenced(&token).watermark().await;
-    }
-    _ = client.watermark().await;
-    assert_eq!(Vec::from_iter(told.try_iter()), [true, false, true, false]);
+#[test]
+fn a_controller_from_before_the_last_release_is_refused_and_a_plain_reader_is_not() {
+    let is_served = |headers: &[(&'static str, &'static str)]| {
+        let header =
+            |&(name, value): &(&str, &str)| (name.parse().unwrap(), value.parse().unwrap());
+        decant_http::check_controller_release(&headers.iter().map(header).collect::<HeaderMap>())
+            .is_ok()
+    };
+    let fence = ("decant-fence", "{}");
+    assert!(is_served(&[]));
+    assert!(is_served(&[fence, ("decant-features", "paused,queued,checkpoints,start-lock")]));
+    assert!(!is_served(&[fence, ("decant-features", "paused,queued")]) && !is_served(&[fence]));
 }

@@ -43,7 +43,7 @@ routes! {
     REPORT = GET "/v2/report", fn report() gives Report;
     /// Watch it, with a line at least once a second
     WATCH = GET "/v2/watch", fn watch() streams Report;
-    /// Watch it in deltas, the first from an empty report; `paused` VMs show as `running` unless the header `decant-features` lists `paused`
+    /// Watch it in deltas, the first from an empty report
     DELTAS = GET "/v2/deltas", fn deltas() streams Delta;
     /// Take a watermark; each watch then gets a later one
     WATERMARK = GET "/v2/watermark", fn watermark() gives Watermark;

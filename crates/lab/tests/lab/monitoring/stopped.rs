@@ -46,12 +46,11 @@ fn a_guest_stopped_by_full_storage_is_listed_as_paused_and_runs_again_by_itself(
         let controller = Curl::controller(testbed, &operator);
         let metrics = controller.ask("GET /metrics", &[]).body;
         assert!(metrics.contains(trouble), "{metrics}");
-        // A controller of an earlier release sends no `decant-features`, and could not parse it.
         let mut deltas = Curl::agent(testbed, "a", &operator).command("GET /v1/deltas");
         let mut curl = deltas.stdout(Stdio::piped()).spawn()?;
         let first = BufReader::new(curl.stdout.take().unwrap()).lines().next().unwrap()?;
         curl.kill().and_then(|()| curl.wait())?;
-        assert!(first.contains(r#""state":"running""#) && first.contains(&reason), "{first}");
+        assert!(first.contains(r#""state":"paused""#) && first.contains(&reason), "{first}");
 
         testbed.insist(async |api| api.drain("a").await)?;
         let blockers = poll("the drain to be blocked", || {
