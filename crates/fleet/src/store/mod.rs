@@ -367,7 +367,12 @@ mod tests {
         let parse = |(key, value): Record| (key, serde_json::from_slice(&value.unwrap()).unwrap());
         let mut written: BTreeMap<_, Value> = changes.map(record).map(parse).collect();
         written.extend([TERM, STORE_REVISION, GAPS].map(|key| (key.into(), old[key].clone())));
-        assert_eq!(written, old);
+        // The one migration: a VM that has the old default for its postcopy timeout gets the new.
+        let mut expected = old;
+        for vm in ["vms/slow", "vms/web"] {
+            expected.get_mut(vm).unwrap()["spec"]["goals"]["grace_ms"] = 600_000.into();
+        }
+        assert_eq!(written, expected);
     }
 
     /// Controllers of two releases may share etcd, so each must read what the other writes.
