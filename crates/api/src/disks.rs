@@ -26,14 +26,6 @@ pub struct Image {
     pub expected: Expected,
 }
 
-impl Image {
-    /// Where its marker is, if it has one and its path ends in no link.
-    pub fn marker_path(&self) -> Option<PathBuf> {
-        let Expected::Marked { name, marker, .. } = &self.expected else { return None };
-        (self.path.file_name()? == name.as_str()).then(|| marker_path(&self.path, *marker))
-    }
-}
-
 /// The path of a marker beside an image.
 pub fn marker_path(image: &Path, marker: u32) -> PathBuf {
     image.with_file_name(format!(".decant-{marker:08x}"))
@@ -62,9 +54,6 @@ pub enum Expected {
         lock: Option<u64>,
         /// The file's size, unless the VM can make it grow.
         bytes: Option<u64>,
-        /// Whether the VM can make it grow, and the source has it on FUSE.
-        #[serde(default)]
-        grows_on_fuse: bool,
     },
     /// A file in a directory that the source cannot write to.
     Unmarked {

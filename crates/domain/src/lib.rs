@@ -316,16 +316,6 @@ impl DomainQemu {
         Ok(())
     }
 
-    /// Fails if the guest would run on a file that was not proven. Call it just before it first runs.
-    pub fn check_disks(
-        &self,
-        libvirt: &mut Connection,
-        disks: &mut ArrivingDisks,
-    ) -> Result<(), DiskError> {
-        let pid = self.process.pid();
-        disks.account_for_open_files(&Storage::spawn()?, libvirt, pid)?.before_resume(pid)
-    }
-
     /// Ends it before it can write anything more.
     pub fn kill(&self) {
         self.process.kill();

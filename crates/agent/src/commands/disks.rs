@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDisks};
 use decant_api::disks::Image;
-use decant_api::{LIBVIRT, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::{ArrivingDisks, Chooser, DiskError, DiskPlan, Purpose, check_not_swapped};
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
 use parking_lot::Mutex;
@@ -120,10 +120,6 @@ impl Agent {
         // Before the same places are claimed again.
         drop(self.take_proof(attempt));
         let proof = if vm.vmm == LIBVIRT {
-            if vm.engine() == Some(MigrationEngine::Libvirt) {
-                // It refuses an unlocked image that has lazy refcounts.
-                self.libvirt()?.find_unlocked_files(images).map_err(refusal)?;
-            }
             Proof::Domain(self.verify_domain(vm, images, Chooser::Decant)?.into())
         } else {
             Proof::Launched(self.launcher(vm)?.verify_disks(&vm.settings, images).map_err(refusal)?)

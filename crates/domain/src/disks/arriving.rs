@@ -155,21 +155,6 @@ impl Libvirt {
         // For its refusal of lazy refcounts, which binds the engine too.
         is_unlocked(storage, path, expected).map(|_| file)
     }
-
-    /// For libvirt's own migration, once the images are verified and while they are marked: the qcow2
-    /// files that no lock guards between the two hosts, by both hosts' paths.
-    pub fn find_unlocked_files(&self, images: &[Image]) -> Result<BTreeSet<PathBuf>, String> {
-        let storage = Storage::spawn().map_err(|error| error.to_string())?;
-        let mut libvirt = self.connect().map_err(|error| error.to_string())?;
-        let mut unlocked = BTreeSet::new();
-        for image in images {
-            let path = locate(&mut libvirt, image)?;
-            if is_unlocked(&storage, &path, &image.expected)? {
-                unlocked.extend([path, image.path.clone()]);
-            }
-        }
-        Ok(unlocked)
-    }
 }
 
 impl ArrivingDisks {
@@ -240,7 +225,7 @@ impl ArrivingDisks {
         self.booking.why_ended()
     }
 
-    pub(crate) fn account_for_open_files(
+    fn account_for_open_files(
         &mut self,
         storage: &Storage,
         connection: &mut Connection,

@@ -13,7 +13,7 @@ use decant_vmm::disks::is_within;
 
 impl Libvirt {
     /// Refuses an image that QEMU would take for one that has crashed, and repair under the running guest.
-    /// Only a destination can tell whether a file's locks reach it: see [`Self::find_unlocked_files`].
+    /// Only a destination can tell whether a file's locks reach it, as it proves the file.
     pub fn check_no_lazy_refcounts(
         &self,
         connection: &mut Connection,

@@ -4,12 +4,13 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use decant_api::controller::MigrateVm;
-use decant_api::{MigrationId, Parameters, Phase};
+use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Phase};
 use decant_domain::set_aside_files;
+use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
-use decant_lab::testbed::{Libvirtd, Options};
+use decant_lab::testbed::{Libvirtd, Options, Testbed};
 use serde_json::json;
 
 use crate::qemu::in_sandbox;
@@ -17,17 +18,22 @@ use crate::qemu::in_sandbox;
 const LOCAL: &str = "/var/lib/libvirt/images";
 const MIB: u64 = 1 << 20;
 
-/// Two hosts with local storage of these sizes. Their domains have no OS, and so write nothing.
+/// Two hosts with local storage. Their domains have no OS, and so write nothing.
 struct Hosts(Rig);
 
 impl Hosts {
-    fn start(options: Options, sizes: [&str; 2]) -> Result<Self> {
+    fn start(options: Options) -> Result<Self> {
         let rig = Rig::start(2, 10.0, options)?;
-        for (host, size) in rig.hosts().iter().zip(sizes) {
-            rig.run(host, &format!("mkdir -p {LOCAL}"))?;
-            rig.run(host, &format!("mount -n -t tmpfs -o size={size},mode=777 local {LOCAL}"))?;
-        }
+        rig.hosts()
+            .iter()
+            .try_for_each(|it| rig.run(it, &format!("mkdir -p {LOCAL}")).map(drop))?;
         Ok(Self(rig))
+    }
+
+    /// Gives `b` only that much local storage, until it reboots.
+    fn with_room(self, size: &str) -> Result<Self> {
+        self.0.run("b", &format!("mount -n -t tmpfs -o size={size},mode=777 local {LOCAL}"))?;
+        Ok(self)
     }
 
     /// Makes a qcow2 image of 1 GiB on `a`, as `virt-install` does, with that much data.
@@ -39,14 +45,15 @@ impl Hosts {
         self.0.run("a", &format!("qemu-img convert -n -f raw -O qcow2 {data} {path}")).map(drop)
     }
 
-    /// Starts a domain on `a`. Its disk has its name, and `os` is added to that element.
-    fn boot_with(&self, name: &str, os: &str) -> Result<()> {
+    /// Starts a domain on `a`. QEMU's stream will move it. `os` is added to that element.
+    fn boot_with(&self, name: &str, disk: &str, os: &str) -> Result<()> {
         let xml = format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory>
+               <metadata><d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine></metadata>
                <os><type machine='pc-q35-10.0'>hvm</type>{os}</os><features><acpi/></features>
                <devices>
                  <disk type='file'>
-                   <driver type='qcow2'/><source file='{LOCAL}/{name}'/><target dev='vda' bus='virtio'/>
+                   <driver type='qcow2'/><source file='{disk}'/><target dev='vda' bus='virtio'/>
                  </disk>
                </devices>
              </domain>"
@@ -59,7 +66,7 @@ impl Hosts {
 
     fn boot(&self, name: &str, data_mib: u64) -> Result<()> {
         self.make_disk(name, data_mib)?;
-        self.boot_with(name, "")
+        self.boot_with(name, &format!("{LOCAL}/{name}"), "")
     }
 
     fn start_agents(&self, names: &[&str]) -> Result<()> {
@@ -83,6 +90,28 @@ impl Hosts {
         let ended = self.0.await_end(self.send(name, to, None)?)?;
         ensure!(ended.phase == Phase::Completed, "{ended:?}");
         self.expect_on(name, to)
+    }
+
+    /// Starts a copy to `b` that would take minutes, and waits until some of it is there.
+    fn send_slowly(&self, name: &str) -> Result<MigrationId> {
+        let id = self.send(name, "b", Some(MIB))?;
+        self.0.retry("the copy to begin", || {
+            let partial = self.files("b")?.into_iter().find(|it| it.contains(".decant-partial-"));
+            ensure!(self.space_of("b", &partial.context("there is no partial copy")?)? > MIB);
+            Ok(id)
+        })
+    }
+
+    /// Waits until a move has failed, and has left `b` only with those files.
+    fn expect_failure(&self, id: MigrationId, files: &[&str]) -> Result<Migration> {
+        let ended = self.0.await_end(id)?;
+        ensure!(ended.phase != Phase::Completed, "{ended:?}");
+        self.0.retry("the partial copy to go", || {
+            let left = self.files("b")?;
+            ensure!(left == files, "b has {left:?}");
+            Ok(())
+        })?;
+        self.expect_on(&ended.vm, "a").map(|()| ended)
     }
 
     /// The names of a host's local files.
@@ -112,7 +141,7 @@ impl Hosts {
 #[test]
 fn a_disk_with_no_room_is_refused_by_the_dry_run_and_the_move_and_takes_none() {
     in_sandbox(|options| {
-        let hosts = Hosts::start(options, ["400M", "100M"])?;
+        let hosts = Hosts::start(options)?.with_room("100M")?;
         hosts.boot("big", 120)?;
         hosts.start_agents(&["big"])?;
         let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
@@ -132,7 +161,7 @@ fn a_disk_with_no_room_is_refused_by_the_dry_run_and_the_move_and_takes_none() {
 #[test]
 fn disks_that_fit_only_one_at_a_time_are_not_both_promised_or_taken() {
     in_sandbox(|options| {
-        let hosts = Hosts::start(options, ["400M", "100M"])?;
+        let hosts = Hosts::start(options)?.with_room("100M")?;
         ["one", "two"].iter().try_for_each(|name| hosts.boot(name, 60))?;
         hosts.start_agents(&["one", "two"])?;
         let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
@@ -149,7 +178,7 @@ fn disks_that_fit_only_one_at_a_time_are_not_both_promised_or_taken() {
 #[test]
 fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
     in_sandbox(|options| {
-        let hosts = Hosts::start(options, ["200M", "200M"])?;
+        let hosts = Hosts::start(options)?.with_room("100M")?;
         let rig = &hosts.0;
         hosts.make_disk("web", 8)?;
         let (disk, vars) = (format!("{LOCAL}/web"), "/var/lib/libvirt/qemu/nvram/web.fd");
@@ -159,13 +188,15 @@ fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
             "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
              <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{vars}</nvram>"
         );
-        hosts.boot_with("web", &uefi)?;
+        hosts.boot_with("web", &disk, &uefi)?;
         // As `virsh undefine --keep-nvram` leaves them.
         rig.run("b", &format!("cp /usr/share/OVMF/OVMF_VARS_4M.ms.fd {vars}"))?;
         hosts.start_agents(&["web"])?;
 
         hosts.migrate("web", "b")?;
         assert!(hosts.space_of("b", "web")? < 16 * MIB);
+        let saved = &hosts.set_aside("b", 1)?[0];
+        rig.run("b", &format!("cmp {saved} /usr/share/OVMF/OVMF_VARS_4M.ms.fd"))?;
         let left = hosts.set_aside("a", 1)?.remove(0);
         assert_eq!(hosts.files("a")?.len(), 1);
         // The image's name says whose it was.
@@ -182,7 +213,7 @@ fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
 #[test]
 fn what_the_last_release_left_is_set_aside_unless_someone_has_written_to_it() {
     in_sandbox(|options| {
-        let hosts = Hosts::start(options, ["100M", "100M"])?;
+        let hosts = Hosts::start(options)?;
         hosts.0.testbed.host("b").enter(|| {
             let claim = |name: &str, is_written_since: bool| {
                 let path = format!("{LOCAL}/{name}");
@@ -207,5 +238,72 @@ fn what_the_last_release_left_is_set_aside_unless_someone_has_written_to_it() {
         assert_eq!(hosts.0.read("b", &hosts.set_aside("b", 1)?[0])?, "left");
         assert_eq!(hosts.0.read("b", &format!("{LOCAL}/reused"))?, "reused");
         Ok(())
+    });
+}
+
+#[test]
+fn a_partial_copy_is_removed_after_a_cancel_a_crash_and_a_power_cut() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        hosts.boot("web", 200)?;
+        hosts.start_agents(&["web"])?;
+        let Testbed { api, runtime, .. } = &*hosts.0.testbed;
+        let destination = hosts.0.testbed.host("b");
+
+        let id = hosts.send_slowly("web")?;
+        runtime.block_on(api.cancel(id))?;
+        hosts.expect_failure(id, &[])?;
+
+        let id = hosts.send_slowly("web")?;
+        (destination.kill_agent()?.heal)()?;
+        hosts.expect_failure(id, &[])?;
+
+        let id = hosts.send_slowly("web")?;
+        let outage = destination.power_off(Harm::Crashed, None)?;
+        assert_eq!(hosts.files("b")?.len(), 1);
+        (outage.heal)()?;
+        hosts.expect_failure(id, &[])?;
+        hosts.migrate("web", "b")
+    });
+}
+
+#[test]
+fn a_copy_is_ended_when_others_take_its_space() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?.with_room("400M")?;
+        hosts.boot("web", 200)?;
+        hosts.start_agents(&["web"])?;
+        let id = hosts.send_slowly("web")?;
+        // So that the copy takes no space meanwhile, and cannot be the first to find none.
+        hosts.0.run("b", &format!("kill -STOP {}", hosts.0.pid("b", "web")?))?;
+        hosts.0.retry("another to take the space", || {
+            let free = hosts.0.run("b", &format!("stat -f -c %a {LOCAL}"))?.parse::<u64>()? * 4096;
+            hosts.0.run("b", &format!("fallocate -l {} {LOCAL}/tenant", free - 5 * MIB))
+        })?;
+        let failure = hosts.expect_failure(id, &["tenant"])?.failure.unwrap();
+        assert!(failure.message.contains("of space was left"), "{failure:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn storage_that_libvirt_does_not_know_to_be_shared_moves_as_the_dry_run_promises() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, disk) = (&hosts.0, Libvirtd::shared_directory().join("web"));
+        rig.run("a", "sed -i /shared_filesystems/d /etc/libvirt/qemu.conf")?;
+        (rig.testbed.host("a").kill_libvirtd()?.heal)()?;
+        rig.await_libvirtd("a")?;
+        rig.run("a", &format!("qemu-img create -f qcow2 {} 16M", disk.display()))?;
+        hosts.boot_with("web", &disk.display().to_string(), "")?;
+        let refusal = rig.migrate_natively("web", "a", "b").unwrap_err().to_string();
+        assert!(refusal.contains("Unsafe migration"), "{refusal}");
+
+        hosts.start_agents(&["web"])?;
+        let plan = rig.testbed.insist(async |api| api.drain_plan("a").await)?;
+        assert_eq!(plan.moves.len(), 1, "{plan:?}");
+        let ended = rig.await_end(hosts.send("web", "b", None)?)?;
+        assert_eq!((ended.phase, ended.engine), (Phase::Completed, MigrationEngine::Libvirt));
+        hosts.expect_on("web", "b")
     });
 }

@@ -97,8 +97,7 @@ impl Marks {
         Ok(match marker {
             Some(marker) => {
                 let lock = (can_grow || is_on_overlay(storage, &stat)?).then(lock).flatten();
-                let grows_on_fuse = can_grow && is_on_fuse(storage, &stat)?;
-                Expected::Marked { name: name_of(&real), marker, lock, bytes, grows_on_fuse }
+                Expected::Marked { name: name_of(&real), marker, lock, bytes }
             }
             None => {
                 Expected::Unmarked { lock: lock(), inode: network_inode(storage, &stat)?, bytes }
