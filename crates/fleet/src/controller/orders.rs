@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Outgoing};
-use decant_api::{Failure, FailureKind, Problem, ProblemKind, Vm, VmOutcome};
+use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -103,11 +103,6 @@ impl Leader {
 
     /// Has the destination prove the VM's disks, and start a VMM that waits for it.
     async fn prepare_destination(&self, attempt: &Attempt) -> Result<(), Error> {
-        if let Some(why) = self
-            .read(|fleet| fleet.why_no_stream(&attempt.vm, [&attempt.source, &attempt.destination]))
-        {
-            return Err(Error::Refused(Problem::new(ProblemKind::Invalid, why)));
-        }
         let prepared = async {
             self.verify_disks(attempt).await?;
             self.announce(attempt).await

@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ptr::from_ref;
 
-use decant_api::{Network, VmSpec};
+use decant_api::stream::STREAM_FEATURE;
+use decant_api::{MigrationEngine, Network, VmSpec};
 
 use super::snapshot::{Compatibility, Host, Mobility, Patch, Service, Snapshot, Vm};
 
@@ -69,6 +70,8 @@ pub(super) enum Unsuitable<'a> {
     NoVmm(&'a str),
     #[error("{}", super::TOO_OLD)]
     TooOld,
+    #[error("cannot take it by libvirt's own migration until you upgrade decant on `{0}`")]
+    NoStream(&'a str),
     #[error("has `{0}`, which is in the same anti-affinity group")]
     SameGroup(&'a str),
     #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
@@ -277,6 +280,13 @@ impl<'a> CapacityTable<'a> {
                 host.engines.refusal_of(spec).filter(|_| !source.engines.can_fall_back)
             {
                 return Err(Unsuitable::NoEngine(why));
+            }
+            let sent = source.engines.as_sent(spec, (host.name, host.engines));
+            let is_old = |it: &&Host| !it.features.iter().any(|it| it == STREAM_FEATURE);
+            if sent.engine() == Some(MigrationEngine::Libvirt)
+                && let Some(old) = [source, host].into_iter().find(is_old)
+            {
+                return Err(Unsuitable::NoStream(old.name));
             }
             match self.snapshot.refusal(spec, host.name) {
                 Some(it) if !it.is_of_engine => return Err(Unsuitable::Refused(&it.reason)),

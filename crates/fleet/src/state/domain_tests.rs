@@ -2,9 +2,7 @@
 
 use decant_api::agent::{Attempt, EngineRefusal, Report};
 use decant_api::controller::{MigrateVm, ResolveVm};
-use decant_api::{
-    DomainSettings, Failure, FailureKind, Migration, MigrationEngine, Phase, Vm, VmOutcome, VmState,
-};
+use decant_api::{DomainSettings, MigrationEngine, Phase, Vm, VmOutcome, VmState};
 
 use super::script::Script;
 use super::{Error, Order, Repair};
@@ -101,12 +99,19 @@ fn a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine() {
 
 #[test]
 fn no_domain_moves_to_or_from_an_earlier_release() {
-    for old in ["a", "b"] {
+    // The first release verifies no disks, and the next leaves QEMU's stream to libvirt.
+    for (old, verifies_disks) in [("a", false), ("b", false), ("a", true), ("b", true)] {
         let engine = Some(MigrationEngine::Libvirt);
         let mut script = with_a_domain(engine);
         let vms = Vec::from_iter((old == "a").then(|| domain("a", "1", engine, VmState::Running)));
         let (report, vmms) = (script.report(old, None, None), vec!["libvirt".into()]);
-        script.fleet.handle_report(Report { vms, vmms, verifies_disks: false, ..report });
+        script.fleet.handle_report(Report {
+            vms,
+            vmms,
+            verifies_disks,
+            features: vec![],
+            ..report
+        });
         let refusal = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap_err();
         assert!(refusal.to_string().contains("upgrade decant"), "{refusal}");
         assert!(script.fleet.drain_plan("a", 0).unwrap().moves.is_empty());
@@ -144,274 +149,6 @@ fn a_move_that_libvirts_caller_ordered_is_not_cancelled_before_its_source_report
         script.fleet.handle_report(Report { vms: vec![Vm { epoch: 2, ..copy }], ..report });
         assert_eq!(script.step().len(), cancels);
     }
-}
-
-/// What the controller makes of both hosts' words on libvirt's own migration. Each is the state of
-/// the host's copy, its phase, and its failure. A destination with none is silent.
-fn fallback_with(
-    source: Word,
-    destination: Option<Word>,
-) -> (Option<VmOutcome>, Phase, Vec<Repair>) {
-    let engine = Some(MigrationEngine::Libvirt);
-    let mut script = with_a_domain(engine);
-    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-    let attempt = outgoing.attempt.clone();
-    for (host, word) in [("a", Some(source)), ("b", destination)] {
-        let Some((state, phase, failure)) = word else {
-            script.fleet.handle_unreachable(host, "it is silent");
-            continue;
-        };
-        let failure =
-            failure.map(|(kind, vm_outcome)| Failure { kind, vm_outcome, message: "why".into() });
-        let view = Migration { phase, failure, ..attempt.unstarted(Default::default()) };
-        let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
-        let report = script.report(host, None, Some(view));
-        script.fleet.handle_report(Report { vms: state.map(copy).into_iter().collect(), ..report });
-    }
-    script.fleet.finished(&Order::Move(outgoing.into()), None);
-    let repair = |order| if let Order::Repair { repair, .. } = order { Some(repair) } else { None };
-    let repairs = script.step().into_iter().filter_map(repair).collect();
-    let Migration { failure, phase, .. } = script.fleet.migration(attempt.id).unwrap();
-    (failure.map(|it| it.vm_outcome), phase, repairs)
-}
-
-type Word = (Option<VmState>, Phase, Option<(FailureKind, VmOutcome)>);
-
-const LEFT: Word = (None, Phase::Completed, None);
-const ARRIVED: Word = (Some(VmState::Running), Phase::Completed, None);
-
-fn failed(state: Option<VmState>, kind: FailureKind, vm_outcome: VmOutcome) -> Word {
-    (state, Phase::Failed, Some((kind, vm_outcome)))
-}
-
-#[test]
-fn libvirts_migration_has_completed_only_if_both_hosts_bear_that_out() {
-    use FailureKind::{GuestExited, Host, PeerLost};
-    use VmOutcome::{InDoubt, Lost, Stayed};
-    assert_eq!(fallback_with(LEFT, Some(ARRIVED)).1, Phase::Completed);
-    for (source, destination, vm_outcome) in [
-        (failed(Some(VmState::Running), Host, Stayed), Some(ARRIVED), InDoubt),
-        (LEFT, None, InDoubt),
-        (LEFT, Some(failed(None, PeerLost, Stayed)), InDoubt),
-        (LEFT, Some(failed(None, GuestExited, Stayed)), Lost),
-        (failed(None, GuestExited, InDoubt), Some(failed(None, GuestExited, Stayed)), Lost),
-    ] {
-        assert_eq!(fallback_with(source, destination).0, Some(vm_outcome), "{source:?}");
-    }
-}
-
-#[test]
-fn a_copy_that_libvirts_migration_left_held_is_resolved_by_the_other_hosts_word() {
-    use FailureKind::{GuestExited, Host};
-    use VmOutcome::{InDoubt, Lost, Stayed};
-    let held = failed(Some(VmState::Held), Host, InDoubt);
-    let waits = (Some(VmState::Held), Phase::Handover, None);
-    let (resume, discard, undefine) =
-        (Some((true, false)), Some((false, false)), Some((false, true)));
-    for (source, destination, verdict) in [
-        (held, ARRIVED, undefine),
-        (held, failed(None, GuestExited, Stayed), resume),
-        (held, failed(None, GuestExited, Lost), discard),
-        (LEFT, waits, resume),
-        (failed(Some(VmState::Leaving), Host, Stayed), waits, undefine),
-        ((Some(VmState::Leaving), Phase::Active, None), waits, None),
-        (failed(None, GuestExited, InDoubt), waits, None),
-    ] {
-        let resolved =
-            fallback_with(source, Some(destination)).2.into_iter().find_map(|it| match it {
-                Repair::Resolve(_, resolve) => Some((resolve.resume, resolve.is_elsewhere)),
-                _ => None,
-            });
-        assert_eq!(resolved, verdict, "{source:?}, {destination:?}");
-    }
-}
-
-#[test]
-fn libvirts_migration_ends_in_doubt_if_its_destination_waits_for_a_source_that_has_rebooted() {
-    for is_controller_new in [false, true] {
-        let engine = Some(MigrationEngine::Libvirt);
-        let mut script = with_a_domain(engine);
-        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-        let attempt = outgoing.attempt.clone();
-        let says = |script: &mut Script, host, state, phase| {
-            let vms = vec![Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) }];
-            let view = Some(super::script::going(&attempt, phase));
-            script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
-        };
-        says(&mut script, "a", VmState::Leaving, Phase::Active);
-        says(&mut script, "b", VmState::Held, Phase::Handover);
-        script.fleet.finished(&Order::Move(outgoing.into()), None);
-        if is_controller_new {
-            script = script.with_a_new_controller();
-            says(&mut script, "b", VmState::Held, Phase::Handover);
-        }
-        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Handover);
-        script.reboots("a");
-        let failure = script.fleet.migration(attempt.id).unwrap().failure.expect("it never ends");
-        assert_eq!(failure.vm_outcome, VmOutcome::InDoubt);
-        assert!(failure.message.contains("decant vm resolve web"));
-        assert_eq!(script.step(), []);
-        script.fleet.resolve_vm("web", ResolveVm { resume: true }).unwrap();
-        says(&mut script, "b", VmState::Running, Phase::Completed);
-        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Completed);
-    }
-}
-
-#[test]
-fn and_after_ten_seconds_if_that_source_is_silent_or_itself_in_doubt() {
-    for (is_silent, advice) in [(true, "host remove"), (false, "vm resolve web --resume")] {
-        let engine = Some(MigrationEngine::Libvirt);
-        let mut script = with_a_domain(engine);
-        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-        let attempt = outgoing.attempt.clone();
-        let says = |script: &mut Script, host, state: Option<VmState>, view| {
-            let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
-            let vms = state.map(copy).into_iter().collect();
-            script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
-        };
-        let going = |phase| Some(super::script::going(&attempt, phase));
-        says(&mut script, "a", Some(VmState::Leaving), going(Phase::Active));
-        says(&mut script, "b", Some(VmState::Held), going(Phase::Handover));
-        script.fleet.finished(&Order::Move(outgoing.into()), None);
-        if is_silent {
-            script.fleet.handle_unreachable("a", "cut off");
-        } else {
-            says(&mut script, "a", None, super::script::failed(&attempt, VmOutcome::InDoubt));
-        }
-        for wait_ms in [0, 9_000, 1_000] {
-            assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Handover);
-            script.now_ms += wait_ms;
-            assert_eq!(script.step(), []);
-        }
-        let failure = script.fleet.migration(attempt.id).unwrap().failure.expect("it never ends");
-        assert_eq!(failure.vm_outcome, VmOutcome::InDoubt);
-        assert!(failure.message.contains(advice), "{}", failure.message);
-
-        if is_silent {
-            says(&mut script, "a", None, going(Phase::Completed));
-            let resumes = |it: &Order| matches!(it, Order::Repair { repair: Repair::Resolve(_, it), .. } if it.resume);
-            assert!(script.step().iter().any(resumes));
-        } else {
-            script.fleet.resolve_vm("web", ResolveVm { resume: true }).unwrap();
-        }
-        says(&mut script, "b", Some(VmState::Running), going(Phase::Completed));
-        assert_eq!(script.fleet.migration(attempt.id).unwrap().phase, Phase::Completed);
-    }
-}
-
-#[test]
-fn only_a_held_copy_is_in_doubt_for_a_silent_source_and_it_resumes_only_once_that_is_removed() {
-    let engine = Some(MigrationEngine::Libvirt);
-    let mut script = with_a_domain(engine);
-    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-    let attempt = outgoing.attempt.clone();
-    let says = |script: &mut Script, host, state, phase| {
-        let vms = vec![Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) }];
-        let view = Some(super::script::going(&attempt, phase));
-        script.fleet.handle_report(Report { vms, ..script.report(host, None, view) });
-    };
-    let outcome_in_the_end = |script: &mut Script, state| {
-        says(script, "b", state, Phase::Handover);
-        for _ in 0..3 {
-            script.now_ms += 10_000;
-            assert_eq!(script.step(), []);
-        }
-        script.fleet.migration(attempt.id).unwrap().failure.map(|it| it.vm_outcome)
-    };
-    says(&mut script, "a", VmState::Leaving, Phase::Active);
-    script.fleet.finished(&Order::Move(outgoing.into()), None);
-    script.fleet.handle_unreachable("a", "cut off");
-    // A destination whose source is barred needs no word.
-    assert_eq!(outcome_in_the_end(&mut script, VmState::Incoming), None);
-    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
-
-    let resume = |script: &Script| script.fleet.resolve_vm("web", ResolveVm { resume: true });
-    assert!(matches!(resume(&script), Err(Error::Silent { .. })));
-    script = script.with_a_new_controller();
-    script.fleet.handle_unreachable("a", "cut off");
-    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
-    assert!(matches!(resume(&script), Err(Error::Silent { .. })));
-    script.fleet.remove_host("a").unwrap();
-    assert_eq!(outcome_in_the_end(&mut script, VmState::Held), Some(VmOutcome::InDoubt));
-    assert_eq!(resume(&script).unwrap().0.host, "b");
-}
-
-#[test]
-fn libvirts_migration_is_cancelled_if_its_destination_has_given_up() {
-    let copying = (Some(VmState::Leaving), Phase::Active, None);
-    let given_up = failed(None, FailureKind::PeerLost, VmOutcome::Stayed);
-    assert!(matches!(fallback_with(copying, Some(given_up)).2[..], [Repair::Cancel(_)]));
-}
-
-#[test]
-fn l30_that_cancel_is_not_told_as_the_cause_but_an_operators_is() {
-    use FailureKind::{Cancelled, GuestExited, Host};
-    // A QEMU that ends on the destination may do so for what happened on the source.
-    for (is_operators, kind, told, words) in [
-        (false, Host, (Phase::Failed, Host), "host `b`: why"),
-        (false, GuestExited, (Phase::Failed, Host), "on either host"),
-        (true, GuestExited, (Phase::Cancelled, Cancelled), "host `a`: why"),
-    ] {
-        let engine = Some(MigrationEngine::Libvirt);
-        let mut script = with_a_domain(engine);
-        let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-        let attempt = outgoing.attempt.clone();
-        let says = |script: &mut Script, host, state: Option<VmState>, phase, kind: Option<_>| {
-            let copy = |state| Vm { epoch: attempt.epoch, ..domain(host, "1", engine, state) };
-            let failure = kind.map(|kind| Failure {
-                kind,
-                vm_outcome: VmOutcome::Stayed,
-                message: "why".into(),
-            });
-            let view = Migration { phase, failure, ..attempt.unstarted(Default::default()) };
-            let vms = state.map(copy).into_iter().collect();
-            script.fleet.handle_report(Report { vms, ..script.report(host, None, Some(view)) });
-        };
-        says(&mut script, "a", Some(VmState::Leaving), Phase::Active, None);
-        script.fleet.finished(&Order::Move(outgoing.into()), None);
-        if is_operators {
-            script.fleet.note_cancel(attempt.id);
-        }
-        says(&mut script, "b", None, Phase::Failed, Some(kind));
-        let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
-        assert_eq!(script.step(), [cancel]);
-        says(&mut script, "a", Some(VmState::Running), Phase::Cancelled, Some(Cancelled));
-        let Migration { phase, failure, .. } = script.fleet.migration(attempt.id).unwrap();
-        let failure = failure.unwrap();
-        assert_eq!((phase, failure.kind), told);
-        assert!(failure.message.contains(words), "{}", failure.message);
-    }
-}
-
-#[test]
-fn l32_libvirts_migration_is_cancelled_if_its_destination_stays_silent() {
-    let engine = Some(MigrationEngine::Libvirt);
-    let mut script = with_a_domain(engine);
-    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-    let attempt = outgoing.attempt.clone();
-    let says = |script: &mut Script, state, view| {
-        let vms = vec![Vm { epoch: attempt.epoch, ..domain("a", "1", engine, state) }];
-        script.fleet.handle_report(Report { vms, ..script.report("a", None, Some(view)) });
-    };
-    says(&mut script, VmState::Leaving, super::script::going(&attempt, Phase::Active));
-    script.fleet.finished(&Order::Move(outgoing.into()), None);
-    script.fleet.handle_unreachable("b", "its agent has died");
-    let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
-    // An agent that restarts is back sooner.
-    for (wait_ms, expected) in [(0, None), (9_999, None), (1, Some(cancel))] {
-        script.now_ms += wait_ms;
-        assert_eq!(script.step(), expected.as_slice());
-    }
-    let (kind, vm_outcome) = (FailureKind::Cancelled, VmOutcome::Stayed);
-    let failure = Some(Failure { kind, vm_outcome, message: "cancelled".into() });
-    let view = Migration { failure, ..super::script::going(&attempt, Phase::Cancelled) };
-    // `b` comes back, and tells of that cancel's effect.
-    let ended = Failure { kind: FailureKind::GuestExited, vm_outcome, message: "ended".into() };
-    let ended = Migration { failure: Some(ended), ..super::script::going(&attempt, Phase::Failed) };
-    script.fleet.handle_report(Report { vms: Vec::new(), ..script.report("b", None, Some(ended)) });
-    says(&mut script, VmState::Running, view);
-    let failure = script.fleet.migration(attempt.id).unwrap().failure.unwrap();
-    assert_eq!((failure.kind, failure.vm_outcome), (FailureKind::PeerLost, vm_outcome));
 }
 
 /// `a` and `b` each run a `web`, with these UUIDs.
@@ -517,32 +254,6 @@ fn a_domain_that_an_earlier_release_registered_is_not_taken_for_a_namesake() {
     lists(&mut script, "b", vec![Vm { epoch: 2, ..domain("b", "1", None, VmState::Running) }]);
     assert_eq!(states(&script), [VmState::Running]);
     assert_eq!(Vec::from_iter(script.fleet.registry.values().map(|vm| &*vm.host)), ["b"]);
-}
-
-#[test]
-fn a_source_that_reboots_in_libvirts_migration_hears_that_the_vm_left_though_it_has_moved_on() {
-    let engine = Some(MigrationEngine::Libvirt);
-    let mut script = with_a_domain(engine);
-    let outgoing = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
-    let first = outgoing.attempt.unstarted(Default::default());
-    let arrived = Migration { phase: Phase::Completed, ..first.clone() };
-    let (id, epoch) = (decant_api::MigrationId(1), first.epoch + 1);
-    let second =
-        Migration { id, epoch, source: "b".into(), destination: "c".into(), ..first.clone() };
-    for (host, migrations) in [("a", vec![first.clone()]), ("b", vec![arrived, second])] {
-        script.fleet.handle_report(Report { migrations, ..script.report(host, None, None) });
-    }
-    script.fleet.finished(&Order::Move(outgoing.into()), None);
-    script.reboots("a");
-    let repair = Repair::Tidy(first.id, decant_api::agent::Tidy { is_elsewhere: true });
-    let tidy = Order::Repair { host: "a".into(), repair };
-    assert!(script.step().contains(&tidy));
-    let (kind, vm_outcome) = (decant_api::FailureKind::PeerLost, decant_api::VmOutcome::InDoubt);
-    let lost = decant_api::Failure { kind, vm_outcome, message: "no answer".into() };
-    script.fleet.finished(&tidy, Some(lost));
-    assert!(script.step().contains(&tidy), "an order that was lost is not repeated");
-    script.fleet.finished(&tidy, None);
-    assert!(!script.step().contains(&tidy));
 }
 
 #[test]

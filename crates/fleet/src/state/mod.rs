@@ -273,15 +273,6 @@ impl Fleet {
             self.needs_step = false;
             return Vec::new();
         }
-        self.moves.for_each_open(|record| {
-            let host = |name: &str| self.hosts.get(name).filter(|host| host.reachable);
-            let Migration { vm, destination, .. } = &record.attempt;
-            let copy = host(destination).and_then(|host| host.live_copy(vm));
-            let is_held = copy.is_some_and(|copy| copy.state == VmState::Held);
-            let silent_since_ms = self.hosts.get(destination).and_then(|host| host.silent_ms);
-            record.note_time(now_ms, is_held, |name| host(name).is_some());
-            record.note_silence(now_ms.saturating_sub(silent_since_ms.unwrap_or(now_ms)));
-        });
         self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);

@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use decant_api::{
-    Failure, FailureKind, Migration, MigrationEngine, MigrationId, Milestone, Phase, Stats,
-    VmOutcome,
+    Failure, FailureKind, Migration, MigrationId, Milestone, Phase, Stats, VmOutcome,
 };
 
 use super::downtime;
@@ -14,9 +13,6 @@ use crate::planner::rates_differ;
 
 /// How many migrations are remembered after both agents have forgotten them.
 const HISTORY: usize = 1000;
-/// How long libvirt's own migration waits for a silent host. Then it is cancelled, or, if a held copy
-/// waits for its source, in doubt. An agent that restarts is back sooner.
-const WORD_TIMEOUT_MS: u64 = 10_000;
 
 /// What the controller knows of one migration.
 #[derive(Debug)]
@@ -37,8 +33,6 @@ pub(super) struct MoveRecord {
     pub redirected: bool,
     /// An operator has asked to cancel the move. It may take a while to end.
     pub is_cancelled: bool,
-    /// The controller cancels the move only because its destination has given up.
-    is_abandoned: bool,
     /// Its source's drain was asked for after that, which overrules the cancel's backoff.
     pub is_drain_repeated: bool,
     /// The move has not measured its path's rate, and is expected to soon.
@@ -51,12 +45,6 @@ pub(super) struct MoveRecord {
     pub refusal: Option<Failure>,
     /// The source lost both its records and its copy during the move.
     source_lost: bool,
-    /// Since when libvirt's destination has held its copy for a source that can give no word.
-    stranded_since_ms: Option<u64>,
-    /// That has lasted for [`WORD_TIMEOUT_MS`].
-    is_word_overdue: bool,
-    /// libvirt's destination was silent for as long, in precopy.
-    is_deserted: bool,
     /// An operator has vouched that the destination is off for good.
     pub destination_removed: bool,
     /// The same of the source.
@@ -122,13 +110,6 @@ impl MoveRecord {
         let going = match unfinished.max_by_key(|&phase| phase as u8) {
             // A destination cannot tell that its source is waiting for the link.
             Some(Phase::Active) if phases[0] == Some(Phase::Queued) => Phase::Queued,
-            // libvirt's source cannot tell that it has paused the guest.
-            Some(Phase::Active)
-                if phases[1] == Some(Phase::Completed)
-                    && self.attempt.engine == MigrationEngine::Libvirt =>
-            {
-                Phase::Handover
-            }
             furthest => furthest.unwrap_or(Phase::Setup),
         };
         let undecided = is_reachable(&self.attempt.destination)
@@ -139,9 +120,6 @@ impl MoveRecord {
                 phases[0],
                 Some(Phase::Setup | Phase::Queued | Phase::Active | Phase::Handover)
             );
-        if let Some(failure) = self.fallback_failure(&is_reachable) {
-            return ended(Some(failure));
-        }
         if phases.contains(&Some(Phase::Completed)) {
             let unreported = self.ordering && phases.contains(&None);
             // The other host's next report is on its way, and brings the downtime.
@@ -158,99 +136,6 @@ impl MoveRecord {
         }
     }
 
-    /// In libvirt's own migration neither host hears from the other, so one host's `completed` or
-    /// `stayed` may be only half of the story.
-    fn fallback_failure(&self, is_reachable: impl Fn(&str) -> bool) -> Option<Failure> {
-        use VmOutcome::{InDoubt, Lost, Stayed};
-        if self.attempt.engine != MigrationEngine::Libvirt {
-            return None;
-        }
-        let Migration { source, destination, .. } = &self.attempt;
-        let fail = |kind, vm_outcome, message| Some(Failure { kind, vm_outcome, message });
-        let end = |view: &Option<Migration>| {
-            let view = view.as_ref().filter(|view| view.phase.is_over())?;
-            Some(view.failure.as_ref().map(|failure| (failure.kind, failure.vm_outcome)))
-        };
-        let (exited, ended) =
-            (FailureKind::GuestExited, "the domain's QEMU has ended on both hosts");
-        let is_unlisted = self.source.is_none() && !self.ordering && is_reachable(source);
-        if self.awaits_word() && (self.source_lost || is_unlisted) {
-            let vm = &self.attempt.vm;
-            let why = format!(
-                "`{destination}` holds it, and `{source}` has lost its records, so nobody can say \
-                 whether it ran on there. If it did not, `decant vm resolve {vm} --resume`"
-            );
-            return fail(FailureKind::PeerLost, InDoubt, why);
-        }
-        if self.is_word_overdue && self.is_stranded(&is_reachable) {
-            let vm = &self.attempt.vm;
-            let why = match is_reachable(source) {
-                true => format!(
-                    "`{destination}` holds it, and `{source}` cannot say whether it ran on there. \
-                     If it did not, `decant vm resolve {vm} --resume`"
-                ),
-                false => format!(
-                    "`{destination}` holds it, and `{source}` is silent. Bring that host back; or \
-                     switch it off, `decant host remove` it, and see `decant vm resolve`"
-                ),
-            };
-            return fail(FailureKind::PeerLost, InDoubt, why);
-        }
-        match (end(&self.source)?, end(&self.destination)) {
-            (None, Some(Some((_, Lost) | (FailureKind::GuestExited, Stayed))))
-            | (Some((FailureKind::GuestExited, _)), Some(Some((_, Stayed)))) => {
-                fail(exited, Lost, ended.into())
-            }
-            (None, Some(Some((kind, Stayed)))) => {
-                let why = format!("it has left `{source}`, and `{destination}` has not resumed it");
-                fail(kind, InDoubt, why)
-            }
-            (None, None) if !is_reachable(destination) => {
-                let why = format!("it has left `{source}`, and `{destination}` is silent");
-                fail(FailureKind::PeerLost, InDoubt, why)
-            }
-            (Some((kind, Stayed)), Some(None)) => {
-                let why = format!("`{source}` and `{destination}` both run a domain of its UUID");
-                fail(kind, InDoubt, why)
-            }
-            _ => None,
-        }
-    }
-
-    /// Whether the destination of libvirt's own migration has the whole guest, and has not resumed it.
-    fn awaits_word(&self) -> bool {
-        self.attempt.engine == MigrationEngine::Libvirt
-            && self.destination.as_ref().is_some_and(|it| it.phase == Phase::Handover)
-    }
-
-    /// Whether the destination waits for a source that is silent, or itself in doubt.
-    fn is_stranded(&self, is_reachable: impl Fn(&str) -> bool) -> bool {
-        let is_mute = match self.source.as_ref().filter(|view| view.phase.is_over()) {
-            Some(view) => {
-                view.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::InDoubt)
-            }
-            None => !is_reachable(&self.attempt.source),
-        };
-        self.awaits_word() && is_mute
-    }
-
-    /// Times the wait of a destination whose copy `is_held`.
-    pub fn note_time(&mut self, now_ms: u64, is_held: bool, is_reachable: impl Fn(&str) -> bool) {
-        let is_stranded = is_held && self.is_stranded(is_reachable);
-        self.stranded_since_ms = is_stranded.then(|| self.stranded_since_ms.unwrap_or(now_ms));
-        self.is_word_overdue =
-            self.stranded_since_ms.is_some_and(|since_ms| now_ms >= since_ms + WORD_TIMEOUT_MS);
-    }
-
-    /// Notes for how long the destination has not answered. Only its agent resumes a guest that libvirt
-    /// has brought for a controller.
-    pub fn note_silence(&mut self, silent_ms: u64) {
-        self.is_deserted |= silent_ms >= WORD_TIMEOUT_MS
-            && self.attempt.engine == MigrationEngine::Libvirt
-            && (self.ordered || self.was_ordered_earlier)
-            && self.is_in_precopy();
-    }
-
     /// The final outcome, unless one host may have invented it.
     pub fn trusted_outcome(&self) -> Option<&Outcome> {
         self.settled.as_ref().filter(|_| !self.is_hearsay())
@@ -265,20 +150,6 @@ impl MoveRecord {
             Some(VmOutcome::Stayed) if !was_sent => Some(false),
             _ => None,
         }
-    }
-
-    /// Whether libvirt may yet bring the domain to a destination that would leave it paused.
-    pub fn is_unattended(&self) -> bool {
-        let has_given_up = self.destination.as_ref().is_some_and(|view| view.failure.is_some());
-        self.attempt.engine == MigrationEngine::Libvirt
-            && (has_given_up || self.is_deserted)
-            && self.is_in_precopy()
-    }
-
-    /// After a cancel for any other reason, the destination's failure is only its effect.
-    pub fn note_abandonment(&mut self) {
-        self.is_abandoned |=
-            self.is_unattended() && !self.is_cancelled && !self.redirected && !self.is_deserted;
     }
 
     /// The downtime: the source's measurement if there is one.
@@ -343,29 +214,11 @@ impl MoveRecord {
         // own failures. A cancel there only follows from what happened at the source.
         let knows_more =
             |it: &Failure| matches!(it.kind, FailureKind::Host | FailureKind::GuestExited);
-        let overruled = match source.as_ref().map(|it| it.kind) {
-            Some(FailureKind::PeerLost) => destination.as_ref().is_some_and(|it| {
+        let overruled = source.as_ref().is_some_and(|it| it.kind == FailureKind::PeerLost)
+            && destination.as_ref().is_some_and(|it| {
                 knows_more(it) || self.source_lost && it.vm_outcome == VmOutcome::Lost
-            }),
-            Some(FailureKind::Cancelled) => self.is_abandoned && destination.is_some(),
-            _ => false,
-        };
+            });
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
-        // The arriving QEMU also ends if the migration is aborted, or fails, on its source. The
-        // controller's cancel then hides libvirt's error there.
-        if self.is_abandoned && overruled && cause.kind == FailureKind::GuestExited {
-            let (vm, [from, to]) = (&self.attempt.vm, self.hosts());
-            let message = format!(
-                "libvirt's migration broke off before the guest ran on `{to}`, by a failure or an \
-                 abort on either host; see /var/log/libvirt/qemu/{vm}.log on `{from}` and on `{to}`"
-            );
-            return Some(Failure { kind: FailureKind::Host, vm_outcome, message });
-        }
-        if self.is_deserted && cause.kind == FailureKind::Cancelled {
-            let host = &self.attempt.destination;
-            let message = format!("the controller cancelled it, since `{host}` did not answer");
-            return Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
-        }
         if self.redirected && cause.kind == FailureKind::Cancelled {
             let message = "the controller cancelled it, to send the VM down a faster path".into();
             return Some(Failure { vm_outcome, message, ..cause });
@@ -406,8 +259,6 @@ pub(super) struct MoveRecords {
     all: BTreeMap<MigrationId, MoveRecord>,
     /// The moves that may still change, so that a step need not look at the rest.
     open: BTreeSet<MigrationId>,
-    /// libvirt's own migrations whose source may have lost its QEMU before it saw to the definition.
-    untidy: BTreeSet<MigrationId>,
     /// The moves that may have an end with no event yet. See [`super::ends`].
     pub untold: BTreeSet<MigrationId>,
     /// The moves with no final outcome yet.
@@ -573,7 +424,6 @@ impl MoveRecords {
                 is_doubt_told: self.orders.get(&attempt.id).is_some_and(|it| it.has_ended),
                 planned: false,
                 redirected: false,
-                is_abandoned: false,
                 is_cancelled: false,
                 is_drain_repeated: false,
                 is_probing: false,
@@ -581,9 +431,6 @@ impl MoveRecords {
                 ordering: false,
                 refusal: None,
                 source_lost: false,
-                stranded_since_ms: None,
-                is_deserted: false,
-                is_word_overdue: false,
                 destination_removed: false,
                 source_removed: false,
                 watch: Default::default(),
@@ -677,15 +524,7 @@ impl MoveRecords {
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
     pub fn observe(&mut self, host: &str, view: Migration) -> bool {
         let (phase, rate) = (view.phase, view.stats.path_rate);
-        let has_exited =
-            view.failure.as_ref().is_some_and(|it| it.kind == FailureKind::GuestExited);
-        let is_untidy =
-            has_exited && view.engine == MigrationEngine::Libvirt && view.source == host;
-        let id = view.id;
         let earlier = self.entry(&view).side(host).replace(view);
-        if is_untidy && earlier.as_ref().is_none_or(|it| it.phase != phase) {
-            self.untidy.insert(id);
-        }
         earlier.is_none_or(|it| it.phase != phase || rates_differ(it.stats.path_rate, rate))
     }
 
@@ -693,9 +532,6 @@ impl MoveRecords {
     /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        if record.attempt.engine == MigrationEngine::Libvirt && host == record.attempt.source {
-            self.untidy.insert(id);
-        }
         // The outcome is in doubt: the move may have gone further than the host's last report.
         let vm_outcome = VmOutcome::InDoubt;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
@@ -704,21 +540,6 @@ impl MoveRecords {
             view.failure = Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
             record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
         }
-    }
-
-    /// The moves whose source is due a [`Repair::Tidy`](super::Repair::Tidy).
-    pub fn untidy(&self) -> impl Iterator<Item = &MoveRecord> {
-        let records = self.untidy.iter().filter_map(|id| self.all.get(id));
-        records.filter(|it| {
-            let was_cut_short = it.source.as_ref().is_some_and(|view| view.failure.is_some());
-            // After a later move, autostart no longer belongs on that source.
-            self.last_epoch(&it.attempt.vm) == it.attempt.epoch
-                || was_cut_short && it.has_left_its_source() == Some(true)
-        })
-    }
-
-    pub fn tidied(&mut self, id: MigrationId) {
-        self.untidy.remove(&id);
     }
 
     /// Moves an attempt that no agent lists to the bounded history, and drops the oldest there.
@@ -742,7 +563,6 @@ impl MoveRecords {
                 changes.record(Change::Order(old, None));
             }
             self.open.remove(&old);
-            self.untidy.remove(&old);
             self.unsettled.remove(&old);
             self.untold.remove(&old);
         }

@@ -3,10 +3,8 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
-use decant_api::stream::STREAM_FEATURE;
 use decant_api::{
-    Failure, Migration, MigrationEngine, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec,
-    VmState,
+    Failure, Migration, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec, VmState,
 };
 use rand::RngExt;
 
@@ -76,12 +74,7 @@ impl Fleet {
                 self.settle_outcomes();
                 self.retire_if_unlisted(*id);
             }
-            Order::Repair { repair, .. } => {
-                if let (Repair::Tidy(id, _), None) = (repair, refusal) {
-                    self.moves.tidied(*id);
-                }
-                self.repairing.retain(|other| other != order)
-            }
+            Order::Repair { .. } => self.repairing.retain(|other| other != order),
             Order::Refresh { host, change } => {
                 if let Some(host) = self.hosts.get_mut(host) {
                     (host.is_refreshing, host.refreshed) = (false, Some(*change));
@@ -89,15 +82,6 @@ impl Fleet {
             }
             Order::Patch { .. } => {}
         }
-    }
-
-    /// Why a domain that QEMU's own stream is to carry cannot go between these hosts, if so.
-    pub fn why_no_stream(&self, vm: &VmSpec, hosts: [&String; 2]) -> Option<String> {
-        let is_able = |host: &HostRecord| host.features().iter().any(|it| it == STREAM_FEATURE);
-        let old = hosts.into_iter().find(|it| !self.hosts.get(*it).is_none_or(is_able))?;
-        (vm.engine() == Some(MigrationEngine::Libvirt)).then(|| {
-            format!("libvirt's own migration needs decant 0.2 on both hosts; upgrade it on `{old}`")
-        })
     }
 
     /// Marks a boot as done. The rules for answering an [`Order`] apply.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use decant_api::agent::{Resolve, SourceLoss, Tidy};
-use decant_api::{MigrationEngine, MigrationId, Phase, Vm, VmOutcome, VmState};
+use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::names::identity;
@@ -32,14 +32,13 @@ pub enum Repair {
 impl Fleet {
     /// The repairs that are called for and not under way.
     pub(super) fn order_repairs(&mut self) -> Vec<Order> {
-        self.moves.for_each_open(|it| it.note_abandonment());
         let ends_of_waits = self.ends_of_waits();
         let orphans = (self.moves.open())
             .filter(|it| it.is_orphan() && self.is_reachable(&it.attempt.source))
             .filter(|it| !self.is_proxied(it))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
         let redirected = (self.moves.open())
-            .filter(|it| it.redirected && it.is_in_precopy() || it.is_unattended())
+            .filter(|it| it.redirected && it.is_in_precopy())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
         let waiting = ends_of_waits.iter().map(|(host, repair)| (host, repair.clone()));
         let held = self.copies().filter_map(|copy| {
@@ -52,10 +51,6 @@ impl Fleet {
             let is_elsewhere = !resume && self.is_domain_elsewhere(copy);
             let resolve = Resolve { epoch: copy.epoch, resume, is_elsewhere };
             Some((&copy.host, Repair::Resolve(copy.spec.name.clone(), resolve)))
-        });
-        let untidy = self.moves.untidy().filter_map(|it| {
-            let tidy = Tidy { is_elsewhere: it.has_left_its_source()? };
-            Some((&it.attempt.source, Repair::Tidy(it.attempt.id, tidy)))
         });
         let asked = self.hosts.iter().flat_map(|(host, record)| {
             record.report.iter().flat_map(|it| &it.untidy).filter_map(|&id| {
@@ -74,7 +69,7 @@ impl Fleet {
         }
         let mut orders = Vec::new();
         let unfinished = orphans.chain(redirected).chain(waiting);
-        for (host, repair) in unfinished.chain(held).chain(untidy).chain(asked).chain(locks) {
+        for (host, repair) in unfinished.chain(held).chain(asked).chain(locks) {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;
@@ -131,24 +126,11 @@ impl Fleet {
 
     /// Whether another host has a domain whole, with a definition of its own.
     fn is_domain_elsewhere(&self, copy: &Vm) -> bool {
-        let has_stayed =
-            self.arrival_of(copy).is_some_and(|it| it.vm_outcome() == Some(VmOutcome::Stayed));
         let has_arrived = self.handover_of(copy).is_some_and(|it| match &it.destination {
             Some(view) => view.phase == Phase::Completed,
             None => it.trusted_outcome().is_some_and(|outcome| outcome.failure.is_none()),
         });
-        copy.spec.domain().is_some()
-            && (has_stayed || has_arrived || self.is_complete_elsewhere(copy))
-    }
-
-    /// The migration by libvirt whose destination holds this copy, until it hears how its source fared.
-    fn arrival_of(&self, held: &Vm) -> Option<&MoveRecord> {
-        self.moves.open().find(|MoveRecord { attempt, destination, .. }| {
-            (&attempt.vm, attempt.epoch, &attempt.destination)
-                == (&held.spec.name, held.epoch, &held.host)
-                && attempt.engine == MigrationEngine::Libvirt
-                && destination.as_ref().is_some_and(|view| view.phase == Phase::Handover)
-        })
+        copy.spec.domain().is_some() && (has_arrived || self.is_complete_elsewhere(copy))
     }
 
     fn is_complete_elsewhere(&self, copy: &Vm) -> bool {
@@ -168,12 +150,6 @@ impl Fleet {
     /// Whether to resume a held copy or discard it. `None` while there is any doubt, since it may
     /// be the VM's only copy.
     fn should_resume(&self, held: &Vm) -> Option<bool> {
-        if let Some(arrival) = self.arrival_of(held) {
-            if self.is_complete_elsewhere(held) || arrival.vm_outcome() == Some(VmOutcome::Stayed) {
-                return Some(false);
-            }
-            return (arrival.source.as_ref()?.phase == Phase::Completed).then_some(true);
-        }
         let handover = self.handover_of(held);
         // A destination keeps a dead copy only if it had taken the commit. Any other dead copy,
         // however high its epoch, may be of an earlier VM of this name.

@@ -102,7 +102,7 @@ impl Script {
             capacity_mib: 10,
             stream_port: 1,
             highest_epoch: 0,
-            features: Vec::new(),
+            features: vec![decant_api::stream::STREAM_FEATURE.into()],
             verifies_disks: true,
             parameters_version: decant_api::Parameters::VERSION,
             vmms: vec!["vmm".into()],
