@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
-use decant_api::{Parameters, Postcopy, Vm, VmSpec, VmState};
+use decant_api::{MigrationEngine, Parameters, Postcopy, Vm, VmSpec, VmState};
 
 use super::migration::watch_to_end;
 use crate::session::{Session, SessionArgs, Wait};
@@ -214,6 +214,10 @@ impl Command {
                 let migration = controller
                     .migrate_vm(&name, &MigrateVm { destination: to, parameters })
                     .await?;
+                let is_forced = parameters.is_some_and(|it| it.postcopy == Postcopy::Force);
+                if is_forced && migration.engine == MigrationEngine::Libvirt {
+                    crate::show::note("libvirt's own migration carries it, and has no postcopy");
+                }
                 watch_to_end(session, migration, wait).await?;
             }
             Self::Destroy { name, if_failed } => {

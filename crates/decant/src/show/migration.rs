@@ -77,6 +77,9 @@ pub fn headline(migration: &Migration) -> String {
     line
 }
 
+/// The settings that only the engine heeds.
+const NOT_FOR_STREAM: &str = "postcopy, the brownout goal, the host's `bandwidth`";
+
 /// The text of `migration show`. `vm` is its VM as it stands now.
 pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
     let stats = &migration.stats;
@@ -85,16 +88,23 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
         ("engine", word(migration.engine)),
         ("memory", bytes(stats.total_bytes)),
         ("sent", format!("{}, and {} zero pages", bytes(stats.sent_bytes), stats.zero_pages)),
-        (
-            "deltas",
-            format!(
-                "{} pages, which saved {}; {} refused",
-                stats.delta_pages,
-                bytes(stats.delta_saved_bytes),
-                stats.refused_deltas
+    ];
+    facts.extend(match migration.engine {
+        MigrationEngine::Decant => vec![
+            (
+                "deltas",
+                format!(
+                    "{} pages, which saved {}; {} refused",
+                    stats.delta_pages,
+                    bytes(stats.delta_saved_bytes),
+                    stats.refused_deltas
+                ),
             ),
-        ),
-        ("compression", format!("saved {}", bytes(stats.compression_saved_bytes))),
+            ("compression", format!("saved {}", bytes(stats.compression_saved_bytes))),
+        ],
+        MigrationEngine::Libvirt => vec![("not used", NOT_FOR_STREAM.into())],
+    });
+    facts.extend([
         ("remaining", bytes(stats.remaining_bytes)),
         ("transfer rate", rate(stats.transfer_rate)),
         ("dirty rate", rate(stats.dirty_rate)),
@@ -102,7 +112,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
             "streams",
             format!("{}, {} replaced", migration.parameters.streams, stats.streams_replaced),
         ),
-    ];
+    ]);
     facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
     facts.extend(stats.throttle_refusal.clone().map(|why| ("not throttled", why)));
     if stats.disk_wait_us > 0 {
