@@ -389,6 +389,10 @@ impl Vmm for Departure {
             return Err(stopped());
         }
         self.stamp_definition(job)?;
+        // The job outlives this agent from here on, so a later one must know to end it.
+        if self.pause_reached() == Pause::None {
+            self.set_pause(Pause::Asked)?;
+        }
         job.keep_paused();
         self.take_steps("pause", job, if self.copy.is_streamed() { &SENT } else { &STOP })?;
         let after = job.state(domain).map_err(|it| failed(&it))?;
