@@ -22,6 +22,7 @@ Each agent makes libvirt's calls on its own host, as `virsh migrate` without `--
 | source | Confirm; undefine | the same |
 
 `Carrier` in `core` is the whole difference for the handover. The model check, the simulator and the model of libvirt's calls run both.
+So does [a table of tests](../crates/lab/tests/lab/kills/mod.rs) that kills each real process at each of libvirt's calls.
 
 Since QEMU pauses by itself, the source records that it may be paused before Perform, and the guard covers the whole stream. To resume, it first aborts libvirt's job, because Perform outlives its caller.
 

@@ -76,7 +76,7 @@ impl Rig {
     }
 
     /// `edit` may change each agent's `[vmm.libvirt]`.
-    fn start_with(
+    pub fn start_with(
         hosts: usize,
         gbit: f64,
         mut options: Options,

@@ -7,6 +7,7 @@ mod checker;
 mod cli;
 mod contents;
 mod disks;
+mod kills;
 mod kinds;
 mod leaks;
 mod libvirt;
