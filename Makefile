@@ -91,7 +91,7 @@ released:
 	$(SHARE_JOBS)scripts/build-released
 
 # Runs the scripts that showed each known bug. For some only: make findings FINDINGS='L1 data'. See checks/README.md.
-findings: test-packages nextest test-guests test-programs
+findings: test-packages nextest test-guests test-programs released
 	@scripts/install-packages debootstrap systemd-container
 	$(MAKE) test-package
 	checks/findings/run $(FINDINGS)
