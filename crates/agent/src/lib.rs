@@ -186,14 +186,14 @@ pub async fn run(
             task(&agent)
         });
     }
-    let escorts = for_proxy.map(|it| proxy_socket::serve(it, &agent, identity.clone()));
+    let passages = for_proxy.map(|it| proxy_socket::serve(it, &agent, identity.clone()));
     agent.settle_resumes().await;
     let mut stops = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
     let stop = async {
         stops.recv().await;
         tracing::info!("stopping, once the moves that are committed have ended");
         tokio::select! {
-            () = agent.wind_down(escorts) => {}
+            () = agent.wind_down(passages) => {}
             _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
         }
     };

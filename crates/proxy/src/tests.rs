@@ -139,8 +139,8 @@ impl Rig {
     /// Has libvirt complete a move, during which it answers polls with each of `statuses`.
     fn leave_to_libvirt(&self, statuses: &[u32]) {
         tell(&self.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-        let (_, escort) = self.request();
-        tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
+        let (_, agent) = self.request();
+        tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
         let perform = Message::read(&self.libvirtd).unwrap();
         for status in statuses {
             assert_eq!(self.poll(1, Some(*status)).is_ok(), *status == 0);
@@ -253,8 +253,8 @@ fn x6_a_caller_that_calls_finish_waits_for_libvirtd_only_if_it_allows_postcopy()
         let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | postcopy);
         call(PERFORM, body).write(&rig.caller).unwrap();
         rig.answer(PROBE, 0, Encoder::default().u64(0));
-        let (_, escort) = rig.request();
-        tell(&escort, &Ok::<_, ()>(Consent { arrives_paused: false }));
+        let (_, agent) = rig.request();
+        tell(&agent, &Ok::<_, ()>(Consent { arrives_paused: false }));
         Message::read(&rig.libvirtd).unwrap();
         rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
         if postcopy == 0 {
@@ -290,9 +290,9 @@ fn x6_one_who_stands_by_notes_the_calls_that_it_has_answered() {
 fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     let rig = Rig::new();
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-    let (request, escort) = rig.request();
+    let (request, agent) = rig.request();
     assert!(matches!(request, Request::PassOn(..)), "{request:?}");
-    tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
+    tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
     assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PERFORM);
     assert_eq!(rig.poll(1, Some(0)), Ok(0));
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
@@ -312,8 +312,8 @@ fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
 fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply() {
     let rig = Rig::new();
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-    let (_, escort) = rig.request();
-    tell(&escort, &Ok::<_, String>(Consent { arrives_paused: false }));
+    let (_, agent) = rig.request();
+    tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
     rig.answer(PERFORM, 0, Encoder::default().bytes([]));
     let (request, conclusion) = rig.request();
     assert!(matches!(request, Request::Conclude(_, true)), "{request:?}");
