@@ -212,13 +212,15 @@ impl Devices {
         let [kernel, initrd, image, console] = ["kernel", "initrd", "qcow2", "console"]
             .map(|it| domain.file(it).display().to_string());
         let cmdline = self.cmdline(domain);
+        // It chooses that for Windows 11, and with it a TPM, unless it is given a kernel.
+        let uefi = if self.uses.contains(&"tpm") { "uefi," } else { "" };
         Some(format!(
             "mkdir -p /etc/ssl/certs # Python's `requests` wants these, though nothing is fetched.
              cat /usr/share/ca-certificates/*/*.crt >/etc/ssl/{name}.crt
              mv /etc/ssl/{name}.crt /etc/ssl/certs/ca-certificates.crt
              HOME=/run exec virt-install --name {name} --osinfo {osinfo} --memory {memory_mib} \
              --vcpus {vcpus} --virt-type qemu --import --disk {image} --noautoconsole \
-             --boot 'kernel={kernel},initrd={initrd},kernel_args={cmdline}' \
+             --boot '{uefi}kernel={kernel},initrd={initrd},kernel_args={cmdline}' \
              --serial pty,log.file={console},log.append=on"
         ))
     }
