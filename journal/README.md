@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [Silence pauses a postcopy](silence-pauses-a-postcopy.md): only evidence ends one, and who keeps the time.
+- [Standby threads](standby-threads.md): a committed move reconnects while its destination can start no thread.
 - [Silence closes no connection](silence-closes-no-connection.md): a batch of zero pages proves nothing, so only a full session closes one.
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
@@ -277,4 +278,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
 - [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
-- [Y5](bug-y5-thread-cannot-start.md). A thread that could not start aborted the agent. *Open.*
+- [Y5](bug-y5-thread-cannot-start.md). A thread that could not start aborted the agent.

@@ -5,6 +5,7 @@
 //! | --- | --- |
 //! | may fail | [`spawn`] |
 //! | follows a step that cannot be undone | [`Reserved`], before that step |
+//! | comes from a caller that can try again, and must get through in the end | a [`Standby`] |
 //! | must be done, and can wait | a [`Queue`], such as [`BACKGROUND`] |
 
 use std::io;
@@ -66,6 +67,35 @@ impl Reserved {
     pub fn run(self, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
         self.work.send(Box::new(in_span(work))).expect("the thread waits for this");
         self.thread
+    }
+}
+
+/// Threads that are started beforehand, for the work that finds no other. They end when this is dropped.
+pub struct Standby(Sender<Work>);
+
+impl Standby {
+    /// The threads inherit their CPUs and their priority now.
+    pub fn new(threads: usize) -> Result<Self, NoThread> {
+        let (work, given) = crossbeam_channel::bounded::<Work>(0);
+        for _ in 0..threads {
+            let given = given.clone();
+            Reserved::new("standby")?.run(move || given.into_iter().for_each(|work| work()));
+        }
+        Ok(Self(work))
+    }
+
+    /// Gives `work` a new thread, or else a standby one, and tells it whether that is so. Fails if all
+    /// of those are busy too.
+    pub fn run(
+        &self,
+        name: &str,
+        work: impl FnOnce(bool) + Send + 'static,
+    ) -> Result<(), NoThread> {
+        match Reserved::new(name) {
+            Ok(thread) => _ = thread.run(|| work(false)),
+            Err(error) => self.0.try_send(Box::new(in_span(|| work(true)))).map_err(|_| error)?,
+        }
+        Ok(())
     }
 }
 

@@ -12,6 +12,7 @@ use decant_core::recovery::Step;
 use decant_core::timeout::{self, TICK};
 use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::{ToDestination, ToSource};
+use decant_threads::{NoThread, Standby};
 use decant_trust::{PendingHandshakes, Principal};
 use decant_vmm::Invitation;
 use parking_lot::Mutex;
@@ -19,9 +20,9 @@ use parking_lot::Mutex;
 use super::arrival::Arrival;
 use super::connection::Incoming;
 use super::machine::Machine;
-use crate::Move;
 use crate::host::Host;
 use crate::net::{self, Connection, Error};
+use crate::{Move, priority};
 
 /// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
 const MAX_PENDING: usize = 512;
@@ -44,6 +45,10 @@ pub struct Expected {
     pub invitation: Option<Invitation>,
 }
 
+/// A committed move needs one connection to finish, and a thread for it. So many moves can lose all
+/// theirs at once while the host can start no thread; more take turns.
+const STANDBY_THREADS: usize = 8;
+
 /// A connection's slot among the pending handshakes, which dropping this frees.
 struct Slot {
     pending: Arc<Mutex<PendingHandshakes<Weak<TcpStream>>>>,
@@ -59,7 +64,11 @@ impl Drop for Slot {
     }
 }
 
-pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals) {
+pub fn standby_threads() -> Result<Standby, NoThread> {
+    Standby::new(STANDBY_THREADS)
+}
+
+pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, standby: &Standby) {
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
     loop {
@@ -82,18 +91,20 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals) {
         }
         let dropped_callers = &host.dropped_callers;
         let (host, arrivals) = (host.clone(), arrivals.clone());
-        let thread = decant_threads::spawn("receive", move || {
+        let thread = standby.run("receive", move |is_on_standby| {
             let is_any_spared = || {
                 let moves = Vec::from_iter(arrivals.lock().values().map(|it| it.this.clone()));
                 moves.iter().any(Move::has_begun_handover)
             };
             let greeted =
                 Connection::answer(socket, host.settings.identity.as_ref(), is_any_spared);
-            if let Err(error) = greeted
-                .and_then(|(connection, hello)| welcome(&host, &arrivals, slot, connection, &hello))
-            {
+            if let Err(error) = greeted.and_then(|(connection, hello)| {
+                welcome(&host, &arrivals, slot, connection, &hello, is_on_standby)
+            }) {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
+            // An urgent connection raises its thread's priority, and a standby thread lives on.
+            priority::reset();
         });
         // A source dials again.
         if let Err(error) = thread {
@@ -121,6 +132,7 @@ fn welcome(
     slot: Slot,
     connection: Connection,
     hello: &Hello,
+    is_on_standby: bool,
 ) -> Result<(), Error> {
     let connection = connection.with_timeout(Some(timeout::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
@@ -144,6 +156,11 @@ fn welcome(
     let arrival = arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format_for(&this));
     match arrival {
+        // Precopy can fail with no harm, and must leave those threads to the guests that wait.
+        Some(_) if is_on_standby && !this.has_begun_handover() => {
+            tracing::warn!("dropped a connection of precopy, since no thread can be started");
+            Ok(())
+        }
         Some(arrival) => match Incoming::join(arrival, &host.link, hello, &connection.sender) {
             Ok(incoming) => {
                 // The session bounds its connections from here on.

@@ -31,7 +31,7 @@ use decant_core::destination::Destination;
 use decant_core::{Carrier, recovery};
 use decant_protocol::handover::destination::Step;
 
-pub use self::listener::{Arrivals, listen};
+pub use self::listener::{Arrivals, listen, standby_threads};
 use self::machine::Machine;
 use self::memory::GuestMemory;
 use self::runner::{Runner, Threads};

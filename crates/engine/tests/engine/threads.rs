@@ -152,8 +152,7 @@ fn y5_a_committed_source_sends_pages_in_a_new_session_with_no_new_thread() {
 
 /// The network is whole again at once, but each new connection needs a thread on its destination.
 #[test]
-#[should_panic(expected = "a shortage of threads has cost the move")]
-fn known_issue_y5_a_committed_move_that_loses_its_connections_needs_no_new_thread() {
+fn a_committed_move_that_loses_its_connections_needs_no_new_thread() {
     let mut pair = pair();
     pair.attempt.parameters.postcopy_timeout_ms = Some(3000);
     pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
@@ -173,6 +172,7 @@ fn known_issue_y5_a_committed_move_that_loses_its_connections_needs_no_new_threa
     assert_ne!(outcome, Some(VmOutcome::InDoubt), "a shortage of threads has cost the move");
 }
 
+/// Strangers that say nothing hold every standby thread, so the source may be among those that are dropped.
 #[test]
 fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout() {
     let mut pair = with_every_page_missing();
@@ -195,9 +195,18 @@ fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout(
         if is_cut.is_raised() && !mended.is_raised() { Fate::Reset } else { Fate::Pass }
     });
     let moves = Moves { into: pair.receive(), out: pair.send(address) };
-    until("the source gives up", || moves.out.local_state() == LocalState::Held);
+    let mut strangers = Vec::new();
+    let mut crowd = || {
+        strangers.push(std::net::TcpStream::connect(loopback(pair.destination.port())).unwrap());
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    };
+    until("the guest runs", || moves.into.local_state() == LocalState::Postcopy);
+    until("the source gives up", || {
+        crowd();
+        moves.out.local_state() == LocalState::Held
+    });
     // Ample time for the destination's timeout too.
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..20).for_each(|_| crowd());
     is_mended.raise();
     set_limit(None);
     until("the destination is done", || moves.into.migration().phase.is_over());
@@ -205,10 +214,9 @@ fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout(
     pair.assert_differs_in(&[]);
 }
 
-/// Without a thread, the destination cannot learn that a caller is not the source.
+/// It takes a thread to learn that a caller is not the source.
 #[test]
-#[should_panic(expected = "strangers keep a guest waiting for a source that is lost")]
-fn known_issue_y5_a_lost_source_is_reported_though_strangers_find_no_thread() {
+fn a_lost_source_is_reported_though_strangers_find_no_thread() {
     let mut pair = with_every_page_missing();
     pair.attempt.parameters.postcopy_timeout_ms = Some(3000);
     pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
