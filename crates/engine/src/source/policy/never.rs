@@ -56,6 +56,10 @@ const STEP: (f64, f64) = (0.6, 1.25);
 /// throttle.
 const FRUITLESS_ROUNDS: u32 = 8;
 
+/// Rounds that say little about the guest are not fruitless. It gives up after as many of those, once
+/// they have had the link for this long and have not shortened the downtime.
+const PATIENCE: Duration = Duration::from_secs(600);
+
 pub struct Never {
     pub max_downtime: Duration,
     /// Whether that limit covers the last scan.
@@ -76,6 +80,8 @@ pub struct Never {
     shortest: Duration,
     shortest_settled: Duration,
     fruitless: u32,
+    /// Since the forecast last fell: the rounds that say little, and for how long they had the link.
+    unjudged: (u32, Duration),
 }
 
 /// What a round measured.
@@ -124,6 +130,7 @@ impl Never {
             shortest: Duration::MAX,
             shortest_settled: Duration::MAX,
             fruitless: 0,
+            unjudged: (0, Duration::ZERO),
         }
     }
 
@@ -156,7 +163,8 @@ impl Never {
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + scans + now.rtt * 3 / 2;
-        let downtime = fixed + self.sending_time(&round, now, is_burst);
+        let unqueued = fixed + self.sending_time(&round, now, is_burst);
+        let downtime = unqueued + now.queue * 3 / 2;
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits =
@@ -174,14 +182,22 @@ impl Never {
         }
         let speed = self.speed;
         // A round that waited much for another move, or for a stalled stream, says little about the guest.
-        // Nor does one whose rate may be a burst's.
-        let is_fair = is_measured && !is_burst && 4 * round.held <= round.time;
+        // Nor does one whose rate may be a burst's, or after which only others' queues are in the way.
+        let is_queued = unqueued <= self.max_downtime && !fits;
+        let is_fair = is_measured && !is_burst && !is_queued && 4 * round.held <= round.time;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
         let is_fruitless = is_fair && self.speed >= speed;
         self.fruitless = if has_gained { 0 } else { self.fruitless + u32::from(is_fruitless) };
-        if self.fruitless >= FRUITLESS_ROUNDS || self.rounds == Round::LAST.0 {
+        let (rounds, time) = self.unjudged;
+        self.unjudged = match (has_gained, is_fair) {
+            (true, _) => (0, Duration::ZERO),
+            (false, true) => (rounds, time),
+            (false, false) => (rounds + 1, time + round.time.saturating_sub(round.held)),
+        };
+        let is_overdue = self.unjudged.0 >= FRUITLESS_ROUNDS && self.unjudged.1 >= PATIENCE;
+        if self.fruitless >= FRUITLESS_ROUNDS || is_overdue || self.rounds == Round::LAST.0 {
             return Decision::GiveUp { downtime: self.on_offer(downtime, now), fixed };
         }
         Decision::Continue
@@ -434,12 +450,25 @@ mod tests {
 
     /// The guest would outrun even the whole link, but no round that waited for another move counts.
     #[test]
-    #[should_panic(expected = "it gives up only in round 200")]
-    fn known_issue_c18_a_move_that_cannot_converge_gives_up_soon_though_it_shares_its_link() {
+    fn a_move_that_cannot_converge_gives_up_soon_though_it_shares_its_link() {
         let shared = Model { link: |_| (300.0, true), ..SLOW };
         let outcome = run(shared, Parameters { max_throttle_percent: 0, ..Parameters::default() });
         assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
         assert!(outcome.rounds < 30, "it gives up only in round {}", outcome.rounds);
+    }
+
+    #[test]
+    fn a_guest_is_neither_paused_nor_throttled_nor_given_up_while_others_queues_outlast_its_goal() {
+        let mut policy = Never::new(Parameters::default(), 600);
+        let mut now = PrecopyStats { round_over: true, missing: 1, ..PrecopyStats::default() };
+        let mut decide_behind = |queue_ms| {
+            now.resent = now.resent + Traffic { pages: 600, bytes: 600 * PAGE_BYTES as u64 };
+            (now.elapsed, now.sent) = (now.elapsed + Duration::from_secs(1), now.sent + 600);
+            now.queue = Duration::from_millis(queue_ms);
+            (policy.decide(&now), policy.throttle_percent())
+        };
+        (0..50).for_each(|_| assert_eq!(decide_behind(130), (Decision::Continue, 0)));
+        assert!(matches!(decide_behind(10), (Decision::SwitchOver(_), 0)));
     }
 
     #[test]
