@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [Silence pauses a postcopy](silence-pauses-a-postcopy.md): only evidence ends one, and who keeps the time.
 - [Standby threads](standby-threads.md): a committed move reconnects while its destination can start no thread.
+- [Giving up by the clock](giving-up-by-the-clock.md): a precopy on a shared link, and a forecast of others' queues that did not help.
 - [Silence closes no connection](silence-closes-no-connection.md): a batch of zero pages proves nothing, so only a full session closes one.
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).

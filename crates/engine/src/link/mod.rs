@@ -263,14 +263,6 @@ impl Flow {
         self.with(|scheduler, _| scheduler.path_of(self.id).estimator.min_rtt())
     }
 
-    /// How much longer than that a round trip would take in the pause.
-    pub fn queue_in_pause(&self) -> Duration {
-        self.with(|scheduler, _| {
-            let path = scheduler.path_of(self.id);
-            path.rtt_in_pause() - path.estimator.min_rtt()
-        })
-    }
-
     /// Bytes a second that the path carries, once that has been measured.
     pub fn rate(&self) -> Option<f64> {
         self.with(|scheduler, _| scheduler.rate(self.id))

@@ -56,9 +56,6 @@ const MAX_READING_GAP: Duration = Duration::from_millis(10);
 /// A path that gets less than this share of its trial's rate is being crowded out by other paths.
 const CROWDED: f64 = 0.8;
 
-/// Bytes a second at which a source takes a quarter of a second to send the MiB that its sockets hold.
-const SLOW_SHARE: f64 = 4e6;
-
 /// A path that has acknowledged nothing for this long plus two RTTs may be down.
 const SILENCE: Duration = Duration::from_millis(50);
 
@@ -378,15 +375,6 @@ impl Path {
 
     pub fn is_only_source(&self) -> bool {
         self.advice.0.share.is_none()
-    }
-
-    /// The RTT that the messages of a pause would meet. Other sources yield for a handover, but what
-    /// their sockets hold keeps a slow link's queue full for longer than the handover waits.
-    pub fn rtt_in_pause(&self) -> Duration {
-        match self.fair_rate() {
-            Some(rate) if rate < SLOW_SHARE => self.estimator.latest_rtt().0,
-            _ => self.estimator.min_rtt(),
-        }
     }
 
     pub fn is_starved(&self, now: Instant) -> bool {

@@ -259,7 +259,6 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             rtt: self.flow.min_rtt(),
-            queue: self.flow.queue_in_pause(),
             path_rate: self
                 .flow
                 .rate_alone()

@@ -48,8 +48,6 @@ pub struct PrecopyStats {
     pub scan: Duration,
     /// The path's round-trip time, with no queue.
     pub rtt: Duration,
-    /// What other sources' queues would add to that in the pause.
-    pub queue: Duration,
     /// Bytes a second that the path carries when this migration has the link to itself, or 0 if
     /// that is unknown.
     pub path_rate: f64,

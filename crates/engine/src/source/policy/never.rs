@@ -163,8 +163,7 @@ impl Never {
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + scans + now.rtt * 3 / 2;
-        let unqueued = fixed + self.sending_time(&round, now, is_burst);
-        let downtime = unqueued + now.queue * 3 / 2;
+        let downtime = fixed + self.sending_time(&round, now, is_burst);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits =
@@ -182,9 +181,8 @@ impl Never {
         }
         let speed = self.speed;
         // A round that waited much for another move, or for a stalled stream, says little about the guest.
-        // Nor does one whose rate may be a burst's, or after which only others' queues are in the way.
-        let is_queued = unqueued <= self.max_downtime && !fits;
-        let is_fair = is_measured && !is_burst && !is_queued && 4 * round.held <= round.time;
+        // Nor does one whose rate may be a burst's.
+        let is_fair = is_measured && !is_burst && 4 * round.held <= round.time;
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
@@ -455,20 +453,6 @@ mod tests {
         let outcome = run(shared, Parameters { max_throttle_percent: 0, ..Parameters::default() });
         assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
         assert!(outcome.rounds < 30, "it gives up only in round {}", outcome.rounds);
-    }
-
-    #[test]
-    fn a_guest_is_neither_paused_nor_throttled_nor_given_up_while_others_queues_outlast_its_goal() {
-        let mut policy = Never::new(Parameters::default(), 600);
-        let mut now = PrecopyStats { round_over: true, missing: 1, ..PrecopyStats::default() };
-        let mut decide_behind = |queue_ms| {
-            now.resent = now.resent + Traffic { pages: 600, bytes: 600 * PAGE_BYTES as u64 };
-            (now.elapsed, now.sent) = (now.elapsed + Duration::from_secs(1), now.sent + 600);
-            now.queue = Duration::from_millis(queue_ms);
-            (policy.decide(&now), policy.throttle_percent())
-        };
-        (0..50).for_each(|_| assert_eq!(decide_behind(130), (Decision::Continue, 0)));
-        assert!(matches!(decide_behind(10), (Decision::SwitchOver(_), 0)));
     }
 
     #[test]
