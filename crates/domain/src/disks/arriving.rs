@@ -251,7 +251,7 @@ impl ArrivingDisks {
                 continue;
             }
             // Firmware is not locked yet, and will look like storage only after Finish.
-            if named.has(file) || self.libvirt.is_vouched_argument(&xml, &file.path) {
+            if named.has(file) || self.libvirt.is_vouched_file(&xml, &file.path) {
                 others.push(FileId::of(&file.stat));
                 continue;
             } else if !file.is_storage {

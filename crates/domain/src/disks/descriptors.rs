@@ -82,7 +82,7 @@ pub(crate) fn readable_files(storage: &Storage, pid: i32) -> io::Result<Vec<Open
             continue;
         }
         let path = PathBuf::from(name.strip_suffix(DELETED).unwrap_or(&name));
-        let is_software = path.starts_with("/usr") && !is_writable;
+        let is_software = (path.starts_with("/usr") || path.starts_with("/etc")) && !is_writable;
         let read_maps = || fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
         let is_storage = if stat.is_device() {
             true

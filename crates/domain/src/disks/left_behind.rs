@@ -73,7 +73,8 @@ impl Libvirt {
     /// Call it once a domain has left for good, and its definition is gone. It may be repeated.
     /// What cannot be done now is left to [`Self::tidy_disks`].
     pub fn set_aside_disks(&self, domain: &Domain) {
-        match fs::rename(record(domain.uuid, LEAVING), record(domain.uuid, GONE)) {
+        let gone = record(domain.uuid, GONE);
+        match fs::rename(record(domain.uuid, LEAVING), &gone).and_then(|()| sync_directory(&gone)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(vm = domain.name, %error, "cannot set its disks aside"),
             Ok(()) => self.tidy_disks(),

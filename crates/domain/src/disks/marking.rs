@@ -109,7 +109,12 @@ impl Libvirt {
             let source = if stat.is_device() { Source::Device } else { Source::File }(path.clone());
             let handling = self.handle_unplanned(plan.chooser, &source, &path, is_writable);
             let marked = handling.and_then(|it| mark(path, source, it));
-            marked.map_err(|why| format!("beside the disks in its XML, {why}"))?;
+            marked.map_err(|why| {
+                format!(
+                    "its QEMU has a file open that its XML does not name: {why}; or if that is no \
+                     disk, list it in `vouched_servers`"
+                )
+            })?;
         }
         for defined in &plan.defined {
             marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
@@ -150,9 +155,7 @@ impl Libvirt {
             path.into_iter().try_for_each(|it| named.add(storage, it)).map_err(text)?;
         }
         let mut files = readable_files(storage, pid).map_err(text)?;
-        files.retain(|it| {
-            it.is_storage && !named.has(it) && !self.is_vouched_argument(&xml, &it.path)
-        });
+        files.retain(|it| it.is_storage && !named.has(it) && !self.is_vouched_file(&xml, &it.path));
         files.sort_by_key(|it| (it.path.clone(), !it.is_writable));
         files.dedup_by(|it, earlier| it.stat.is_same(&earlier.stat));
         Ok(files)

@@ -11,6 +11,7 @@ use decant_domain::set_aside_files;
 use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::qemu::in_sandbox;
@@ -275,7 +276,8 @@ fn a_copy_is_ended_when_others_take_its_space() {
         hosts.start_agents(&["web"])?;
         let id = hosts.send_slowly("web")?;
         // So that the copy takes no space meanwhile, and cannot be the first to find none.
-        hosts.0.run("b", &format!("kill -STOP {}", hosts.0.pid("b", "web")?))?;
+        let qemu = Pid::from_raw(hosts.0.pid("b", "web")?.try_into()?).context("it has no QEMU")?;
+        kill_process(qemu, Signal::STOP)?;
         hosts.0.retry("another to take the space", || {
             let free = hosts.0.run("b", &format!("stat -f -c %a {LOCAL}"))?.parse::<u64>()? * 4096;
             hosts.0.run("b", &format!("fallocate -l {} {LOCAL}/tenant", free - 5 * MIB))

@@ -207,9 +207,11 @@ impl Libvirt {
         self.vouched_servers.iter().any(fits)
     }
 
-    /// Whether the operator has vouched for an argument that gives QEMU that file.
-    pub(crate) fn is_vouched_argument(&self, xml: &DomainXml<'_>, path: &Path) -> bool {
-        xml.storage_arguments().any(|(_, value)| self.is_vouched(value) && is_named_in(value, path))
+    /// Whether the operator has vouched for a file that is no `<disk>`, or for an argument that names it.
+    pub(crate) fn is_vouched_file(&self, xml: &DomainXml<'_>, path: &Path) -> bool {
+        let mut arguments = xml.storage_arguments().map(|it| it.1);
+        self.is_vouched(&path.to_string_lossy())
+            || arguments.any(|it| self.is_vouched(it) && is_named_in(it, path))
     }
 
     /// Checks the storage that is no `<disk>`.
@@ -313,6 +315,13 @@ mod tests {
             assert!(!moves(arguments), "{arguments}");
         }
         assert!(moves("-hdb /run/vouched/a") && moves("-device edu -fw_cfg name=a,file=/local/a"));
+    }
+
+    #[test]
+    fn another_file_that_qemu_has_open_needs_the_operators_word_too() {
+        let xml = DomainXml::parse("<domain/>").unwrap();
+        let is_vouched = |path: &str| host().is_vouched_file(&xml, path.as_ref());
+        assert!(is_vouched("/run/vouched/cache") && !is_vouched("/run/cache"));
     }
 
     fn plan_both(live: &str, definition: &str) -> DiskPlan {
