@@ -68,8 +68,6 @@ pub(super) enum Unsuitable<'a> {
     HasCopy,
     #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
     NoVmm(&'a str),
-    #[error("{}", super::TOO_OLD)]
-    TooOld,
     #[error("cannot take it by libvirt's own migration until you upgrade decant on `{0}`")]
     NoStream(&'a str),
     #[error("has `{0}`, which is in the same anti-affinity group")]
@@ -257,8 +255,6 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::NoNetwork(network));
         } else if !host.vmms.contains(&spec.vmm) {
             return Err(Unsuitable::NoVmm(&spec.vmm));
-        } else if spec.vmm == decant_api::LIBVIRT && !host.verifies_disks {
-            return Err(Unsuitable::TooOld);
         }
         let reserved_in = self.hosts[to].reserved_in.iter().copied();
         for other in host.vms.iter().map(|vm| vm.spec).chain(reserved_in) {
@@ -272,10 +268,6 @@ impl<'a> CapacityTable<'a> {
         }
         self.check_features(subject, host.features, strictness)?;
         if let Some(source) = subject.source.map(|source| &self.snapshot.hosts[source]) {
-            // Either host can give some proof of the disks, unless both are old.
-            if spec.may_have_disks() && !source.verifies_disks && !host.verifies_disks {
-                return Err(Unsuitable::TooOld);
-            }
             if let Some(why) =
                 host.engines.refusal_of(spec).filter(|_| !source.engines.can_fall_back)
             {

@@ -9,16 +9,9 @@ use decant_api::{MigrationEngine, Network, VmSpec};
 
 use super::PathRates;
 
-/// Said of a host that does not [verify disks](Host::verifies_disks).
-pub const TOO_OLD: &str = "has an earlier release, which could run a VM on other disks, or a domain twice; \
-                           upgrade decant there, which leaves its guests running";
-
 /// Why a copy is [`Mobility::Refused`].
 pub fn why_refused(spec: &VmSpec) -> String {
-    match spec.engine() {
-        None => spec.why_not_decant().unwrap_or_default(),
-        Some(_) => format!("its host {TOO_OLD}"),
-    }
+    spec.why_not_decant().unwrap_or_default()
 }
 
 /// The fleet at one moment.
@@ -96,8 +89,6 @@ pub struct Host<'a> {
     pub vmms: &'a [String],
     /// How domains can come and go.
     pub engines: Engines<'a>,
-    /// Whether its agent can prove which disk is which. No domain moves to or from any other.
-    pub verifies_disks: bool,
     /// Every VM that takes up the host's capacity. A moving VM is on both of its hosts.
     pub vms: Vec<Vm<'a>>,
 }

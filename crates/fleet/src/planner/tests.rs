@@ -63,7 +63,6 @@ impl HostCapacity {
             features: &machine.features,
             vmms: &self.vmms,
             engines: Default::default(),
-            verifies_disks: true,
             vms: (machine.vms.iter())
                 .map(|(spec, mobility)| Vm {
                     failed_moves: &self.failed_moves,

@@ -99,19 +99,13 @@ fn a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine() {
 
 #[test]
 fn no_domain_moves_to_or_from_an_earlier_release() {
-    // The first release verifies no disks, and the next leaves QEMU's stream to libvirt.
-    for (old, verifies_disks) in [("a", false), ("b", false), ("a", true), ("b", true)] {
+    // Release 0.1 leaves QEMU's stream to libvirt.
+    for old in ["a", "b"] {
         let engine = Some(MigrationEngine::Libvirt);
         let mut script = with_a_domain(engine);
         let vms = Vec::from_iter((old == "a").then(|| domain("a", "1", engine, VmState::Running)));
         let (report, vmms) = (script.report(old, None, None), vec!["libvirt".into()]);
-        script.fleet.handle_report(Report {
-            vms,
-            vmms,
-            verifies_disks,
-            features: vec![],
-            ..report
-        });
+        script.fleet.handle_report(Report { vms, vmms, features: vec![], ..report });
         let refusal = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap_err();
         assert!(refusal.to_string().contains("upgrade decant"), "{refusal}");
         assert!(script.fleet.drain_plan("a", 0).unwrap().moves.is_empty());

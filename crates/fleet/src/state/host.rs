@@ -189,11 +189,6 @@ impl HostRecord {
                     Mobility::Arriving
                 }
                 VmState::Running if vm.spec.engine().is_none() => Mobility::Refused,
-                VmState::Running
-                    if vm.spec.vmm == decant_api::LIBVIRT && !self.verifies_disks() =>
-                {
-                    Mobility::Refused
-                }
                 VmState::Running if !self.departing.contains(&vm.spec.name) => Mobility::Movable,
                 VmState::Running | VmState::Leaving => Mobility::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
@@ -276,10 +271,6 @@ impl HostRecord {
         })
     }
 
-    pub fn verifies_disks(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| report.verifies_disks)
-    }
-
     pub fn features(&self) -> &[String] {
         self.report.as_ref().map_or(&[], |report| &report.features)
     }
@@ -319,7 +310,6 @@ impl HostRecord {
             features: self.features(),
             vmms: self.report.as_ref().map_or(&[], |report| &report.vmms),
             engines: self.engines(),
-            verifies_disks: self.verifies_disks(),
             vms: self.occupants().map(vm).collect(),
         }
     }
