@@ -2,7 +2,7 @@
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
 It takes a way. With `kept`, the caller has asked to keep the definition.
-With `destination`, that host loses power when it has defined the domain, and the source's copy is resumed."""
+With `destination`, that host loses power as it resumes the guest, and the source's copy is resumed."""
 from rig import *
 
 def drop_from(*last):
@@ -43,13 +43,15 @@ def test_destination():
     a.boot_guest(mib=32, disk_more=WAY_DISK)
     nova = Nova(a.connect().domain(), "b")
     wait(lambda: reached or nova.said, 60, "the resume")
-    assert reached and os.path.exists(f"{b.dir}/etc/libvirt/qemu/web.xml"), nova
+    assert reached, nova
+    wrong = ["b has defined a domain that has not run there"] * os.path.exists(f"{b.dir}/etc/libvirt/qemu/web.xml")
     b.power_off()
     open(f"{b.dir}/agent.toml", "w").write(config)
     b.boot()
     wait(lambda: nova.said, 2 * PATIENCE, "the call to fail")
-    wrong = ["b removed a definition that may have been the only one"] * (b.state() == "undefined")
+    wrong += ["a has lost the only definition"] * ("web" not in a.virsh("list --all --persistent --name"))
     a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml")
+    wrong += ["the guest does not run again"] * (not a.state().startswith("running") or Mailbox(a).wrong_pages() > 0)
     return wrong + ["the destination keeps its definition"] * (not wait(lambda: b.state() == "undefined", 30))
 
 reached = []
