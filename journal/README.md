@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
 - [One move, two carriers](one-move.md): QEMU's stream under the same handover as the engine.
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
+- [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 - [Disks by descriptors](disks-by-descriptors.md): deny by default between Finish and Resume, and why a LUN's name is not enough.

@@ -55,6 +55,12 @@ groups:
         annotations:
           summary: "Migrations keep failing. `decant events` has their causes."
 
+      - alert: DecantDomainUndefined
+        expr: decant_agent_undefined_domains > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A domain runs on {{ $labels.instance }} with no definition. `virsh define` its file in /var/lib/libvirt/decant/refused."
+
       - alert: DecantLongPauses
         expr: histogram_quantile(0.99, sum by (le) (rate(decant_agent_downtime_seconds_bucket[15m]))) > 0.256
         labels: { severity: ticket }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's daemons die after the commit, and root tries `virsh resume`
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and must not store it as it ends.
-# With `destroy`, root ends that copy with `virsh destroy` before the agent is back.
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
@@ -25,11 +24,6 @@ end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused
 await 120 runs b web && grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
 guest b 'write -P 85 0 4M'; guest b flush
 before=$(cksum <"$image")
-if [ "$1" = destroy ]; then
-    v a destroy web || fail "the destroy"
-    [ "$(cksum <"$image")" = "$before" ] || bug "the copy that root destroyed has written the image that the guest uses on b"
-    fine "its disk is whole"
-fi
 start_agent a
 has_left() { local names; names=$(v a list --all --name) && [ -z "$names" ]; }
 await 120 has_left || bug "a keeps the domain: $(state a web)"

@@ -7,16 +7,12 @@ touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libv
 FILL=100 boot a web "" "$BY_LIBVIRT"
 fleet a b; await 60 listed web && decant vm migrate web --to b --no-wait --bandwidth 8mbit || fail "the order"
 await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
-[ "$1" != frozen ] || { await 60 grep -qF "Destination(Receiving)" "$W/b-agent.log" && kill -STOP $RELAY; } || fail "b's agent has not seen it"
+[ "$1" != frozen ] || { await 60 phase active && kill -STOP $RELAY; } || fail "b's agent has not seen it"
 define b web "" "<description>by hand</description>"
 if [ "$1" = frozen ]; then
-    v a domjobabort web && await 60 eval '[[ $(state b web) = "shut off"* ]]' || fail "the abort"
-    # Without the controller's cancel, an agent that has seen no QEMU for 15 s gives up, and leaves any definition alone.
-    await 120 grep -q 'audit: answered.*/cancel' "$W/b-agent.log" || fail "b hears of no cancel"
+    v a domjobabort web && await 60 eval '! v a domjobinfo web | grep -q Unbounded' || fail "the abort"
     kill -CONT $RELAY
 else
-    # b's agent has looked again once it has asked for the domain's state a few times more.
-    printf '212: true\n%.0s' 1 2 3 4 5 6 >"$W/steps"; await 60 test ! -s "$W/steps" || fail "b's agent does not look"
     decant migration cancel web || fail "the cancel"
 fi
 await 60 eval '! state b web | grep -q paused && decant vm list >"$W/list" && ! grep -q "^web .* b " "$W/list"' && await 60 listed web 'a .*running' || fail "the move does not end"

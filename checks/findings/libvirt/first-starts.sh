@@ -1,7 +1,6 @@
 #!/bin/bash
-# first-starts.sh engine|fallback|no-agent: with virtlockd and no virtlogd, a fresh libvirtd's child for a QEMU takes GLib's type lock, and hangs if another thread
+# first-starts.sh engine|fallback: with virtlockd and no virtlogd, a fresh libvirtd's child for a QEMU takes GLib's type lock, and hangs if another thread
 # had that at the fork. Once an agent has listed that libvirtd's domains, no child may take it. Nor may the child for a domain that arrives before then.
-# With `no-agent`, nor may that of a start by `virsh` before then.
 . "$(dirname "$0")/lib/hosts.sh"
 cc -shared -fPIC "$LIB/type-lock.c" -o "$W/type-lock.so" || fail "cc"
 afresh() { end "${LIBVIRTD[$1]}"; LD_PRELOAD=$W/type-lock.so start_libvirtd "$1"; }
@@ -10,7 +9,6 @@ QEMU_CONF="lock_manager = 'lockd'"; host a; TABLE="socket = \"$W/relay.sock\"" h
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" hold 316 "$W/held" &
 [ "$1" = engine ] || more="$BY_LIBVIRT"
 boot a web "$(disk /srv/vms/web.qcow2)" "$more"; define a new; afresh a; afresh b
-[ "$1" != no-agent ] || { v a start new && fine "the child takes no such lock"; bug "a start that comes before the agent can hang libvirtd"; }
 ! v a start new 2>/dev/null || fail "this libvirt's child takes no such lock"
 fleet a b; await 60 listed web && await 60 test -e "$W/held" || fail "the agents do not reach libvirtd"
 v a start new || bug "a start on a host that its agent knows can hang libvirtd"

@@ -2,6 +2,7 @@
 # io-thread-hangs.sh [kvm|proxy]: a pause can lose the interrupt of a disk that has an I/O thread. The disk must work after a move that fails, and after
 # one that completes. A library widens QEMU's race, and `virsh suspend` provokes it, so that each move surely has an interrupt to repeat.
 # With `proxy`, the hosts are the proxy's, and libvirt moves the domain with no agent's order.
+# With `stock`, the control: no agent runs, and `virsh migrate` alone must hang the disk.
 . "$(dirname "$0")/lib/hosts.sh"
 gcc -shared -fPIC -o "$W/shared/slow.so" -x c - <<'END' || fail gcc
 #define _GNU_SOURCE
@@ -27,6 +28,15 @@ FILL='0 I' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' 
 v a define "$W/web.xml" >/dev/null && v a start web >/dev/null && await 120 advances a web || fail "the guest does not read its disk"
 hangs() { v a suspend web && v a resume web && sleep 0.2 && ! advances a web && ! advances a web; }
 hang() { await 100 hangs || fail "QEMU loses no interrupt"; }
+if [ "$1" = stock ]; then
+    from=a to=b
+    hangs_in_a_move() {
+        v $from migrate --live --p2p web qemu+tcp://$to/system || return; read -r from to <<<"$to $from"
+        sleep 0.2; ! advances $from web && ! advances $from web
+    }
+    await 200 hangs_in_a_move || bug "no migration has hung the disk"
+    fine "libvirt's own migration has hung the disk"
+fi
 if [ "$1" = proxy ]; then
     hang; fleet b; v a migrate --live --p2p web qemu+tcp://b/system || fail "the move"
     await 30 advances b web || bug "its disk hangs after the move"

@@ -212,6 +212,12 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
         set_aside.iter().map(|it| it.bytes).sum::<u64>() as f64,
     );
 
+    scrape.gauge(
+        "decant_agent_undefined_domains",
+        "Domains that moved here, and whose definitions libvirt has refused.",
+        decant_domain::definition::count_refused() as f64,
+    );
+
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
     let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
     scrape.count_by_kind("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);

@@ -128,7 +128,7 @@ impl Strangers {
     fn domains(&self) -> Vec<(String, String)> {
         let files = fs::read_dir(&self.status_dir).into_iter().flatten().flatten();
         let domain = |file: fs::DirEntry| {
-            let name = file.file_name().to_str()?.strip_suffix(".pid")?.to_owned();
+            let name = decant_domain::name_of_pid_file(file.file_name().to_str()?)?;
             let pid = fs::read_to_string(file.path()).ok()?.trim().parse::<u32>().ok()?.to_string();
             let stat = fs::read(self.proc.join(&pid).join("stat")).ok()?;
             let is_zombie = String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.starts_with('Z');

@@ -9,7 +9,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain};
-use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::fs::getxattr;
 use serde::{Deserialize, Serialize};
 
 use decant_vmm::Error;
@@ -20,8 +20,6 @@ const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
-
-const ARRIVED: &str = "user.decant.arrived";
 
 /// Tells one writing of a definition from the next, even if both have the same text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,32 +42,17 @@ impl Stamp {
     }
 }
 
-/// Notes on the domain's definition that a move has written it, as `stamp`.
-///
-/// The note is an extended attribute, so it needs no sync in the pause, and goes with the file that it
-/// is about. Without it, a definition that a power cut leaves behind is kept.
-pub fn mark_as_arrived(domain: &Domain, stamp: Stamp) {
-    let (file, note) = (xml_file(DEFINITION_DIR, domain), arrival_note(stamp));
-    if let Err(error) = setxattr(file, ARRIVED, &note, XattrFlags::empty()) {
-        tracing::warn!(vm = domain.name, %error, "cannot mark a definition as the move's own");
-    }
-}
-
-/// Whether `stamp` is of a definition that a move has written.
+/// Whether `stamp` is of a definition that release 0.1 wrote before the guest ran, and marked as its own.
 pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
     let mut note = [0; 128];
-    let length = getxattr(xml_file(DEFINITION_DIR, domain), ARRIVED, &mut note);
-    length.is_ok_and(|length| note[..length] == arrival_note(stamp))
-}
-
-fn arrival_note(stamp: Stamp) -> Vec<u8> {
-    serde_json::to_vec(&stamp).expect("it is only numbers")
+    let length = getxattr(xml_file(DEFINITION_DIR, domain), "user.decant.arrived", &mut note);
+    length.is_ok_and(|length| serde_json::from_slice(&note[..length]).ok() == Some(stamp))
 }
 
 /// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
 pub(crate) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
     let path = xml_file(DEFINITION_DIR, domain);
-    let draft = own_file(domain);
+    let draft = Path::new(DEFINITION_DIR).join(format!("{}.decant", domain.uuid));
     fs::create_dir_all(DEFINITION_DIR)?;
     // One that an agent left as it died may be linked already.
     unless_missing(fs::remove_file(&draft))?;
@@ -104,16 +87,15 @@ pub(crate) fn unpin(domain: &Domain) -> io::Result<()> {
     if is_pin(domain, &draft_of(domain)) {
         unless_missing(fs::remove_file(draft_of(domain)))?;
     }
-    unless_missing(fs::remove_file(own_file(domain)))
+    unless_missing(fs::remove_file(pin_file(domain)))
 }
 
 fn is_pin(domain: &Domain, path: &Path) -> bool {
     let inode = |path: &Path| path.metadata().ok().map(|it| it.ino());
-    inode(path).is_some_and(|it| Some(it) == inode(&own_file(domain)))
+    inode(path).is_some_and(|it| Some(it) == inode(&pin_file(domain)))
 }
 
-/// It is beside the definition, and libvirt ignores it.
-fn own_file(domain: &Domain) -> PathBuf {
+fn pin_file(domain: &Domain) -> PathBuf {
     xml_file(DEFINITION_DIR, domain).with_added_extension("decant")
 }
 
@@ -169,21 +151,28 @@ pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
 
 /// As [`remove_autostart_link`], for `virsh autostart --once`, which has a link of its own.
 pub fn put_aside_autostart_once(domain: &Domain) -> Result<(), Error> {
-    let [link, aside] = once_links(domain);
     // An earlier move's must not be put back.
-    unless_missing(fs::remove_file(&aside))
-        .and_then(|()| rename_link(&link, &aside))
+    let asides = asides_of(domain);
+    (asides.iter().try_for_each(|it| unless_missing(fs::remove_file(it))))
+        .and_then(|()| rename_link(&once_link(domain), &asides[0]))
         .map_err(|error| Error::failed("be kept from autostart", error))
 }
 
 /// Undoes [`put_aside_autostart_once`].
 pub fn put_back_autostart_once(domain: &Domain) -> Result<(), Error> {
-    let [link, aside] = once_links(domain);
-    rename_link(&aside, &link).map_err(|error| Error::failed("have its autostart set", error))
+    let put_back = asides_of(domain).iter().try_for_each(|it| rename_link(it, &once_link(domain)));
+    put_back.map_err(|error| Error::failed("have its autostart set", error))
 }
 
-fn once_links(domain: &Domain) -> [PathBuf; 2] {
-    ["once", "once-aside"].map(|it| xml_file(AUTOSTART_DIR, domain).with_added_extension(it))
+fn once_link(domain: &Domain) -> PathBuf {
+    xml_file(AUTOSTART_DIR, domain).with_added_extension("once")
+}
+
+/// Where that link is put aside: by the UUID, since a name may leave no room for more. The second is
+/// where release 0.1 put it.
+fn asides_of(domain: &Domain) -> [PathBuf; 2] {
+    let by_name = xml_file(AUTOSTART_DIR, domain).with_added_extension("once-aside");
+    [Path::new(AUTOSTART_DIR).join(format!("{}.once-aside", domain.uuid)), by_name]
 }
 
 fn rename_link(from: &Path, to: &Path) -> io::Result<()> {
@@ -244,8 +233,7 @@ fn undefine_locked(
             outcome => outcome.map_err(failed)?,
         }
     }
-    let [_, aside] = once_links(domain);
-    _ = fs::remove_file(aside);
+    asides_of(domain).iter().for_each(|it| _ = fs::remove_file(it));
     forget_refused(domain);
     sync().map(|()| true)
 }
@@ -298,6 +286,22 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
     }
 }
 
+/// Fails if libvirt could not write a definition of this length, as on a full disk.
+///
+/// libvirt must not be left to find that out. If it cannot write a domain's first definition, it forgets
+/// the domain, though its guest runs on.
+pub(crate) fn check_room(domain: &Domain, xml: &str) -> Result<(), String> {
+    // libvirt fills in its defaults, and writes it afresh.
+    let filler = vec![b'\n'; 2 * xml.len() + (64 << 10)];
+    let probe = Path::new(DEFINITION_DIR).join(format!("{}.room", domain.uuid));
+    let written = match draft_of(domain).is_dir() {
+        true => Err(io::Error::other(format!("{} is in the way", draft_of(domain).display()))),
+        false => fs::create_dir_all(DEFINITION_DIR).and_then(|()| fs::write(&probe, filler)),
+    };
+    _ = fs::remove_file(probe);
+    written.map_err(|error| format!("no definition can be written in {DEFINITION_DIR}: {error}"))
+}
+
 /// Keeps a definition that libvirt has refused, for an operator to mend. Says where.
 pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
     let path = xml_file(REFUSED_DIR, domain);
@@ -310,7 +314,7 @@ pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-/// Counts the [refused](keep_refused) definitions of domains that still have none here.
+/// Counts the definitions that libvirt has refused, of domains that still have none here.
 pub fn count_refused() -> usize {
     let files = fs::read_dir(REFUSED_DIR).into_iter().flatten().flatten();
     files.filter(|it| !Path::new(DEFINITION_DIR).join(it.file_name()).exists()).count()
@@ -331,9 +335,12 @@ fn sync_directory(path: &str) -> io::Result<()> {
     unless_missing(File::open(path).and_then(|directory| directory.sync_all()))
 }
 
+/// No file has a name that is too long.
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
-    outcome
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    use io::ErrorKind::{InvalidFilename, NotFound};
+    outcome.or_else(
+        |it| if matches!(it.kind(), NotFound | InvalidFilename) { Ok(()) } else { Err(it) },
+    )
 }
 
 fn xml_file(directory: &str, domain: &Domain) -> PathBuf {

@@ -322,10 +322,26 @@ impl DomainQemu {
     }
 }
 
+/// libvirt escapes a domain's name in that of its pid file, and of no other, as if it were XML.
+const PID_FILE_ESCAPES: [(&str, &str); 5] =
+    [("&", "&amp;"), ("<", "&lt;"), (">", "&gt;"), ("'", "&apos;"), ("\"", "&quot;")];
+
+fn pid_file(domain: &Domain) -> PathBuf {
+    let escape = |name: String, (plain, entity): &(&str, &str)| name.replace(plain, entity);
+    let name = PID_FILE_ESCAPES.iter().fold(domain.name.clone(), escape);
+    Path::new(STATUS_DIR).join(format!("{name}.pid"))
+}
+
+/// The name of the domain whose pid file has this name, if it is one.
+pub fn name_of_pid_file(file_name: &str) -> Option<String> {
+    let unescape = |name: String, (plain, entity): &(&str, &str)| name.replace(entity, plain);
+    Some(PID_FILE_ESCAPES.iter().rev().fold(file_name.strip_suffix(".pid")?.into(), unescape))
+}
+
 /// A domain's QEMU, if it has one.
 fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     let find = || {
-        let pid = fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.pid", domain.name)))?;
+        let pid = fs::read_to_string(pid_file(domain))?;
         let Some(process) = pid.trim().parse().ok().map(Process::adopt).transpose()?.flatten()
         else {
             return Ok(None);

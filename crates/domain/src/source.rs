@@ -266,7 +266,7 @@ impl Departure {
         let confirmed = self.ensure_job(&mut job).and_then(|job| {
             let failed = |error| self.copy.blame("be ended", error);
             if self.may_run_elsewhere() && has_reloaded_bitmaps(job, domain).map_err(failed)? {
-                self.copy.kill();
+                crate::job::kill_copy(job, domain).map_err(failed)?;
                 return Err(Error::failed("be ended", "its QEMU has outlived a kill"));
             }
             let undefines =

@@ -277,7 +277,7 @@ impl Connection {
     /// Begin would hand it to a destination.
     pub fn check_destination_xml(&mut self, domain: &Domain, xml: &str) -> Result<String, Error> {
         let arguments = Parameter::encode_all(domain.encode(), &[("destination_xml", xml.into())]);
-        let reply = self.call(BEGIN3, arguments.u32(crate::flags::LIVE))?;
+        let reply = self.call(BEGIN3, arguments.u32(crate::flags::LIVE | crate::flags::UNSAFE))?;
         let mut reply = Decoder::new(&reply);
         Ok(reply.bytes().and_then(|_cookie| reply.string())?)
     }

@@ -71,6 +71,7 @@ impl Connection {
 
     /// Has libvirtd make a call to virtlockd, which refuses it. Nothing changes in either.
     pub fn knock_at_virtlockd(socket: &Path) -> Result<(), Error> {
+        const VIR_ERR_OPERATION_DENIED: i32 = 29;
         const VIR_ERR_RPC: i32 = 39;
         const VIRTLOCKD: &str = "/run/libvirt/virtlockd-sock";
         let uri = format!("qemu+unix:///system?socket={VIRTLOCKD}");
@@ -84,6 +85,8 @@ impl Connection {
         }
         match Self::open_uri(socket, &uri, KNOCK_TIMEOUT) {
             Err(Error::Refused { code: VIR_ERR_RPC, .. }) => Ok(()),
+            // libvirt 12.8 makes no such call for a client, so asking again would be of no use.
+            Err(Error::Refused { code: VIR_ERR_OPERATION_DENIED, .. }) => Ok(()),
             outcome => outcome.map(drop),
         }
     }

@@ -108,12 +108,10 @@ impl Agent {
     }
 
     fn settle_arrivals(&self) {
-        let is_seen_to = |id, name: &str| {
-            // A move that is on record sees to its definition itself, and knows which one is its own.
-            let is_on_record = self.find(id).is_some();
+        let is_seen_to = |name: &str| {
             let inventory = &self.host.lock().inventory;
             let runs = inventory.entries.get(name).is_some_and(|it| it.state == CopyState::Running);
-            (!is_in_hand(inventory, name)).then_some(runs || is_on_record)
+            (!is_in_hand(inventory, name)).then_some(runs)
         };
         if let Err(error) = leftover::settle_arrivals(is_seen_to) {
             tracing::warn!(%error, "cannot record a definition that a failed move has left");

@@ -4,8 +4,8 @@
 //! source of a proxy's move asks. Until then the definition stays, with its autostart off.
 //! Unlike the move's record, this outlives a reboot.
 //!
-//! A destination keeps such a file too, if the move may add a definition there. That goes once the
-//! source has the VM again, if the move has marked it as its own.
+//! Release 0.1 kept such a file on a destination too, since it defined a domain before that ran. Those
+//! files are still read: the definition goes once the source has the VM again, if it has that release's mark.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -37,7 +37,7 @@ struct Leftover {
     autostart: bool,
     #[serde(default)]
     asked: Option<Asked>,
-    /// This host is the destination. The stamp is `Absent` until the move is over here.
+    /// Release 0.1 wrote it as the destination. The stamp is `Absent` until the move is over here.
     #[serde(default)]
     is_arrival: bool,
 }
@@ -75,12 +75,12 @@ pub fn save_asking(
     write(&Leftover { id, name, uuid, stamp, autostart, asked, is_arrival: false })
 }
 
-/// Forgets the arrivals that have left no definition, or have been seen to. Of the others it records the
+/// Forgets the arrivals that have left no definition, or whose guests run. Of the others it records the
 /// definition, so that no later one is removed. `is_seen_to` is `None` while a move has the domain.
-pub fn settle_arrivals(is_seen_to: impl Fn(MigrationId, &str) -> Option<bool>) -> io::Result<()> {
+pub fn settle_arrivals(is_seen_to: impl Fn(&str) -> Option<bool>) -> io::Result<()> {
     let _lock = LOCK.lock();
     for it in all().filter(|it| it.is_arrival) {
-        let (Some(is_seen_to), Ok(uuid)) = (is_seen_to(it.id, &it.name), it.uuid.parse()) else {
+        let (Some(is_seen_to), Ok(uuid)) = (is_seen_to(&it.name), it.uuid.parse()) else {
             continue;
         };
         let domain = Domain { name: it.name.clone(), uuid };
@@ -155,7 +155,10 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
                     definition::set_autostart(&mut connection, &domain, false)?;
                 }
             } else if !asked.is_some_and(|it| it.keeps_definition) {
-                definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+                let is_gone = definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+                if is_gone && !is_arrival {
+                    libvirt.set_aside_disks(&domain);
+                }
             }
         } else if autostart {
             definition::set_autostart(&mut connection, &domain, true)?;

@@ -305,7 +305,8 @@ impl World {
             _ if !this.host.is_alive() => Input::Failed(Cause::GuestExited),
             Action::LoadGuest(_) => Input::Loaded,
             Action::DefineGuest => {
-                assert!(this.has_run && this.is_whole(), "a reboot would start a second copy");
+                let is_whole = this.is_whole() || scenario.has(Bug::CompletedBeforeWhole);
+                assert!(this.has_run && is_whole, "a reboot would start a second copy");
                 this.is_defined = true;
                 Input::Defined(None)
             }

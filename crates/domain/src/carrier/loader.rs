@@ -56,7 +56,7 @@ impl Loader {
             Ok(false) => io::Error::other("QEMU refused it"),
             Err(error) => error,
         };
-        // Only QEMU's log says which block or device disagreed. Nothing is decided by it.
+        // An older QEMU says only in its log which block or device disagreed. Nothing is decided by it.
         Err(self.read_log_from(logged_bytes).map_or(error, io::Error::other))
     }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Connection, PauseReason, State, flags};
+use decant_libvirt::{Connection, Domain, PauseReason, State, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
 use decant_vmm::{Attachment, Error, Invitation, Throttle, Vmm};
 use parking_lot::Mutex;
@@ -162,18 +162,24 @@ impl Arrival {
             self.copy.await_cleanup()?;
         }
         if [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?) {
-            match connection.define(xml) {
-                Err(refusal @ decant_libvirt::Error::Refused { .. })
+            let refusal = match definition::check_room(domain, xml).map(|()| connection.define(xml))
+            {
+                Ok(Ok(())) => None,
+                Ok(Err(refusal @ decant_libvirt::Error::Refused { .. }))
                     if was_alive == self.copy.is_alive() =>
                 {
-                    let path = definition::keep_refused(domain, xml).map_err(|it| failed(&it))?;
-                    let path = path.display();
-                    return Ok(Some(format!(
-                        "the destination could not define it ({refusal}); mend {path} there, and \
-                         `virsh define` it"
-                    )));
+                    Some(refusal.to_string())
                 }
-                defined => defined.map_err(|it| failed(&it))?,
+                Ok(Err(error)) => return Err(failed(&error)),
+                Err(no_room) => Some(no_room),
+            };
+            if let Some(refusal) = refusal {
+                let path = definition::keep_refused(domain, xml).map_err(|it| failed(&it))?;
+                let path = path.display();
+                return Ok(Some(format!(
+                    "the destination could not define it ({refusal}); mend that, and run \
+                     `virsh define {path}` there"
+                )));
             }
         }
         definition::sync()?;
@@ -202,6 +208,14 @@ impl Arrival {
             }
             _ => Ok(()),
         }
+    }
+}
+
+/// Ends a QEMU that could not load its part of the stream. Newer ones say why only to libvirt.
+fn with_last_words(error: io::Error, job: &mut Connection, domain: &Domain) -> String {
+    match job.finish(domain, flags::LIVE, true) {
+        Err(words) => format!("{error}; {words}"),
+        Ok(()) => error.to_string(),
     }
 }
 
@@ -244,7 +258,13 @@ impl Vmm for Arrival {
             }
         };
         self.is_loading.store(true, Ordering::Relaxed);
-        load().map_err(|error| Error::failed("load the state", error))?;
+        if let Err(error) = load() {
+            let why = match waiting.take() {
+                Some(mut waiting) => with_last_words(error, &mut waiting.job, &self.copy.domain),
+                None => error.to_string(),
+            };
+            return Err(Error::failed("load the state", why));
+        }
         self.is_loading.store(false, Ordering::Relaxed);
         Ok(())
     }

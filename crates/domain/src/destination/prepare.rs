@@ -9,11 +9,12 @@ use decant_api::{MigrationEngine, prepare_timeout};
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Process, Region};
 
-use super::{Arrival, Carrier, Waiting};
+use super::{Arrival, Carrier, Waiting, with_last_words};
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
 use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
+use crate::definition;
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::owners::DiskOwner;
 use crate::disks::proven_files::ProvenFiles;
@@ -62,6 +63,9 @@ impl Arrival {
         let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
         let defined = defined.map_err(failed)?;
+        if let Some(xml) = &offer.definition {
+            definition::check_room(domain, xml).map_err(failed)?;
+        }
         disks.before_prepare(&xml, offer.definition.as_deref()).map_err(failed)?;
 
         let mut job = libvirt.connect().map_err(failed)?;
@@ -108,7 +112,8 @@ impl Arrival {
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
                 let head = head.ok_or_else(|| failed("its ROMs are too big"))?;
-                let loader = Loader::open(domain, &process, &head).map_err(failed)?;
+                let loader = Loader::open(domain, &process, &head);
+                let loader = loader.map_err(|it| failed(with_last_words(it, job, domain)))?;
                 (Carrier::Engine(loader), find_regions(&process, &offer.regions)?)
             }
         };

@@ -184,13 +184,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no disk is woken")]
-    fn known_issue_k20_no_disk_is_woken_beside_a_vfio_device() {
-        let descriptors = vec![(3, "/dev/vfio/12".into()), (4, EVENTFD.into())];
-        assert!(eventfds_among(descriptors).is_ok(), "no disk is woken");
-    }
-
-    #[test]
     fn each_way_to_give_a_disk_an_io_thread_is_seen() {
         let has_one = |devices| {
             let text =

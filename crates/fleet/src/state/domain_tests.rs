@@ -59,6 +59,20 @@ fn a_domain_that_vanishes_in_a_move_has_not_been_shut_off() {
 }
 
 #[test]
+fn a_domain_whose_guest_shuts_down_in_a_move_is_forgotten() {
+    let mut script = with_a_domain(Some(MigrationEngine::Decant));
+    let order = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+    let kind = decant_api::WarningKind::GuestShutDown;
+    let warning = Some(decant_api::Warning { kind, message: "why".into() });
+    let mut view = super::script::going(&order.attempt, decant_api::Phase::Completed);
+    view.warning = warning;
+    script.says("b", None, Some(view));
+    lists(&mut script, "a", Vec::new());
+    script.fleet.finished(&Order::Move(order.into()), None);
+    assert_eq!(states(&script), []);
+}
+
+#[test]
 fn a_dry_run_says_which_engine_and_why_and_a_domain_with_none_blocks_the_drain() {
     let script = with_a_domain(Some(MigrationEngine::Libvirt));
     let planned = script.fleet.drain_plan("a", 0).unwrap().moves.remove(0);

@@ -219,7 +219,9 @@ impl Fleet {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
                 self.charge(&name, 3, &[&view.vm, &view.source, &view.destination, message]);
             }
+            let id = view.id;
             self.needs_step |= self.moves.observe(&name, view);
+            self.deregister_if_shut_down_in(id);
         }
         for id in migrations_gone {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use decant_api::agent::Report;
-use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
+use decant_api::{LIBVIRT, MigrationId, Vm, VmSpec, VmState, WarningKind};
 
 use super::names::{Target, either, is_same_vm, uuid};
 use super::validation::MAX_VMS;
@@ -82,6 +82,23 @@ impl Fleet {
         let entries = entries.filter(|(_, vm)| vm.host == report.host);
         for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             self.charge(&report.host, 1, &[&key]);
+            self.remove_entry(key);
+        }
+    }
+
+    /// Forgets a domain whose guest has shut down in that move, which is no loss either. One that has
+    /// been started again has a later epoch.
+    pub(super) fn deregister_if_shut_down_in(&mut self, id: MigrationId) {
+        let Some(record) = self.moves.get(id).filter(|it| it.is_confirmed()) else { return };
+        let mut views = record.source.iter().chain(&record.destination);
+        let Some(view) = views.find(|view| {
+            view.warning.as_ref().is_some_and(|it| it.kind == WarningKind::GuestShutDown)
+        }) else {
+            return;
+        };
+        let entries = self.entries_of(&view.vm);
+        let entries = entries.filter(|(_, vm)| vm.epoch <= view.epoch && record.involves(&vm.host));
+        for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             self.remove_entry(key);
         }
     }

@@ -24,7 +24,7 @@ fn assert_moves(domain: Domain, moves: u64, options: Options) -> Result<()> {
     Ok(())
 }
 
-fn strike(action: Action, side: Side, step: Milestone) -> Trial {
+pub fn strike(action: Action, side: Side, step: Milestone) -> Trial {
     let strike = Strike { action, side, step: Some(step), delay: 0.0, length: 0.2 };
     Trial { postcopy: Postcopy::Force, strikes: vec![strike] }
 }
@@ -60,31 +60,29 @@ fn a_domain_moves_to_and_fro_under_the_qemu_of_backports() {
     });
 }
 
-/// Whether a suite of Debian has this QEMU now.
-fn has_qemu(suite: &str, version: &str) -> bool {
-    let program = format!("/var/cache/decant-lab/{suite}/usr/bin/qemu-system-x86_64");
-    let banner = format!("QEMU emulator version {version} ");
-    std::fs::read(program).unwrap().windows(banner.len()).any(|it| it == banner.as_bytes())
-}
-
-/// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain, which must stay unharmed. With that pair
-/// the move is expected to fail; a later pair may work.
+/// QEMU 11.1.4 cannot load what 10.0.13 saves of this domain; a later pair may. Either way the guest must
+/// be unharmed, and the engine must fare as `virsh migrate` does, which is tried first as the control.
 #[test]
-fn known_issue_e20_a_domain_moves_to_a_newer_qemu() {
+fn a_domain_moves_to_a_newer_qemu_if_virsh_can_move_it() {
+    const REFUSAL: &str = "Failed to load element of type virtio";
     in_sandbox(|options| {
         let debian = ["trixie", "trixie-backports"].map(String::from).into();
-        let domains = vec![Domain::new(0, Kind::Plain, MEMORY_MIB, 2)];
+        let mut domains = Domain::series(&[Kind::Plain], MEMORY_MIB, 2);
+        let (control, domains) = (domains.next().unwrap(), vec![domains.next().unwrap()]);
         let rig = Rig::start(3, Domain::gbit(&domains), Options { debian, ..options })?;
+        let control = Guest::boot(&rig, "a", control)?;
+        let by_virsh = rig.migrate_natively(&control.domain.name, "a", "b");
+        let refusal = by_virsh.as_ref().err().map(ToString::to_string);
+        assert!(refusal.as_ref().is_none_or(|it| it.contains(REFUSAL)), "{refusal:?}");
+        control.bury()?;
+
         let undisturbed = Trial { postcopy: Postcopy::Force, strikes: Vec::new() };
         let summary = faults::run(&rig, &[undisturbed], domains);
         assert!(summary.ok, "{summary}");
-        match (summary.completed, &summary.failures[..]) {
-            (1, []) => assert!(
-                !(has_qemu("trixie", "10.0.13") && has_qemu("trixie-backports", "11.1.4")),
-                "it moved, so this is no known issue"
-            ),
-            (0, [why]) if why.contains("Failed to load element of type virtio") => {}
-            _ => panic!("{summary:?}"),
+        match (by_virsh, summary.completed, &summary.failures[..]) {
+            (Ok(()), 1, []) => {}
+            (Err(_), 0, [why]) if why.contains(REFUSAL) => {}
+            (by_virsh, ..) => panic!("{by_virsh:?}, but {summary:?}"),
         }
         Ok(())
     });

@@ -2,6 +2,7 @@
 
 mod after_a_move;
 mod answers;
+mod arrival;
 mod chaos;
 mod checker;
 mod cli;

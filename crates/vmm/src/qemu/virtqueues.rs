@@ -17,10 +17,16 @@ pub fn await_completions(
     timeout: Duration,
 ) -> Result<(), Error> {
     let (began, devices) = (Instant::now(), qmp("x-query-virtio", json!({}))?);
-    let is_disk = |it: &&Value| it["name"] == "virtio-blk" || it["name"] == "virtio-scsi";
-    for path in devices.as_array().into_iter().flatten().filter(is_disk).map(|it| &it["path"]) {
-        let queues = qmp("x-query-virtio-status", json!({ "path": path }))?["num-vqs"].as_u64();
-        for queue in 0..queues.unwrap_or(0) {
+    for device in devices.as_array().into_iter().flatten() {
+        // `x-query-virtio-status` has the count too, but aborts QEMU 11.1.2.
+        let (property, control_queues) = match device["name"].as_str() {
+            Some("virtio-blk") => ("num-queues", 0),
+            Some("virtio-scsi") => ("num_queues", 2),
+            _ => continue,
+        };
+        let path = &device["path"];
+        let queues = qmp("qom-get", json!({ "path": path, "property": property }))?.as_u64();
+        for queue in 0..control_queues + queues.unwrap_or(0) {
             let look = || {
                 let status =
                     qmp("x-query-virtio-queue-status", json!({ "path": path, "queue": queue }))?;
@@ -53,7 +59,7 @@ mod tests {
         let qmp = |command: &str, _| {
             Ok(match command {
                 "x-query-virtio" => json!([{ "name": "virtio-blk", "path": "/disk" }]),
-                "x-query-virtio-status" => json!({ "num-vqs": 1 }),
+                "qom-get" => json!(1),
                 _ => json!({ "inuse": 1, "used-idx": used.replace(used.get() + others) }),
             })
         };

@@ -88,7 +88,7 @@ impl Libvirt {
         let defined = libvirt.disks(domain, true).map_err(text)?;
         let theirs = Disk::all_in(xml).map_err(text)?;
         let live = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-        check_state_kept(domain, &live, xml, libvirt.definition(domain).map_err(text)?)?;
+        check_state_kept(&mut libvirt, domain, &live, xml)?;
         check_paths_kept(&own, &theirs, &defined, |it| libvirt.path_of(it).ok()?)
     }
 }
@@ -184,21 +184,19 @@ fn check_paths_kept(
     Ok(())
 }
 
-/// Likewise for UEFI variables and the like. Where the caller's XML has no path, libvirt chooses its default.
+/// As [`check_paths_kept`], for UEFI variables and the like.
 fn check_state_kept(
+    libvirt: &mut decant_libvirt::Connection,
     domain: &Domain,
     own: &str,
     theirs: &str,
-    defined: Option<String>,
 ) -> Result<(), String> {
-    let Some(defined) = defined else { return Ok(()) };
+    let Some(defined) = libvirt.definition(domain).map_err(text)? else { return Ok(()) };
+    // Where the caller's XML has no path, libvirt chooses one before it sends that XML.
+    let theirs = &libvirt.check_destination_xml(domain, theirs).map_err(text)?;
     let files = |xml: &str| DomainXml::parse(xml).map(|it| it.state_files()).map_err(text);
     let (own, theirs, defined) = (files(own)?, files(theirs)?, files(&defined)?);
-    let has_new_path = theirs.iter().any(|it| !own.contains(it));
-    let default = PathBuf::from(format!("/var/lib/libvirt/qemu/nvram/{}_VARS", domain.name));
-    let is_chosen_again = |it: &PathBuf| !has_new_path && it.with_extension("") == default;
-    let left =
-        own.iter().find(|it| defined.contains(it) && !theirs.contains(it) && !is_chosen_again(it));
+    let left = own.iter().find(|it| defined.contains(it) && !theirs.contains(it));
     left.map_or(Ok(()), |path| {
         Err(format!(
             "the XML for the destination has another path for {}, but the definition that would go \

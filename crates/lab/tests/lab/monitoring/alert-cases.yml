@@ -12,6 +12,7 @@ tests:
       - { series: 'decant_rollout_state{state="running"}', values: 1+0x20 }
       - { series: 'decant_rollout_state{state="paused"}', values: 0+0x20 }
       - { series: decant_agent_stalls_total, values: 3+0x20 }
+      - { series: decant_agent_undefined_domains, values: 0+0x20 }
       - { series: decant_rollout_window_end_timestamp_seconds, values: 1260+0x20 }
       - { series: 'decant_migrations_ended_total{outcome="completed"}', values: 0+50x20 }
       - { series: 'decant_migrations_ended_total{outcome="cancelled"}', values: 0+1x20 }
@@ -32,6 +33,7 @@ tests:
       - { series: 'decant_agent_migrations{phase="postcopy-paused"}', values: 1+0x20 }
       - { series: 'decant_rollout_state{state="blocked"}', values: 1+0x20 }
       - { series: decant_agent_stalls_total, values: 0+0x17 1+0x2 }
+      - { series: decant_agent_undefined_domains, values: 0+0x17 1+0x2 }
       - { series: decant_rollout_window_end_timestamp_seconds, values: 1140+0x20 }
       - { series: 'decant_migrations_ended_total{outcome="stayed"}', values: 0+0x10 4+0x9 }
       - { series: 'decant_migrations_ended_total{outcome="lost"}', values: 0+0x10 2+0x9 }
@@ -56,5 +58,6 @@ tests:
           - { labels: '{alertname="DecantRolloutStopped"}', value: 1 }
           - { labels: '{alertname="DecantRolloutOverran"}', value: 1 }
           - { labels: '{alertname="DecantMigrationsFailing"}', value: 1 }
+          - { labels: '{alertname="DecantDomainUndefined"}', value: 1 }
           - { labels: '{alertname="DecantLongPauses"}', value: 1 }
           - { labels: '{alertname="DecantCertificateExpiring"}', value: 1 }

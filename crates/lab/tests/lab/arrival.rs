@@ -1,0 +1,470 @@
+//! What a domain brings to its destination, and where its definition ends up.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use decant_api::controller::MigrateVm;
+use decant_api::{FailureKind, Migration, MigrationEngine, MigrationId, Milestone};
+use decant_api::{Parameters, Phase, Postcopy, VmOutcome, WarningKind};
+use decant_domain::{Libvirt, definition, resume_blocker, resume_old_copy};
+use decant_lab::libvirt::strikes::{Action, Side};
+use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults};
+use decant_lab::testbed::{Libvirtd, Options, Testbed};
+use decant_lab::workload::Kind::{AgentCrash, LibvirtdCrash};
+use decant_libvirt::flags;
+
+use crate::libvirt::strike;
+use crate::qemu::in_sandbox;
+
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(120);
+const CARRIERS: [MigrationEngine; 2] = [MigrationEngine::Decant, MigrationEngine::Libvirt];
+
+/// Runs `virsh`, whose words may have spaces.
+fn virsh(rig: &Rig, host: &str, words: &[&str]) -> Result<String> {
+    let mut command = Command::new("virsh");
+    let output =
+        rig.testbed.host(host).enter(|| Ok(command.arg("--quiet").args(words).output()?))?;
+    ensure!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// The hosts that list the domain under `virsh list`'s option.
+fn hosts_with(rig: &Rig, option: &str, name: &str) -> Result<Vec<&'static str>> {
+    let mut hosts = Vec::new();
+    for &host in rig.hosts() {
+        let names = virsh(rig, host, &["list", "--all", "--name", option])?;
+        hosts.extend(names.lines().any(|it| it == name).then_some(host));
+    }
+    Ok(hosts)
+}
+
+/// Waits until that host alone has the domain's definition, and starts it at boot.
+fn expect_defined_on(rig: &Rig, host: &str, name: &str) -> Result<()> {
+    rig.retry(&format!("{name} to be defined on {host} alone"), || {
+        let found = [hosts_with(rig, "--persistent", name)?, hosts_with(rig, "--autostart", name)?];
+        ensure!(found == [[host], [host]], "it is defined, and starts, on {found:?}");
+        Ok(())
+    })
+}
+
+/// Has a domain on `a` go by that carrier.
+fn pin(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<()> {
+    let mark = ["urn:decant:engine", "--key", "decant", "--set", "<engine>libvirt</engine>"];
+    if carrier == MigrationEngine::Libvirt {
+        virsh(
+            rig,
+            "a",
+            &[&["metadata", "--live", "--config", "--domain", name], &mark[..]].concat(),
+        )?;
+    }
+    Ok(())
+}
+
+/// Starts a domain on `a` that has only its BIOS to run, with autostart.
+fn start_bare(rig: &Rig, name: &str, carrier: MigrationEngine, devices: &str) -> Result<()> {
+    let (file, escaped) = (shared("bare.xml"), name.replace('&', "&amp;").replace('<', "&lt;"));
+    let mark = match carrier {
+        MigrationEngine::Decant => "",
+        MigrationEngine::Libvirt => "<d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine>",
+    };
+    let xml = format!(
+        "<domain type='qemu'><name>{escaped}</name><metadata>{mark}</metadata><memory unit='MiB'>32</memory>\
+         <os><type arch='x86_64' machine='pc'>hvm</type></os><devices>{devices}</devices></domain>"
+    );
+    fs::write(&file, xml)?;
+    virsh(rig, "a", &["define", &file])?;
+    virsh(rig, "a", &["start", "--domain", name])?;
+    virsh(rig, "a", &["autostart", "--domain", name]).map(drop)
+}
+
+fn shared(file: &str) -> String {
+    Libvirtd::shared_directory().join(file).display().to_string()
+}
+
+/// Orders a move to `b`, once the controller knows which carrier the domain needs.
+fn send(
+    rig: &Rig,
+    name: &str,
+    carrier: MigrationEngine,
+    parameters: Parameters,
+) -> Result<MigrationId> {
+    let Testbed { api, runtime, .. } = &*rig.testbed;
+    let request = MigrateVm { destination: Some("b".into()), parameters: Some(parameters) };
+    rig.retry(&format!("{name} to be sent"), || {
+        let listed = runtime.block_on(api.vms())?.into_iter().find(|it| it.spec.name == name);
+        ensure!(listed.as_ref().and_then(|it| it.spec.engine()) == Some(carrier), "{listed:?}");
+        Ok(runtime.block_on(api.migrate_vm(name, &request))?.id)
+    })
+}
+
+fn move_to_b(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<Migration> {
+    let ended = rig.await_end(send(rig, name, carrier, Parameters::default())?)?;
+    ensure!(ended.phase == Phase::Completed && ended.engine == carrier, "{ended:?}");
+    Ok(ended)
+}
+
+fn await_status(rig: &Rig, id: MigrationId, holds: impl Fn(&Migration) -> bool) -> Result<()> {
+    rig.retry("the move to get on", || {
+        let migration = rig.testbed.runtime.block_on(rig.testbed.api.migration(id))?;
+        assert!(!migration.phase.is_over(), "{migration:?}");
+        ensure!(holds(&migration), "it is at {migration:?}");
+        Ok(())
+    })
+}
+
+fn has_reached(migration: &Migration, milestone: Milestone) -> bool {
+    migration.timeline.iter().any(|it| it.milestone == milestone)
+}
+
+#[test]
+fn any_name_that_libvirt_takes_moves() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        rig.testbed.start_agents()?;
+        // The longest whose definition libvirt can write.
+        let longest = "n".repeat(246);
+        for carrier in CARRIERS {
+            for name in ["büro 服务器 😀", "-it's \"a\", b & <c>", "a%2Fb?c#d\\$(e)", &longest]
+            {
+                let name = &format!("{name}{}", carrier as u8);
+                start_bare(&rig, name, carrier, "")?;
+                move_to_b(&rig, name, carrier)?;
+                expect_defined_on(&rig, "b", name)?;
+                virsh(&rig, "b", &["destroy", "--domain", name])?;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn drives_move_with_the_media_that_they_have_now() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        rig.testbed.start_agents()?;
+        let [iso, other, floppy] = ["one.iso", "zwei, 'ü'.iso", "floppy.img"].map(shared);
+        for file in [&iso, &other, &floppy] {
+            fs::File::create(file)?.set_len(1440 << 10)?;
+        }
+        let drive = |device, target, file: Option<&str>| {
+            let source = file.map_or(String::new(), |it| format!("<source file='{it}'/>"));
+            format!(
+                "<disk type='file' device='{device}'><driver type='raw'/>{source}\
+                 <target dev='{target}'/><readonly/></disk>"
+            )
+        };
+        let drives = [
+            drive("cdrom", "hda", None),
+            drive("cdrom", "hdb", Some(&iso)),
+            drive("cdrom", "hdc", Some(&iso)),
+            drive("cdrom", "hdd", None),
+        ];
+        let floppies = [drive("floppy", "fda", Some(&floppy)), drive("floppy", "fdb", None)];
+        for carrier in CARRIERS {
+            let name = &format!("media{}", carrier as u8);
+            start_bare(&rig, name, carrier, &(drives.concat() + &floppies.concat()))?;
+            virsh(&rig, "a", &["change-media", name, "hdb", "--eject", "--live"])?;
+            virsh(&rig, "a", &["change-media", name, "hdc", &other, "--update", "--live"])?;
+            virsh(&rig, "a", &["change-media", name, "hdd", &iso, "--insert", "--live"])?;
+            // libvirt sorts the drives afresh as it reads the XML.
+            let media = |host| -> Result<BTreeSet<String>> {
+                Ok(virsh(&rig, host, &["domblklist", name])?.lines().map(Into::into).collect())
+            };
+            let before = media("a")?;
+            move_to_b(&rig, name, carrier)?;
+            assert_eq!(media("b")?, before);
+            virsh(&rig, "b", &["destroy", name])?;
+        }
+        Ok(())
+    });
+}
+
+/// Once `spoil` has been done to `b`, a move there must fail with `cause`, and cost the guest nothing.
+fn assert_refused_before_precopy(suite: &str, spoil: impl FnOnce(&Rig) -> Result<()>, cause: &str) {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, Options { debian: vec![suite.into()], ..options })?;
+        spoil(&rig)?;
+        start_bare(&rig, "web", MigrationEngine::Decant, "")?;
+        rig.testbed.start_agents()?;
+        let Testbed { api, runtime, .. } = &*rig.testbed;
+        let request = MigrateVm { destination: Some("b".into()), parameters: None };
+        rig.retry("the refusal", || {
+            let refusal =
+                runtime.block_on(api.migrate_vm("web", &request)).unwrap_err().to_string();
+            ensure!(refusal.contains(cause), "{refusal}");
+            Ok(())
+        })?;
+        let moves = runtime.block_on(api.migrations())?;
+        assert!(
+            moves.iter().all(|it| it.stats.sent_bytes == 0 && !has_reached(it, Milestone::Paused))
+        );
+        assert_eq!(rig.settle("web")?, Some("a"));
+        expect_defined_on(&rig, "a", "web")
+    });
+}
+
+fn replace_bios(rig: &Rig) -> Result<()> {
+    let bios = rig.run("b", "readlink -e /usr/share/seabios/bios-256k.bin")?;
+    rig.run("b", "truncate -s 512K /var/bios")?;
+    rig.run("b", &format!("mount -n --bind /var/bios {bios}")).map(drop)
+}
+
+#[test]
+fn a_rom_of_another_size_fails_the_move_before_its_precopy() {
+    assert_refused_before_precopy("trixie", replace_bios, "Size mismatch: pc.bios");
+}
+
+#[test]
+fn a_rom_of_another_size_is_named_under_a_newer_qemu_too() {
+    assert_refused_before_precopy("forky", replace_bios, "Size mismatch: pc.bios");
+}
+
+#[test]
+fn a_full_disk_for_definitions_fails_the_move_before_its_precopy() {
+    let fill = |rig: &Rig| {
+        rig.run("b", "mount -n --mkdir -t tmpfs -o size=4k full /etc/libvirt/qemu")?;
+        rig.run("b", "fallocate -l 4k /etc/libvirt/qemu/filler").map(drop)
+    };
+    assert_refused_before_precopy("trixie", fill, "No space left on device");
+}
+
+#[test]
+fn a_source_keeps_a_definition_that_the_destination_refuses() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        // Once a move has begun, libvirt can no longer write the draft of the domain's definition.
+        let hook = "#!/bin/sh\n[ $2 != started ] || mkdir -p /etc/libvirt/qemu/$1.xml.new/full\n";
+        fs::write(shared("hook"), hook)?;
+        rig.run("b", &format!("install -D {} /etc/libvirt/hooks/qemu", shared("hook")))?;
+        (rig.testbed.host("b").kill_libvirtd()?.heal)().and_then(|()| rig.await_libvirtd("b"))?;
+        rig.testbed.start_agents()?;
+        for carrier in CARRIERS {
+            let name = &format!("web{}", carrier as u8);
+            start_bare(&rig, name, carrier, "")?;
+            let draft = format!("/etc/libvirt/qemu/{name}.xml.new");
+            let warning = move_to_b(&rig, name, carrier)?.warning.expect("it has a warning");
+            assert_eq!((warning.kind, rig.settle(name)?), (WarningKind::NotDefined, Some("b")));
+            assert_eq!(hosts_with(&rig, "--persistent", name)?, ["a"]);
+            assert_eq!(hosts_with(&rig, "--autostart", name)?, [""; 0]);
+
+            let kept = format!("/var/lib/libvirt/decant/refused/{name}.xml");
+            assert!(warning.message.contains(&kept), "{}", warning.message);
+            let count = || rig.testbed.host("b").enter(|| Ok(definition::count_refused()));
+            assert_eq!(count()?, 1);
+            rig.run("b", &format!("rm -r {draft}"))?;
+            virsh(&rig, "b", &["define", &kept])?;
+            assert_eq!(count()?, 0);
+        }
+        Ok(())
+    });
+}
+
+/// Powers a guest off once its move has reached `milestone`. Its link is so slow that the move stays there.
+fn assert_shutdown_is_told(carrier: MigrationEngine, milestone: Milestone) {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 0.05, options)?;
+        let guest = Guest::boot(&rig, "a", Domain::new(0, Kind::Plain, 384, 1))?;
+        let name = &guest.domain.name;
+        rig.virsh("a", &format!("autostart {name}"))?;
+        pin(&rig, name, carrier)?;
+        rig.testbed.start_agents()?;
+        let id = send(
+            &rig,
+            name,
+            carrier,
+            Parameters { postcopy: Postcopy::Never, ..Parameters::default() },
+        )?;
+        await_status(&rig, id, |it| it.stats.sent_bytes > 0)?;
+        if milestone == Milestone::Paused {
+            // The pause lasts while this QEMU loads nothing.
+            rig.run("b", &format!("kill -STOP {}", rig.pid("b", name)?))?;
+        }
+        if matches!(milestone, Milestone::Paused | Milestone::Postcopy) {
+            rig.testbed.insist(async |api| api.postcopy(id).await)?;
+        }
+        await_status(&rig, id, |it| has_reached(it, milestone))?;
+        let host = if milestone == Milestone::Postcopy { "b" } else { "a" };
+        // The write by which a guest enters ACPI's S5. QEMU may end before it has answered.
+        _ = rig.virsh(host, &format!("qemu-monitor-command --hmp {name} o /h 0x604 0x2000"));
+
+        let ended = rig.await_end(id)?;
+        assert_eq!(
+            ended.warning.as_ref().map(|it| it.kind),
+            Some(WarningKind::GuestShutDown),
+            "{ended:?}"
+        );
+        let failure = ended.failure.map(|it| (it.kind, it.vm_outcome));
+        assert_eq!(failure, (host == "a").then_some((FailureKind::GuestExited, VmOutcome::Stayed)));
+        expect_defined_on(&rig, host, name)?;
+        rig.retry("it to leave the list", || {
+            let vms = rig.testbed.runtime.block_on(rig.testbed.api.vms())?;
+            ensure!(vms.is_empty() && rig.copies(name)?.is_empty(), "{vms:?}");
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_guest_that_shuts_down_in_precopy_stays_defined_on_its_source() {
+    assert_shutdown_is_told(MigrationEngine::Decant, Milestone::Copying);
+}
+
+#[test]
+fn a_guest_that_shuts_down_in_qemus_stream_stays_defined_on_its_source() {
+    assert_shutdown_is_told(MigrationEngine::Libvirt, Milestone::Started);
+}
+
+#[test]
+fn a_guest_that_shuts_down_in_the_pause_stays_defined_on_its_source() {
+    assert_shutdown_is_told(MigrationEngine::Decant, Milestone::Paused);
+}
+
+#[test]
+fn a_guest_that_shuts_down_in_postcopy_is_defined_on_its_destination() {
+    assert_shutdown_is_told(MigrationEngine::Decant, Milestone::Postcopy);
+}
+
+/// A source that restarts has no job of its own, and must still resume or end its copy.
+#[test]
+fn a_source_outlives_its_daemons_under_the_libvirt_of_testing() {
+    in_sandbox(|options| {
+        let options = Options { debian: vec!["forky".into()], ..options };
+        let at_both = |kind| {
+            [Milestone::Paused, Milestone::Resumed]
+                .map(|it| strike(Action::Fault(kind), Side::Source, it))
+        };
+        let trials = [AgentCrash, LibvirtdCrash].map(at_both);
+        let domains = vec![Domain::new(0, Kind::Plain, 384, 1)];
+        let rig = Rig::start(3, Domain::gbit(&domains), options)?;
+        let summary = faults::run(&rig, trials.as_flattened(), domains);
+        assert!(summary.ok && summary.faults_fired == 4, "{summary}");
+        Ok(())
+    });
+}
+
+/// The blocker hinders neither Begin nor a pause. Once QEMU has sent the guest it holds, though libvirtd
+/// restarts. The domain has no disk whose lock could stand in for it.
+fn assert_blocker_holds(suite: &str) {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, Options { debian: vec![suite.into()], ..options })?;
+        start_bare(&rig, "web", MigrationEngine::Decant, "")?;
+        let (libvirt, [a, b]) = (Libvirt::default(), ["a", "b"].map(|it| rig.testbed.host(it)));
+        let mut source = a.enter(|| Ok(libvirt.connect()?))?;
+        let mut destination = b.enter(|| Ok(libvirt.connect()?))?;
+        let domain = source.active_domains()?.remove(0);
+        resume_blocker::raise(&mut source, &domain)?;
+        source.suspend(&domain).and_then(|()| source.resume(&domain))?;
+
+        let job = flags::LIVE | flags::CHANGE_PROTECTION;
+        let (begun, uri) = (source.begin(&domain, job)?, ("migrate_uri", "tcp://b:49200".into()));
+        let named = [("destination_xml", begun.xml.as_str().into()), uri];
+        let prepared =
+            destination.prepare_with(&named, &begun.cookie, flags::LIVE, PREPARE_TIMEOUT)?;
+        source.perform_phase(&domain, &named[1..], &prepared.cookie, job)?;
+        drop(destination);
+        (a.kill_libvirtd()?.heal)().and_then(|()| rig.await_libvirtd("a"))?;
+
+        for _ in 0..2 {
+            let refusal = rig.virsh("a", "resume web").unwrap_err().to_string();
+            assert!(refusal.contains("page cache still in use"), "{refusal}");
+        }
+        assert!(rig.virsh("a", "managedsave web").is_err());
+        a.enter(|| Ok(resume_old_copy(&libvirt, &domain)?))?;
+        assert_eq!(rig.virsh("a", "domstate web")?, "running");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_resume_blocker_holds_under_debian_12() {
+    assert_blocker_holds("bookworm");
+}
+
+#[test]
+fn the_resume_blocker_holds_under_debian_13() {
+    assert_blocker_holds("trixie");
+}
+
+#[test]
+fn the_resume_blocker_holds_under_debian_testing() {
+    assert_blocker_holds("forky");
+}
+
+/// Starts a domain on `a`, and gives the file that holds the state of its TPM.
+fn start_with_tpm(
+    rig: &Rig,
+    name: &str,
+    carrier: MigrationEngine,
+    is_defined: bool,
+) -> Result<String> {
+    let tpm = "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>";
+    rig.hosts().iter().try_for_each(|host| rig.run(host, "mkdir -pm 777 /var/tpm").map(drop))?;
+    start_bare(rig, name, carrier, tpm)?;
+    if !is_defined {
+        rig.virsh("a", &format!("undefine {name}"))?;
+    }
+    let uuid = rig.virsh("a", &format!("domuuid {name}"))?;
+    Ok(format!("/var/lib/libvirt/swtpm/{uuid}/tpm2/tpm2-00.permall"))
+}
+
+fn with_swtpm(options: Options) -> Options {
+    Options { debian: vec!["trixie+devices".into()], ..options }
+}
+
+/// Debian's swtpm cannot share a state. But libvirt would delete a shared one just as it would this.
+#[test]
+fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
+        rig.testbed.start_agents()?;
+        for (name, is_defined) in [("defined", true), ("transient", false)] {
+            let state = start_with_tpm(&rig, name, MigrationEngine::Decant, is_defined)?;
+            let crawl = Parameters {
+                bandwidth: Some(1 << 10),
+                postcopy: Postcopy::Never,
+                ..Parameters::default()
+            };
+            let id = send(&rig, name, MigrationEngine::Decant, crawl)?;
+            await_status(&rig, id, |it| it.phase == Phase::Active)?;
+            let b = rig.testbed.host("b");
+            let (libvirtd, agent) = (b.kill_libvirtd()?, b.kill_agent()?);
+            (libvirtd.heal)().and_then(|()| rig.await_libvirtd("b"))?;
+            rig.retry("its QEMU to end", || {
+                ensure!(rig.virsh("b", "list --name")?.is_empty());
+                Ok(())
+            })?;
+            assert!(rig.virsh("b", &format!("start {name}")).is_err(), "a placeholder has started");
+            (agent.heal)()?;
+            assert_eq!(rig.settle(name)?, Some("a"));
+            rig.retry("b to forget it", || {
+                ensure!(rig.virsh("b", "list --all --name")?.is_empty());
+                Ok(())
+            })?;
+            rig.run("b", &format!("test -s {state}"))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_transient_domain_with_a_tpm_arrives_as_it_was() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
+        rig.testbed.start_agents()?;
+        for carrier in CARRIERS {
+            let name = &format!("web{}", carrier as u8);
+            let state = start_with_tpm(&rig, name, carrier, false)?;
+            move_to_b(&rig, name, carrier)?;
+            assert_eq!(rig.settle(name)?, Some("b"));
+            assert_eq!(hosts_with(&rig, "--persistent", name)?, [""; 0]);
+            assert!(rig.virsh("b", &format!("dumpxml --inactive {name}"))?.contains("<tpm "));
+            rig.run("b", &format!("test -s {state} -a ! -e /etc/libvirt/qemu/{name}.xml"))?;
+            rig.virsh("b", &format!("destroy {name}"))?;
+            rig.run("b", &format!("test ! -e {state}"))?;
+        }
+        Ok(())
+    });
+}
