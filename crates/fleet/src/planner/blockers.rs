@@ -3,7 +3,7 @@
 use decant_api::controller::Blocker;
 
 use super::capacity::{CapacityTable, Strictness, VmToPlace};
-use super::snapshot::{FailedMoves, Mobility, Vm, why_refused};
+use super::snapshot::{FailedMoves, Mobility, Vm};
 
 /// How many hosts of each class an explanation names.
 const EXAMPLES: usize = 3;
@@ -30,7 +30,7 @@ impl<'a> CapacityTable<'a> {
                  or `decant vm destroy {}`",
                 vm.spec.name
             ),
-            Mobility::Refused => why_refused(vm.spec),
+            Mobility::Refused => vm.spec.why_not_decant().unwrap_or_default(),
             _ => self.why_no_host(VmToPlace { vm, source: Some(index) }),
         };
         let blocker = |vm: &'a Vm| Blocker { vm: Some(vm.spec.name.clone()), reason: reason(vm) };

@@ -27,7 +27,7 @@ use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
     Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Refusals, Service,
-    Snapshot, Transfer, Vm, fall_back, why_refused,
+    Snapshot, Transfer, Vm, fall_back,
 };
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the

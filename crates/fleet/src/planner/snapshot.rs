@@ -9,11 +9,6 @@ use decant_api::{MigrationEngine, Network, VmSpec};
 
 use super::PathRates;
 
-/// Why a copy is [`Mobility::Refused`].
-pub fn why_refused(spec: &VmSpec) -> String {
-    spec.why_not_decant().unwrap_or_default()
-}
-
 /// The fleet at one moment.
 #[derive(Clone, Debug)]
 pub struct Snapshot<'a> {
@@ -249,7 +244,7 @@ pub enum Mobility {
     Held,
     /// The VMM has stopped the guest.
     Paused,
-    /// It is a domain that no engine may move, or whose host is too old.
+    /// It is a domain that no engine may move.
     Refused,
 }
 

@@ -19,7 +19,6 @@ fn rollout(of_b: Option<Vec<Network>>) -> Forecast {
         capacity_mib,
         networks,
         vmms: vec![LIBVIRT.into()],
-        verifies_disks: true,
         ..Report::default()
     };
     let domain = |name: &str| {

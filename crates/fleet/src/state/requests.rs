@@ -228,9 +228,10 @@ impl Fleet {
             }
             Mobility::Leaving | Mobility::Arriving => Err(Error::Moving(vm.into())),
             Mobility::Held | Mobility::Paused => Err(Error::NotRunning(vm.into())),
-            Mobility::Refused => {
-                Err(Error::Refused { vm: vm.into(), reason: crate::planner::why_refused(spec) })
-            }
+            Mobility::Refused => Err(Error::Refused {
+                vm: vm.into(),
+                reason: spec.why_not_decant().unwrap_or_default(),
+            }),
             Mobility::Movable => {
                 let destination = self.choose(spec, Some(source), wanted)?;
                 let vm = self.as_sent(spec, source, &destination);
