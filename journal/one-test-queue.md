@@ -1,0 +1,35 @@
+# One queue for all tests
+
+**The problem.** At 39a7c91 a cold `make test` took 36.4 minutes and 235 CPU-minutes on 32 cores, so it used 6.5 of them. Six builds ran in turn, then the test programs
+in turn, then 335 cases of scripts, six at a time. The lab's tests reserved 4 to 16 cores each, by a lock inside their one process.
+
+**What the tests use.** Each test's processes were sampled once a second, on a machine whose load was 40 to 100 from other work. So the times are high, and the cores low.
+
+| tests | count | minutes, added up | cores each | memory each |
+| --- | --- | --- | --- | --- |
+| The lab | 160 | 54 | 0.3 to 2; chaos and the drain of seven domains 4 to 7 | under 2 GiB; a few up to 9 |
+| Scripts | 316 | 50 | mostly 0.1 to 1 | under 1 GiB |
+| Workload files | 51 | 11 | small 1, medium 1 to 4, large 4 to 11 | 1 to 4, 5 to 12, and 14 to 50 GiB of mappings |
+| All others | 1,191 | 58 | mostly under 1 | under 1 GiB |
+
+The old reservations were about four times what was used. Most tests of whole hosts wait for a timeout or a slow link.
+
+**Options.**
+
+- *A queue of our own,* with builds as jobs, two kinds of weight and backfilling. It would pack better, but it is a test runner to maintain. Not built.
+- *`Cores::take` across processes,* by file locks. A test that waits for cores would hold its place in the queue, and count the wait as its time. Not built.
+- *cargo-nextest.* Chosen. It has one weight for each test, so a weight stands for a core and 3 GiB. A test that does not fit holds up those behind it, so the heavy ones go early.
+  Scripts and workload files become tests through `libtest-mimic`. A machine that lacks nextest builds it in 5 CPU-minutes.
+
+**Builds.** Scripts now run the tests' build, so no release is compiled. That build unwinds where a release aborts, so `decant` aborts in its panic hook.
+The two older releases gave way to 39a7c91 without optimisation: 6.5 CPU-minutes, and 74 MB kept. With it and the sabotage build, a cold start is 64 CPU-minutes.
+Those three run side by side before the queue, since tests need them; the lints run beside the queue, on idle cores.
+Incremental state was about 4 GB of a fresh 7.8 GB, so the sabotage build and CI keep none. Lower optimisation for some crates was not tried.
+
+**Result.** From a fresh clone, held to 16 cores on that loaded machine: 26.3 minutes, 20.5 of them in the queue, and all 1,718 tests passed.
+
+**What went wrong.**
+
+- At a load of 100 to 165 on 32 cores, five tests in the nested machine ran into timeouts. Their limits were left as they are, and their weight was doubled.
+- `make -n test` ran cargo, which passed `-n` on to jemalloc's own make, and cached the empty result.
+- The longest tests, those of paging, take about 200 s. They start first and end well before the queue, so they were not split.
