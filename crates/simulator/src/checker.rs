@@ -56,7 +56,9 @@ pub struct Checker {
     pub got_bytes_at: [Time; 2],
     /// For how long a leader that reached the destination has found nothing at the source's address.
     pub source_unheard_for: Duration,
+    /// When the destination killed its copy, and when the controller resumed the source's.
     pub killed_at: Option<Time>,
+    pub released_at: Option<Time>,
 
     /// When a fault last struck, or pages last had no way through.
     pub disturbed_at: Time,

@@ -117,6 +117,7 @@ impl SourceHost {
 
     /// The controller has learnt that the guest never ran on the destination, and resumes this copy.
     pub fn release(&mut self, env: &mut Environment) {
+        env.checker.released_at = Some(env.now);
         if let Some(agent) = &mut self.agent {
             agent.outbox.iter_mut().for_each(Outbox::close);
             agent.machine.handle(Input::Released, env.instant());

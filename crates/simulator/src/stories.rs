@@ -162,5 +162,5 @@ fn a_guest_that_never_ran_on_its_destination_does_not_stay_paused_for_the_timeou
     scenario.faults[0].trigger = Trigger::Action(9);
     let world = run(scenario);
     assert!(world.env.checker.is_committed && world.has_stayed());
-    assert!(world.env.now < seconds(15), "it was resumed at {:?}", world.env.now);
+    assert_eq!(world.env.checker.released_at.map(|at| at.as_secs()), Some(10));
 }
