@@ -13,6 +13,7 @@ So useless replacements closed the old streams one by one. The destination's evi
 | At the limit of 130, close the youngest stalled connection | Not built. The destination does not know which have stalled, and its youngest is one that has only just been dialled. |
 | **Close nothing until the session is full, and then first what has never carried 16 KiB in one frame** | The script loses 0 VMs of 4. The hedging stays. |
 
-**Cost.** Stalled connections stay open, so a move under a lasting fault holds up to 130 sockets, and as many threads on its destination. Streams that recover stay in use beside their replacements.
+**Cost.** Stalled connections stay open, so a move under a lasting fault holds up to 130 sockets, and as many threads on its destination. Streams that recover stay open beside their replacements, but no more than `--streams` have batches at once.
+Without that limit, a destination on a link of 20 Mbit/s had 95 threads with no fault; by the code, each recovered stream lengthens the others' waits.
 
 **Tests.** The simulator's guests have zero pages, and its checker asserts the rule on both hosts. `replacements_that_deliver_only_small_batches_never_cost_a_connection_that_has_carried_pages` is the pool's.

@@ -671,6 +671,15 @@ impl Pool {
         let quick = best().filter(|(_, member)| are_most_slow || !is_slow(member));
         let mut carriers: Vec<_> = quick.map(|(&id, _)| id).collect();
 
+        // Streams that recover stay open beside their replacements. If all took batches, those on a slow
+        // link would wait ever longer, time out, and be replaced in their turn.
+        let is_busy = |id: &StreamId| self.batches_in_flight(*id) > 0;
+        if !self.is_searching
+            && carriers.iter().filter(|id| is_busy(id)).count() >= self.streams.max(1)
+        {
+            carriers.retain(is_busy);
+        }
+
         // One batch at a time, since pings queue behind it. The urgent connection stays free for faults.
         let is_spare = |it: &Member| it.is_trusted() && it.batches.is_empty() && !is_slow(it);
         if self.crawl().is_some()

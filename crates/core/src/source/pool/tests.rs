@@ -212,6 +212,19 @@ fn a_stalled_stream_stays_open_beside_its_replacements() {
     assert_eq!((rig.closed(), rig.carriers(true)), (vec![], vec![good]));
 }
 
+#[test]
+fn a_stream_that_recovers_beside_its_replacement_adds_to_the_choice_but_not_to_the_streams_at_work()
+{
+    let (mut rig, replacement) = (Rig::new(), StreamId(3));
+    rig.send(STREAM);
+    rig.run(400);
+    rig.deliver(replacement, 10);
+    rig.pool.on_pong(STREAM, rig.now);
+    assert_eq!(rig.carriers(false), [STREAM, replacement]);
+    rig.send(replacement);
+    assert_eq!(rig.carriers(false), [replacement]);
+}
+
 /// The path drops large packets on new connections. A batch of zero pages is small, and passes.
 #[test]
 fn replacements_that_deliver_only_small_batches_never_cost_a_connection_that_has_carried_pages() {
