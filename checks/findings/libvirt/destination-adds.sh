@@ -1,14 +1,14 @@
 #!/bin/bash
-# destination-adds.sh apparmor [fallback|dry-run]
+# destination-adds.sh selinux [fallback|dry-run]
 # b's libvirt adds something to an arriving domain that the engine does not move. The source cannot know that.
 # The real thing needs another kernel, so a relay adds the label.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 case $1 in
-apparmor) label="<seclabel type='dynamic' model='apparmor' relabel='yes'/>"
+selinux) label="<seclabel type='dynamic' model='selinux' relabel='yes'/>"
     # Only for a dry run does the kernel seem to have it, so that the other cases reach the check after Prepare.
-    on b mount -nt tmpfs modules /sys/module || fail mount
-    [ "$2" != dry-run ] || on b sh -c 'mkdir -p /sys/module/apparmor/parameters; echo Y >/sys/module/apparmor/parameters/enabled' ;;
+    on b mount -nt tmpfs filesystems /sys/fs || fail mount
+    [ "$2" != dry-run ] || on b sh -c 'mkdir /sys/fs/selinux; echo 1 >/sys/fs/selinux/enforce' ;;
 *) fail "which?" ;;
 esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "$label" &

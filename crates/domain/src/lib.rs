@@ -42,6 +42,7 @@ use decant_libvirt::{Connection, Domain, DomainXml};
 use serde::Deserialize;
 use serde_json::json;
 
+pub use crate::carrier::confinement::LIBRARIES;
 pub use crate::destination::Arrival;
 pub use crate::disks::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::disks::error::DiskError;
@@ -253,7 +254,7 @@ impl Libvirt {
     /// Whether a domain is safe to start here, and whether the engine can carry it.
     pub fn vet(&self, xml: &DomainXml<'_>) -> Verdict {
         let Self { directories, emulators, interfaces, .. } = self;
-        Policy { directories, emulators, interfaces, library: ALIGN_LIBRARY }.vet(xml)
+        Policy { directories, emulators, interfaces, libraries: &LIBRARIES }.vet(xml)
     }
 
     /// Whether this host starts XML that is not known to be safe. `fallback_uri` is the operator's

@@ -17,8 +17,9 @@ use decant_libvirt::files::{LOG_DIRECTORY, NamedFile};
 use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cookie};
 use parking_lot::Mutex;
 
+use crate::carrier::confinement::Confinement;
 use crate::disks::real_paths::Resolved;
-use crate::{ALIGN_LIBRARY, Libvirt, check_qemu_version};
+use crate::{Libvirt, check_qemu_version};
 use decant_vmm::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
@@ -30,6 +31,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(90);
 pub struct Accepted {
     /// What libvirt gets. All its XML is written here, and was vetted as it now stands.
     pub offer: Offer,
+    /// It matters only to the engine.
+    pub confinement: Confinement,
     files: Resolved,
 }
 
@@ -50,8 +53,11 @@ impl Accepted {
         let (is_engine, is_trusted) =
             (carrier == MigrationEngine::Decant, libvirt.trusts_sources());
         let is_unchecked = is_trusted && !is_engine;
+        let mut confinement = Confinement::None;
         if is_engine {
             libvirt.check_destination()?;
+            let found = libvirt.connect().and_then(|mut it| Confinement::of_host(&mut it));
+            confinement = found.map_err(|error| error.to_string())?;
         }
         let vet = |text: &str| {
             let xml = parse(text)?;
@@ -74,7 +80,7 @@ impl Accepted {
         let offered = parse(&offer.xml)?;
         let mut xml = if is_unchecked { offered.rewritten() } else { files.close_chains(&offered) };
         if is_engine {
-            xml = parse(&xml)?.with_preload(ALIGN_LIBRARY);
+            xml = parse(&xml)?.with_preload(confinement.library());
         }
         vet(&xml)?;
         let parsed = parse(&xml)?;
@@ -95,7 +101,7 @@ impl Accepted {
             true => offer.cookie.clone(),
             false => rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?,
         };
-        Ok(Self { offer: Offer { xml, cookie, definition, ..offer.clone() }, files })
+        Ok(Self { offer: Offer { xml, cookie, definition, ..offer.clone() }, confinement, files })
     }
 
     /// Checks the QEMU that libvirt has started, before it gets a byte from the source. This
@@ -109,6 +115,12 @@ impl Accepted {
         let failed = |reason| Error::failed("be prepared", reason);
         let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
         let version = version_of(qemu).map_err(failed)?;
+        // The loader only warns of a library that it may not map.
+        let maps = std::fs::read(format!("/proc/{}/maps", qemu.pid())).unwrap_or_default();
+        if !String::from_utf8_lossy(&maps).contains("/align.so") {
+            let library = self.confinement.library();
+            return Err(failed(format!("its QEMU has not loaded {library}; see the domain's log")));
+        }
         let tested = (libvirt.vet(&parse(&xml).map_err(failed)?))
             .for_engine(libvirt.trusts_sources())
             .and_then(|()| check_qemu_version(version));
@@ -118,6 +130,9 @@ impl Accepted {
     /// What [`Self::check_started`] would find untested, by what libvirt makes of a domain here.
     pub fn foresee(&self) -> Result<Option<String>, String> {
         let xml = parse(&self.offer.xml)?;
+        if let Err(refusal) = self.confinement.socket(&xml.domain().map_err(|it| it.to_string())?) {
+            return Ok(Some(refusal));
+        }
         // Vetting has found it among `emulators`.
         let emulator = xml.emulator().map_err(|error| error.to_string())?;
         probe(&emulator, |qemu| Ok(check_qemu_version(version_of(qemu)?).err()))

@@ -1,9 +1,7 @@
 //! Finds the host's domains, and works out how each would be moved.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine, Network};
@@ -12,6 +10,7 @@ use decant_libvirt::{
 };
 use serde_json::json;
 
+use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::nesting;
 use crate::disks::open_images::{Recorder, has_hung_image};
@@ -127,17 +126,8 @@ impl Survey {
 
     /// Why the engine can bring no domain here, if libvirt would confine each.
     pub fn confinement(&mut self) -> Result<Option<String>, Error> {
-        // For its first answer libvirt probes every emulator, which takes seconds.
-        let has_apparmor = fs::read("/sys/module/apparmor/parameters/enabled");
-        if !has_apparmor.is_ok_and(|it| it.starts_with(b"Y"))
-            && !Path::new("/sys/fs/selinux/enforce").exists()
-        {
-            return Ok(None);
-        }
-        let model = self.connection.security_model()?;
-        let is_confined = ["apparmor", "selinux"].contains(&&*model);
-        Ok(is_confined
-            .then(|| format!("its libvirt labels domains for {model}, which is untested")))
+        let has_selinux = Confinement::of_host(&mut self.connection)? == Confinement::SeLinux;
+        Ok(has_selinux.then(|| "its libvirt labels domains for selinux, which is untested".into()))
     }
 
     /// Returns when a domain may have changed, or after `timeout`.

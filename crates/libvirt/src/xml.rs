@@ -196,9 +196,10 @@ impl<'a> DomainXml<'a> {
         })
     }
 
-    /// The XML without the preloading of `library`, which a caller copies from the running domain.
-    pub fn without_preload(&self, library: &str) -> String {
-        let is_ours = |it: Node<'_, '_>| it.attribute("value") == Some(library);
+    /// The XML without the preloading of any of `libraries`, which a caller copies from the running domain.
+    pub fn without_preload(&self, libraries: &[&str]) -> String {
+        let is_ours =
+            |it: Node<'_, '_>| it.attribute("value").is_some_and(|it| libraries.contains(&it));
         let lines = self.all("qemu:commandline");
         let lines = lines.filter(|line| line.children().filter(Node::is_element).all(is_ours));
         self.without(lines.chain(self.all("qemu:commandline/qemu:env").filter(|it| is_ours(*it))))

@@ -15,8 +15,12 @@ fn vet(xml: &str) -> Result<(), String> {
 fn verdict(xml: &str) -> Result<Verdict, String> {
     let (directories, emulators) = (["/srv/vms".into()], ["/usr/bin/qemu-system-x86_64".into()]);
     let interfaces = &["br0".into(), "tap*".into()];
-    let policy =
-        Policy { directories: &directories, emulators: &emulators, interfaces, library: LIBRARY };
+    let policy = Policy {
+        directories: &directories,
+        emulators: &emulators,
+        interfaces,
+        libraries: &[LIBRARY],
+    };
     Ok(policy.vet(&DomainXml::parse(xml).map_err(|error| error.to_string())?))
 }
 
@@ -65,7 +69,7 @@ fn a_destination_adds_only_the_library_to_a_domain_without_huge_pages() {
     let given = DomainXml::parse(WEB).unwrap().with_preload(LIBRARY);
     assert!(given.contains(LIBRARY));
     let given = DomainXml::parse(&given).unwrap();
-    assert_eq!(given.without_preload(LIBRARY), DomainXml::parse(WEB).unwrap().rewritten());
+    assert_eq!(given.without_preload(&[LIBRARY]), DomainXml::parse(WEB).unwrap().rewritten());
 }
 
 #[test]

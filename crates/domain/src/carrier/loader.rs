@@ -10,7 +10,6 @@ use decant_libvirt::files::LOG_DIRECTORY;
 use decant_vmm::Process;
 use decant_vmm::socket::Socket;
 
-use crate::QEMU_DIR;
 use crate::carrier::device_stream;
 
 /// Loading may wait for pages.
@@ -26,16 +25,11 @@ pub struct Loader {
 }
 
 impl Loader {
-    /// Where QEMU is to listen.
-    pub fn socket_path(domain: &Domain) -> PathBuf {
-        Path::new(QEMU_DIR).join(format!("decant-{}.sock", domain.uuid))
-    }
-
     /// Fails if QEMU refuses the head, as it does when its machine type or a ROM's size differs. So a
     /// move that is bound to fail in that way fails before its precopy.
-    pub fn open(domain: &Domain, qemu: &Process, head: &[u8]) -> io::Result<Self> {
-        let socket = Socket::connect(&Self::socket_path(domain));
-        _ = fs::remove_file(Self::socket_path(domain));
+    pub fn open(domain: &Domain, path: &Path, qemu: &Process, head: &[u8]) -> io::Result<Self> {
+        let socket = Socket::connect(path);
+        _ = fs::remove_file(path);
         let socket = socket?;
         // Every domain's QEMU has the same user, and could have replaced the socket.
         if socket.peer()? != qemu.pid() {

@@ -1,5 +1,6 @@
 //! What carries a domain's RAM and device state to the other host.
 
+pub(crate) mod confinement;
 pub(crate) mod device_stream;
 pub(crate) mod layout;
 pub(crate) mod loader;

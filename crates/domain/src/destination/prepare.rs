@@ -58,7 +58,8 @@ impl Arrival {
             if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
         let accepted = Accepted::for_carrier(libvirt, (domain, memory_mib), offer, carrier);
         let accepted = accepted.map_err(failed)?;
-        let mut offer = accepted.offer.clone();
+        let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
+        let socket = confinement.socket(domain).map_err(Error::Untested)?;
         let offered_xml = offer.xml.clone();
         let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
@@ -83,9 +84,10 @@ impl Arrival {
                 Some(qemu::prepare(&mut job, &offer, stream, timeout).map_err(failed)?)
             }
             None => {
-                let _ram_files = RamFiles::request(libvirt, domain).map_err(failed)?;
+                let _ram_files = RamFiles::request(libvirt, domain, confinement).map_err(failed)?;
+                confinement.make_room_for(&socket).map_err(failed)?;
                 let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
-                let uri = format!("unix://{}", Loader::socket_path(domain).display());
+                let uri = format!("unix://{}", socket.display());
                 job.prepare(&begun, &uri, flags::LIVE, timeout).map_err(failed)?;
                 None
             }
@@ -112,7 +114,7 @@ impl Arrival {
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
                 let head = head.ok_or_else(|| failed("its ROMs are too big"))?;
-                let loader = Loader::open(domain, &process, &head);
+                let loader = Loader::open(domain, &socket, &process, &head);
                 let loader = loader.map_err(|it| failed(with_last_words(it, job, domain)))?;
                 (Carrier::Engine(loader), find_regions(&process, &offer.regions)?)
             }

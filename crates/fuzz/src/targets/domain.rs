@@ -21,7 +21,8 @@ pub fn feed(input: &[u8]) -> Option<()> {
     assert_eq!(parse(&plain).rewritten(), plain);
 
     let (directories, emulators) = (&["/srv/vms".into()], &["/usr/bin/qemu-system-x86_64".into()]);
-    let policy = Policy { directories, emulators, interfaces: &["br*".into()], library: LIBRARY };
+    let policy =
+        Policy { directories, emulators, interfaces: &["br*".into()], libraries: &[LIBRARY] };
     let verdict = policy.vet(&offered);
     assert_eq!(verdict, policy.vet(&parse(&plain)));
     verdict.for_engine(false).ok()?;

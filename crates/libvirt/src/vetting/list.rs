@@ -256,7 +256,7 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("cpu", "discard", "no ~yes"),
     ("devices/memory", "discard", "no ~yes"),
     ("seclabel", "type!", "dynamic none"),
-    ("seclabel", "model", "dac none ~apparmor ~selinux"),
+    ("seclabel", "model", "dac none apparmor ~selinux"),
     ("commandline/env", "name!", "LD_PRELOAD"),
     ("devices/disk", "type", "file"),
     ("devices/disk", "device", "disk cdrom floppy"),

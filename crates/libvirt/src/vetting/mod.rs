@@ -24,8 +24,8 @@ pub struct Policy<'a> {
     pub emulators: &'a [PathBuf],
     /// The networks, bridges and taps. A name that ends in `*` stands for all that begin so.
     pub interfaces: &'a [String],
-    /// The one library that may be preloaded: see [`DomainXml::with_preload`].
-    pub library: &'a str,
+    /// The paths of the one library that may be preloaded: see [`DomainXml::with_preload`].
+    pub libraries: &'a [&'a str],
 }
 
 /// What vetting has against a domain. Each list is in the order of the XML, with no repeats.
@@ -109,7 +109,8 @@ impl Policy<'_> {
             }
         }
         let mut variables = xml.all("qemu:commandline/qemu:env");
-        if variables.any(|it| it.attribute("value") != Some(self.library)) {
+        if variables.any(|it| !self.libraries.contains(&it.attribute("value").unwrap_or_default()))
+        {
             verdict.judge(None, || "qemu:env".into());
         }
         // A second monitor, as ZStack gives its guests, is the one argument that adds no device.

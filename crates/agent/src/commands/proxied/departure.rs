@@ -10,7 +10,7 @@ use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
 use decant_api::{MigrationId, Parameters, Postcopy, Problem, ProblemKind};
 use decant_domain::definition::Stamp;
-use decant_domain::{ALIGN_LIBRARY, Definition, Departure, End, Libvirt, Mover, Purpose};
+use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
 use decant_http::AgentClient;
 use decant_libvirt::{Domain, DomainXml};
@@ -234,7 +234,7 @@ impl SetUp<'_> {
         let Order { persistent_xml, persists, .. } = self.order;
         let definition =
             persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&offer.xml);
-        let definition = DomainXml::parse(definition)?.without_preload(ALIGN_LIBRARY);
+        let definition = DomainXml::parse(definition)?.without_preload(&LIBRARIES);
         Ok(Offer { definition: persists.then_some(definition), autostart: false, ..offer })
     }
 

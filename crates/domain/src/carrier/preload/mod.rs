@@ -6,8 +6,10 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::Domain;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
-use crate::{ALIGN_LIBRARY, Libvirt};
+use crate::Libvirt;
+use crate::carrier::confinement::Confinement;
 
 /// While it is kept, the library puts the RAM of a domain that starts here in shared files. At any
 /// other start it leaves the RAM as the XML has it.
@@ -18,13 +20,18 @@ pub struct RamFiles {
 
 impl RamFiles {
     /// Also installs the library.
-    pub fn request(libvirt: &Libvirt, domain: &Domain) -> io::Result<Self> {
+    pub fn request(
+        libvirt: &Libvirt,
+        domain: &Domain,
+        confinement: Confinement,
+    ) -> io::Result<Self> {
         let named = |path: &Path| {
             let path = path.display().to_string();
             move |error: io::Error| io::Error::new(error.kind(), format!("{path}: {error}"))
         };
-        crate::install(ALIGN_LIBRARY, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
-            .map_err(named(ALIGN_LIBRARY.as_ref()))?;
+        let library = confinement.library();
+        crate::install(library, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
+            .map_err(named(library.as_ref()))?;
         let name = format!("decant-ram-{}", domain.uuid);
         let (link, directory) =
             (Path::new("/run/libvirt").join(&name), libvirt.memory_backing_dir.join(name));
@@ -35,14 +42,23 @@ impl RamFiles {
             fs::create_dir(&this.directory)?;
             // Only libvirt knows QEMU's user. Each file has a random name, which it loses at once.
             fs::set_permissions(&this.directory, fs::Permissions::from_mode(0o1733))?;
-            symlink(&this.directory, &this.link)
+            let Some(suffix) = confinement.suffix(domain) else {
+                return symlink(&this.directory, &this.link);
+            };
+            // AppArmor goes by where a link leads.
+            symlink(suffix, this.directory.join("suffix"))?;
+            fs::create_dir(&this.link)?;
+            Ok(mount_bind(&this.directory, &this.link)?)
         };
         make().map_err(named(&this.directory))?;
         Ok(this)
     }
 
     fn remove(&self) {
-        _ = fs::remove_file(&self.link);
+        if fs::remove_file(&self.link).is_err() && self.link.exists() {
+            _ = unmount(&self.link, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+            _ = fs::remove_dir(&self.link);
+        }
         _ = fs::remove_dir_all(&self.directory);
     }
 }

@@ -25,13 +25,21 @@ static char **_Atomic arguments;
 /* Exists only while an agent has libvirt start this domain. See `mod.rs`. */
 static char directory[128];
 
+/* How a file's name must end for AppArmor, if a link there says so. */
+static char suffix[NAME_MAX];
+
 __attribute__((constructor)) static void read_arguments(int count, char **all)
 {
     for (int i = 1; i + 1 < count; i++)
         if (!strcmp(all[i], "-uuid"))
             snprintf(directory, sizeof directory, "/run/libvirt/decant-ram-%s", all[i + 1]);
-    if (!access(directory, F_OK))
-        arguments = all;
+    if (access(directory, F_OK))
+        return;
+    arguments = all;
+    char link[PATH_MAX];
+    snprintf(link, sizeof link, "%s/suffix", directory);
+    if (readlink(link, suffix, sizeof suffix - 1) < 0)
+        *suffix = 0;
 }
 
 /* If this mapping is of QEMU's next memory backend, returns a new file for it. */
@@ -49,9 +57,9 @@ static int open_backend(size_t length, int is_anonymous)
             return -1;
         arguments = it + 1;
         /* As QEMU names its own on hugetlbfs. The agent finds the region by that. */
-        snprintf(path, sizeof path, "%s/qemu_back_mem.%s.XXXXXX", directory, id);
-        int fd = mkostemp(path, O_CLOEXEC);
-        if (fd >= 0 && !unlink(path) && !ftruncate(fd, length))
+        snprintf(path, sizeof path, "%s/qemu_back_mem.%s.XXXXXX%s", directory, id, suffix);
+        int fd = mkostemps(path, strlen(suffix), O_CLOEXEC);
+        if (fd >= 0 && !ftruncate(fd, length) && !unlink(path))
             return fd;
         fprintf(stderr, "decant: cannot make %s: %s\n", path, strerror(errno));
         _exit(EXIT_FAILURE);
