@@ -20,5 +20,6 @@ named in `interfaces`, since the default of `*` would hand a peer the host's own
 
 - Debian's cloud kernel has no drivers for most emulated devices, so these guests boot the ordinary one.
 - With postcopy merely forced, a small emulated guest had all its pages before it resumed. The lab now ends a slow precopy by hand, and checks that the postcopy happened.
-- libvirt leaves i440FX's root controller out of a migration's XML, and puts it back in another place. That is the one change that a definition shows.
+- libvirt leaves i440FX's own controllers out of a migration's XML, and puts them back in other places. That is the one change that a definition shows.
+- libvirt refuses to migrate a `qemu-vdagent` channel under QEMU 10.0, so that is not the engine's.
 - Open vSwitch in user space drops a veth's packets that have no checksum yet, unless `userspace-tso-enable` is set.

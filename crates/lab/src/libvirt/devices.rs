@@ -100,7 +100,6 @@ impl Devices {
                 card: "<model type='e1000'/>",
                 others: "<controller type='usb' model='qemu-xhci'/><sound model='ich6'/>
                     <graphics type='vnc'><listen type='socket'/></graphics>
-                    <channel type='qemu-vdagent'><target type='virtio' name='com.redhat.spice.0'/></channel>
                     <video><model type='bochs'/></video><watchdog model='i6300esb' action='none'/>
                     <watchdog model='itco' action='none'/><rng model='virtio'><backend model='builtin'/></rng>",
                 ..plain
@@ -157,7 +156,9 @@ impl Devices {
     fn cmdline(&self, domain: &Domain) -> String {
         let disk = if self.bus == "virtio" { "vda" } else { "sda" };
         let uses = String::from_iter(self.uses.iter().flat_map(|it| [".", it]));
-        format!("{} iomem=relaxed disk={disk} uses=base{uses}", domain.cmdline())
+        // That driver reports an error for a PCI bridge whose slots ACPI has taken.
+        let kernel = "iomem=relaxed initcall_blacklist=shpcd_init";
+        format!("{} {kernel} disk={disk} uses=base{uses}", domain.cmdline())
     }
 
     /// The definition of `domain`, which is of this kind.

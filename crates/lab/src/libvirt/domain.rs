@@ -225,7 +225,11 @@ impl Domain {
         };
         let features = if *kind == Kind::Nova { "<vmcoreinfo/>" } else { "" };
         let (uuid, mac, cmdline) = (self.uuid(), self.mac(), self.cmdline());
-        let zeroing = if *kind == Kind::Ballooned { "init_on_free=1" } else { "" };
+        let options = match kind {
+            Kind::Ballooned => "init_on_free=1",
+            Kind::VhostNet => "no_timer_check mitigations=off",
+            _ => "",
+        };
         format!(
             "<domain type='{accelerator}'>
                <name>{name}</name>
@@ -237,7 +241,7 @@ impl Domain {
                  <type arch='x86_64' machine='{machine}'>hvm</type>
                  <kernel>{kernel}</kernel>
                  <initrd>{initrd}</initrd>
-                 <cmdline>{cmdline} memhp_default_state=online {zeroing}</cmdline>
+                 <cmdline>{cmdline} memhp_default_state=online {options}</cmdline>
                  {firmware}
                </os>
                <features><acpi/><apic/>{features}</features>

@@ -50,6 +50,14 @@ impl<'a> Guest<'a> {
             rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
             rig.virsh(host, &format!("start {}", domain.name))?;
         }
+        if domain.kind == Kind::VhostNet {
+            // Under the nested machine's two emulators, the boot outlasts the usual wait.
+            let has_booted = || {
+                ensure!(fs::read_to_string(domain.file("console"))?.contains("lab: ready"));
+                Ok(())
+            };
+            _ = (0..3).any(|_| rig.retry("the guest to boot", has_booted).is_ok());
+        }
         let console = linux::follow(File::open(domain.file("console"))?);
         let linux = Linux::watch(domain.address(), console)?;
         alter(rig, host, &domain)?;

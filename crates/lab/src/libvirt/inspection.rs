@@ -59,12 +59,11 @@ impl Invariants {
         let starts_at_boot =
             rig.read(host, &format!("/etc/libvirt/qemu/autostart/{name}.xml")).is_ok();
         ensure!(starts_at_boot == (domain.kind == Kind::Assorted), "autostart is {starts_at_boot}");
-        let mut definition = virsh("dumpxml --inactive")?;
-        // libvirt leaves this out of any migration's XML, and puts it back in another place.
-        if Devices::of(domain.kind).is_some() {
-            definition =
-                definition.replace("    <controller type='pci' index='0' model='pci-root'/>\n", "");
-        }
+        // libvirt leaves i440FX's own controllers out of any migration, and puts them back in other places.
+        let definition = match Devices::of(domain.kind) {
+            Some(_) => virsh("dumpxml --inactive --migratable")?,
+            None => virsh("dumpxml --inactive")?,
+        };
         Ok(Self { definition, hardware, confinement, cgroups })
     }
 }

@@ -281,7 +281,7 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("devices/parallel", "type", "pty null"),
     ("devices/console", "type", "pty file null unix ^tcp"),
     ("devices/console/source", "mode", "bind"),
-    ("devices/channel", "type!", "unix pty spicevmc spiceport qemu-vdagent"),
+    ("devices/channel", "type!", "unix pty spicevmc spiceport ~qemu-vdagent"),
     ("devices/channel/source", "mode", "bind"),
     ("devices/channel/target", "type!", "virtio"),
     ("devices/input", "type!", "tablet mouse keyboard"),
