@@ -42,7 +42,7 @@ for it in "b 1gbit" "a 2mbit"; do
         { denials; bug "the engine did not move it: $(show '{phase, failure, engine, faults: .stats.remote_faults}')"; }
     is_confined "$to" || bug "it is not confined on $to"
     # It checks 1 MiB for each tick.
-    enough=$(($(ticks "$to" web) + 34)); has_checked() { [ "$(ticks "$to" web)" -ge $enough ]; }
+    enough=$(($(ticks "$to" web) + 34)); has_checked() { [ "$(ticks "$to" web)" -ge "$enough" ]; }
     await 200 has_checked || bug "it does not run on $to"
     await 60 grep -q '^ShmemPmdMapped: *[1-9]' "/proc/$(qemu_pid "$to" web)/smaps_rollup" || bug "it has no huge mappings on $to"
 done
