@@ -468,3 +468,24 @@ fn a_transient_domain_with_a_tpm_arrives_as_it_was() {
         Ok(())
     });
 }
+
+fn assert_qemus_stream_moves_under(suite: &str) {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, Options { debian: vec![suite.into()], ..options })?;
+        start_bare(&rig, "it's", MigrationEngine::Libvirt, "")?;
+        rig.testbed.start_agents()?;
+        move_to_b(&rig, "it's", MigrationEngine::Libvirt)?;
+        assert_eq!(rig.settle("it's")?, Some("b"));
+        expect_defined_on(&rig, "b", "it's")
+    });
+}
+
+#[test]
+fn qemus_stream_moves_a_domain_under_debian_12() {
+    assert_qemus_stream_moves_under("bookworm");
+}
+
+#[test]
+fn qemus_stream_moves_a_domain_under_debian_testing() {
+    assert_qemus_stream_moves_under("forky");
+}
