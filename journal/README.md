@@ -141,7 +141,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K13](bug-k13-freed-page-tables.md). A discarded range could scan as clean.
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
-- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread. *Open.*
+- [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread.
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh.
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
@@ -185,11 +185,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
 - [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died.
-- [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever. *Open.*
-- [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd. *Open.*
+- [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever.
+- [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd.
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
 - [L23](bug-l23-shared-local-disk-split.md). A move split a local disk that two domains shared.
-- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind. *Open.*
+- [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind.
 - [L25](bug-l25-disk-served-by-its-host.md). A guest moved onto what another host served at its disk's socket.
 - [L26](bug-l26-swapped-images.md). A move swapped two images that had swapped names. *Open.*
 - [L27](bug-l27-fallback-overwrites-other-files.md). libvirt's own migration overwrote another domain's UEFI variables or NVDIMM.
@@ -214,7 +214,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
-- [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1. *Open.*
+- [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1.
 - [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move was called blocked for a moment.
 - [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
@@ -252,7 +252,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
-- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind. *Open.*
+- [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
 - [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.

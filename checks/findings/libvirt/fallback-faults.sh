@@ -40,7 +40,7 @@ deleted-*) strike="kill -STOP ${AGENT[b]}" ;;
 operator) strike="kill -9 ${LIBVIRTD[b]} ${AGENT[b]}; sleep 0.2" ;;
 esac
 [ -z "$strike" ] || echo "28: $strike; touch $W/struck" >"$W/steps"
-decant vm migrate web --to b --no-wait $slowly || fail "the order"
+decant vm migrate web --to b --no-wait --postcopy-timeout 30s $slowly || fail "the order"
 struck() { await 120 test -e "$W/struck" || fail "the handover was not reached"; }
 copying() { await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"; }
 home=b
