@@ -562,7 +562,9 @@ impl Mover for Departure {
 
 /// Begin's parameters and flags for either carrier.
 fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
-    stream.map_or((Vec::new(), flags::LIVE), |it| (qemu::parameters(it), qemu::flags(it)))
+    // The proof of the disks takes the place of libvirt's guess at which are shared.
+    let engine = (Vec::new(), flags::LIVE | flags::UNSAFE);
+    stream.map_or(engine, |it| (qemu::parameters(it), qemu::flags(it)))
 }
 
 /// Reads libvirtd's status file, which is there while libvirtd is not.

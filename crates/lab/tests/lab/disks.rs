@@ -46,11 +46,11 @@ impl Hosts {
         self.0.run("a", &format!("qemu-img convert -n -f raw -O qcow2 {data} {path}")).map(drop)
     }
 
-    /// Starts a domain on `a`. QEMU's stream will move it. `os` is added to that element.
-    fn boot_with(&self, name: &str, disk: &str, os: &str) -> Result<()> {
+    /// Starts a domain on `a`. `metadata` and `os` are added to those elements.
+    fn boot_with(&self, name: &str, disk: &str, metadata: &str, os: &str) -> Result<()> {
         let xml = format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory>
-               <metadata><d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine></metadata>
+               <metadata>{metadata}</metadata>
                <os><type machine='pc-q35-10.0'>hvm</type>{os}</os><features><acpi/></features>
                <devices>
                  <disk type='file'>
@@ -67,7 +67,7 @@ impl Hosts {
 
     fn boot(&self, name: &str, data_mib: u64) -> Result<()> {
         self.make_disk(name, data_mib)?;
-        self.boot_with(name, &format!("{LOCAL}/{name}"), "")
+        self.boot_with(name, &format!("{LOCAL}/{name}"), "", "")
     }
 
     fn start_agents(&self, names: &[&str]) -> Result<()> {
@@ -189,7 +189,7 @@ fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
             "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
              <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{vars}</nvram>"
         );
-        hosts.boot_with("web", &disk, &uefi)?;
+        hosts.boot_with("web", &disk, "", &uefi)?;
         // As `virsh undefine --keep-nvram` leaves them.
         rig.run("b", &format!("cp /usr/share/OVMF/OVMF_VARS_4M.ms.fd {vars}"))?;
         hosts.start_agents(&["web"])?;
@@ -292,20 +292,28 @@ fn a_copy_is_ended_when_others_take_its_space() {
 fn storage_that_libvirt_does_not_know_to_be_shared_moves_as_the_dry_run_promises() {
     in_sandbox(|options| {
         let hosts = Hosts::start(options)?;
-        let (rig, disk) = (&hosts.0, Libvirtd::shared_directory().join("web"));
+        let rig = &hosts.0;
         rig.run("a", "sed -i /shared_filesystems/d /etc/libvirt/qemu.conf")?;
         (rig.testbed.host("a").kill_libvirtd()?.heal)()?;
         rig.await_libvirtd("a")?;
-        rig.run("a", &format!("qemu-img create -f qcow2 {} 16M", disk.display()))?;
-        hosts.boot_with("web", &disk.display().to_string(), "")?;
-        let refusal = rig.migrate_natively("web", "a", "b").unwrap_err().to_string();
-        assert!(refusal.contains("Unsafe migration"), "{refusal}");
+        let pinned = "<d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine>";
+        let domains =
+            [("one", "", MigrationEngine::Decant), ("two", pinned, MigrationEngine::Libvirt)];
+        for (name, metadata, _) in domains {
+            let disk = Libvirtd::shared_directory().join(name).display().to_string();
+            rig.run("a", &format!("qemu-img create -f qcow2 {disk} 16M"))?;
+            hosts.boot_with(name, &disk, metadata, "")?;
+            let refusal = rig.migrate_natively(name, "a", "b").unwrap_err().to_string();
+            assert!(refusal.contains("Unsafe migration"), "{refusal}");
+        }
 
-        hosts.start_agents(&["web"])?;
+        hosts.start_agents(&["one", "two"])?;
         let plan = rig.testbed.insist(async |api| api.drain_plan("a").await)?;
-        assert_eq!(plan.moves.len(), 1, "{plan:?}");
-        let ended = rig.await_end(hosts.send("web", "b", None)?)?;
-        assert_eq!((ended.phase, ended.engine), (Phase::Completed, MigrationEngine::Libvirt));
-        hosts.expect_on("web", "b")
+        assert_eq!(plan.moves.len(), 2, "{plan:?}");
+        domains.into_iter().try_for_each(|(name, _, engine)| {
+            let ended = rig.await_end(hosts.send(name, "b", None)?)?;
+            assert_eq!((ended.phase, ended.engine), (Phase::Completed, engine));
+            hosts.expect_on(name, "b")
+        })
     });
 }
