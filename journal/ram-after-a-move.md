@@ -44,6 +44,9 @@ page by page, so no race can lose a write. Punching pages that were seen to be z
 | KSM | Does not merge, on any later host | Does not merge on this host |
 | The domain's memory cgroup | The agent's cgroup is charged for the pages that it wrote | The same |
 
+A guest of 2 GiB that took 242 MiB peaked at 528 during a dump, and at 1,632 during `virsh migrate`, once each, at loads of 80 to 100 on 32 cores. Nothing slows QEMU's reader for the trimmer, so
+the peak has no bound but the RAM's size. That is L40.
+
 The last two rows, and the rise during a read, end only with anonymous RAM. So `UFFDIO_MOVE` is the next step.
 
 A domain that an earlier release moved has the old XML until it is next started.

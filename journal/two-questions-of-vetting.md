@@ -23,3 +23,4 @@ named in `interfaces`, since the default of `*` would hand a peer the host's own
 - libvirt leaves i440FX's own controllers out of a migration's XML, and puts them back in other places. That is the one change that a definition shows.
 - libvirt refuses to migrate a `qemu-vdagent` channel under QEMU 10.0, so that is not the engine's.
 - Open vSwitch in user space drops a veth's packets that have no checksum yet, unless `userspace-tso-enable` is set.
+- With the last copy of video memory left out of the pause, on purpose, the `usb` kind failed with `lab: FAIL bochs`. A guest that had no TPM failed that check too.
