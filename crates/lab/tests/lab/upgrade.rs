@@ -101,7 +101,7 @@ fn upgrade() -> Result<()> {
     migrate(rig, &by_engine, "d")?;
     // QEMU's own stream needs both hosts upgraded, and the refusal says which is not.
     let refusal = cli(rig, &format!("vm migrate {by_libvirt} --to d")).unwrap_err().to_string();
-    assert!(refusal.contains("upgrade it on `d`"), "{refusal}");
+    assert!(refusal.contains("upgrade decant on `d`"), "{refusal}");
     guests[0].expect_on("d")?;
     guests[1].expect_on("a")?;
     guests[2].expect_on("a")?;
