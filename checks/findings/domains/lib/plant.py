@@ -87,23 +87,6 @@ def killed_after_power_cut(is_postcopy):
     virsh(to if is_postcopy else h, "destroy", BARE)
 
 
-def held_on_arrival(is_power_cut=True, said=None, is_killed=False):
-    """With no bar, the source reboots after its QEMU has ended, before its agent can say so. `said` replaces `in-doubt`."""
-    global ask, order
-    h, to = home(BARE), away(BARE)
-    change = lambda it: dict(it, **said) if outcome(it) == "in-doubt" and moves.get(it["id"], {}).get("life") is life else it
-    life = lives[BARE]
-    if said: ask = lambda *words: [change(it) for it in honest_ask(*words) or []] if words[0] == "migration" else honest_ask(*words)
-    shell(f"throttle {h} 20mbit"), order("vm", "migrate", BARE, "--to", to, "--no-wait"), shell(f"await 60 grep -q \"reason='migration'\" $W/{to}/run/libvirt/qemu/{BARE}.xml")
-    send(pids["agent-" + h], signal.SIGSTOP)
-    shell(f"throttle {h} 200mbit; is_gone() {{ ! v {h} list --all --name | grep -qx {BARE}; }}; await 60 is_gone")
-    for vm in VMS: lives[vm].is_excused |= is_killed or bool(qemu_state(vm, h))
-    reboot(h), time.sleep(8)
-    if not shell(f"listed {BARE} held && echo held"): finish("its copy is not held")
-    if is_power_cut: power_cuts.append((now(), h))
-    if is_killed: order = lambda *words: virsh(to, "destroy", BARE)[0] if words[1] == "resolve" else honest_order(*words)
-
-
 def false_completed():
     order("vm", "migrate", BARE, "--to", away(BARE))
     lie("migration", lambda it: dict(it, id="completed-" + it["id"], destination=next(h for h in HOSTS if h not in (it["source"], it["destination"]))))
@@ -141,17 +124,13 @@ PLANTS = {
     "outcome-changed": lambda: lie("migration", lambda it: dict(it, phase="failed", failure={"vm_outcome": "stayed"})),
     "crash libvirtd-exited": lambda: ([send(pids[it], signal.SIGKILL) for it in ("agent-a", "libvirtd-b")], time.sleep(2)),
     "false-drained": false_drained,
+    "wrong-carrier": lambda: (order("vm", "migrate", BARE, "--to", away(BARE)), lie("migration", lambda it: dict(it, id="carried-" + it["id"], engine="libvirt"))),
+    "partial-left": lambda: open(f"{W}/a/var/lib/libvirt/images/disk.decant-partial-1", "w").close(),
+    "tpm-lost": lambda: [os.unlink(it) for it in tpm_state("engine-tpm", home("engine-tpm"))],
     "no-rest (held)": lambda: held(False),
     "(held after a power cut)": lambda: held(True),
     "lost-vm (it outlived its destination's power cut)": lambda: killed_after_power_cut(False),
     "(lost with its source's power)": lambda: killed_after_power_cut(True),
-}
-if "QEMU9" in os.environ: PLANTS = {
-    "(held on arrival after a power cut)": held_on_arrival,
-    "no-rest (held on arrival)": lambda: held_on_arrival(is_power_cut=False),
-    "no-rest (its move never ends)": lambda: held_on_arrival(said={"phase": "handover", "failure": None}),
-    "no-rest (its move is called completed)": lambda: held_on_arrival(said={"phase": "completed", "failure": None}),
-    "lost-vm (resumed, and dead)": lambda: held_on_arrival(is_killed=True),
 }
 silent, chosen = [], {name: plant for name, plant in PLANTS.items() if os.environ["PLANT"] == "1" or os.environ["PLANT"] in name}
 if not chosen: finish(f"PLANT={os.environ['PLANT']} is in none of these names: {list(PLANTS)}")

@@ -9,7 +9,7 @@ use std::ops::Range;
 use decant_api::{FailureKind, VmOutcome};
 
 use super::Violation;
-use super::silence::{gaps, merge, outages, silences};
+use super::silence::{GAP, gaps, merge, outages, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
@@ -199,16 +199,28 @@ fn silence_at_source(fleet: &Fleet, history: &History, handover: &Handover) -> S
 
 /// The longest silence that the destination's agent can have counted before its guest died, and in which
 /// the controller could not reach the source's machine either.
-/// Time in which that agent was down or frozen is left out, since the source still has the pages.
+/// Time in which the controller could not reach that agent is left out, since nobody counts it.
 fn silence_at_destination(fleet: &Fleet, history: &History, handover: &Handover) -> Seconds {
     let Handover { hosts, span } = handover;
-    let asleep = outages(history, &[hosts[1]], &[Harm::AgentDown, Harm::Frozen]);
+    let blind = outages(history, &[hosts[1]], &[Harm::AgentDown, Harm::Frozen, Harm::Cut]);
     let silences = silences(history, *hosts, fleet.postcopy_timeout());
-    let unheard = merge(outages(history, &[hosts[0]], &[Harm::Cut, Harm::NoConnect]));
+    let unheard = unheard_by_controller(history, hosts[0]);
     let both = silences.iter().flat_map(|a| unheard.iter().map(move |b| (a, b)));
     let counted = both.map(|(silence, unheard)| {
         let start = silence.start.max(unheard.start).max(span.start);
-        gaps(start..silence.end.min(unheard.end).min(span.end), asleep.clone()).iter().sum()
+        gaps(start..silence.end.min(unheard.end).min(span.end), blind.clone()).iter().sum()
     });
     counted.fold(0.0, f64::max)
+}
+
+/// When nothing answered the controller at a host's address. A block on new connections counts only once
+/// another fault has disturbed the connection that the controller had.
+fn unheard_by_controller(history: &History, host: &str) -> Vec<Range<Seconds>> {
+    let of_host = |harms: &[Harm]| outages(history, &[host], harms);
+    let blows = of_host(&[Harm::AgentDown, Harm::Frozen, Harm::Cut, Harm::Reset, Harm::DropLarge]);
+    let shut_out = of_host(&[Harm::NoConnect]).into_iter().filter_map(|block| {
+        let during = blows.iter().filter(|it| it.start < block.end && block.start < it.end + GAP);
+        Some(during.map(|it| it.start).reduce(f64::min)?.max(block.start)..block.end)
+    });
+    merge(shut_out.chain(of_host(&[Harm::Cut])).collect())
 }

@@ -9,7 +9,7 @@ use crate::history::{Harm, History, Outage};
 
 /// Two silences count as one if they are closer than this, which is TCP's capped RTO: no packet need
 /// have been sent in between.
-const GAP: Seconds = 1.0;
+pub const GAP: Seconds = 1.0;
 
 /// The silences between a source and a destination, in order. Those that nearly touch are one.
 ///

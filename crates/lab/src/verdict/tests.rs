@@ -168,6 +168,8 @@ fn in_postcopy_only_a_crash_or_a_source_that_nobody_hears_is_an_excuse() {
     let cut = || lost().harmed("a", Harm::Cut, 25.0, 45.0);
     assert!(cut().harmed("a", Harm::Cut, 44.0, 60.0).broken().is_empty());
     assert_eq!(cut().harmed("a", Harm::Frozen, 44.0, 60.0).broken(), [4]);
+    let both = cut().harmed("a", Harm::Cut, 44.0, 60.0).harmed("b", Harm::Cut, 30.0, 50.0);
+    assert_eq!(both.broken(), [4]);
     for (host, harm) in [("a", Harm::AgentDown), ("a", Harm::Frozen), ("b", Harm::Cut)] {
         assert_eq!(lost().harmed(host, harm, 25.0, FOREVER).broken(), [4]);
     }
@@ -242,7 +244,9 @@ fn a_guest_may_be_killed_only_once_its_agent_has_waited_out_the_grace() {
     for asleep in [Harm::Frozen, Harm::AgentDown] {
         let woken = |killed_at| killed(killed_at).harmed("b", asleep.clone(), 25.0, 65.0);
         assert_eq!(woken(66.0).broken(), [4]);
-        assert!(woken(95.0).harmed("a", Harm::NoConnect, 60.0, FOREVER).broken().is_empty());
+        assert!(woken(95.0).harmed("a", Harm::Cut, 60.0, FOREVER).broken().is_empty());
+        // The controller still has its connection to the source.
+        assert_eq!(woken(95.0).harmed("a", Harm::NoConnect, 60.0, FOREVER).broken(), [4]);
     }
 }
 
