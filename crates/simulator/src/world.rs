@@ -394,15 +394,18 @@ impl World {
         are_hosts_well && is_quick && !self.is_silent()
     }
 
+    /// Whether new connections can be made, and then carry large packets if `for_pages`. A real path cannot
+    /// tell lanes apart, so one that lets only some be dialled is no way.
+    fn can_start_afresh(&self, for_pages: bool) -> bool {
+        let lanes = [Lane::Control, Lane::Bulk(StreamId(0))];
+        lanes.into_iter().all(|lane| self.env.network.can_connect(lane, for_pages, self.env.now))
+    }
+
     /// Whether an agent is away, or no connection could carry pages.
     fn is_silent(&self) -> bool {
         let Environment { network, checker, now, .. } = &self.env;
-        // A real path cannot tell lanes apart, so one that lets only some be dialled is no way.
-        let can_start_afresh = [Lane::Control, Lane::Bulk(StreamId(0))]
-            .into_iter()
-            .all(|lane| network.can_connect(lane, true, *now));
         self.away_until.iter().any(|until| now < until)
-            || !(can_start_afresh
+            || !(self.can_start_afresh(true)
                 || checker.usable.iter().any(|&it| network.could_carry_pages(it, *now)))
     }
 
@@ -414,10 +417,7 @@ impl World {
             self.env.checker.disturbed_at = now;
         }
         // With only old connections, a silence lasts until TCP next tries.
-        let network = &self.env.network;
-        if self.is_silent()
-            || network.is_backed_off() && !network.can_connect(Lane::Control, false, now)
-        {
+        if self.is_silent() || self.env.network.is_backed_off() && !self.can_start_afresh(false) {
             self.env.checker.on_silence(now);
         }
         let are_awake = self.away_until.iter().all(|&until| now > until + WATCH_INTERVAL);
@@ -510,7 +510,6 @@ impl World {
         }
         if self.destination.host.process != Process::Running || self.destination.is_whole() {
             self.lacked_evidence_at = *now;
-            checker.source_unheard_for = Duration::ZERO;
             return;
         }
         let heard_at = checker.got_bytes_at[side].max(self.trickled_at);
