@@ -97,19 +97,18 @@ impl Fleet {
                 SourceState::Heard
             };
         };
-        let Some(report) = host.report.as_ref().filter(|_| host.reachable) else {
-            return if record.watch.has_answered {
-                SourceState::Heard
-            } else {
-                SourceState::Unheard
-            };
-        };
+        let is_heard = host.reachable || record.watch.has_answered;
+        let without_evidence = if is_heard { SourceState::Heard } else { SourceState::Unheard };
+        // Evidence stands if the host falls silent again. Being empty, it may be switched off at once.
+        let Some(report) = &host.report else { return without_evidence };
         let has_lost_pages = match (&record.source, host.listed.contains(id)) {
             // A held copy goes on serving its pages.
             (Some(view), true) => view.phase.is_over() && host.live_copy(vm).is_none(),
             // Without the move's record, no copy can be served.
             (Some(_), false) => true,
-            (None, _) => stalled_s >= Some(SETTLED_S) && report.watermark.busy == 0,
+            (None, _) => {
+                host.reachable && stalled_s >= Some(SETTLED_S) && report.watermark.busy == 0
+            }
         };
         let boot = decant_api::agent::boot_of;
         if boot_at_order.is_some_and(|it| !it.is_empty() && boot(it) != boot(&report.boot_id)) {
@@ -117,7 +116,7 @@ impl Fleet {
         } else if has_lost_pages {
             SourceState::Lost(SourceLoss::PagesGone)
         } else {
-            SourceState::Heard
+            without_evidence
         }
     }
 }

@@ -209,7 +209,6 @@ impl Host {
     pub fn power_off(&self, harm: Harm, records: Option<Records>) -> Result<Injected<'_>> {
         let busy = self.busy.lock();
         let acted = self.is_on();
-        let is_crash = harm == Harm::Crashed;
         let end_outage = self.suffer(harm);
         self.stop_all(&busy)?;
         self.agent.kill()?;
@@ -221,8 +220,8 @@ impl Host {
         if self.log.read().harms(&self.name).any(|harm| *harm == Harm::Cut) {
             self.link.reset(None)?;
         }
-        let show = is_crash.then(|| self.link.hide_from_controller()).transpose()?;
-        let heal = Box::new(move || show.map_or(Ok(()), |show| show()).and_then(|()| end_outage()));
+        let show = self.link.hide_from_controller()?;
+        let heal = Box::new(move || show().and_then(|()| end_outage()));
         unmount(&self.memory_dir, UnmountFlags::DETACH)?;
         self.mount()?;
         fs::write(self.boot_id_file(), fs::read("/proc/sys/kernel/random/uuid")?)?;

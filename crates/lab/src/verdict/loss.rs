@@ -146,7 +146,12 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     };
     let detail = blows.find_map(|blow| {
         let timed_out = after(&blind, blow.from) + longest_silence(fleet);
-        let is_back = after(&blind, after(&outages(history, &[source], &absences), blow.until));
+        let mut away = outages(history, &[source], &absences);
+        // A later leader never sees the reboot of a host that has been switched off since.
+        if !control_faults(fleet, history).is_empty() {
+            away.extend(outages(history, &[source], &[Harm::SwitchedOff]));
+        }
+        let is_back = after(&blind, after(&away, blow.until));
         if timed_out < span.end.min(blow.until) {
             Some(format!("it was not stopped within the postcopy timeout after {source} was lost"))
         } else if blow.harm == Harm::Crashed && is_back + KILLING_ON_EVIDENCE < span.end {

@@ -86,6 +86,18 @@ fn a_reboot_of_the_source_ends_the_guest_at_once_even_if_only_an_earlier_leader_
 }
 
 #[test]
+fn a_reboot_stays_evidence_though_the_source_is_switched_off_before_the_stall_shows() {
+    let (mut script, attempt) = Script::draining();
+    script.says("b", Some((VmState::Postcopy, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
+    script.reboots("a");
+    assert_eq!(verdict(&mut script, |_| {}), None);
+    script.fleet.handle_unreachable("a", "connection refused");
+    script.says("b", Some((VmState::Postcopy, 2)), stalled(&attempt, 2));
+    let verdict = verdict(&mut script, |fleet| fleet.handle_machine_heard("a"));
+    assert_eq!(verdict, Some((0, SourceLoss::Rebooted)));
+}
+
+#[test]
 fn a_source_that_has_lost_its_copy_or_its_record_ends_the_guest_at_once() {
     let (mut script, attempt) = paused_postcopy();
     script.says("a", None, failed(&attempt, VmOutcome::InDoubt));
