@@ -25,8 +25,10 @@ pub struct Session {
     pub demand: Option<Demand>,
     /// A new urgent connection closes no older one, which may be the only one that carries pages.
     open: BTreeMap<ConnectionId, Member>,
-    /// How many of the session's first connections have yet to come. All after them are replacements.
-    first_to_come: usize,
+    streams: u32,
+    /// The session's first streams are numbered on from this. A replacement may join before one of them.
+    lowest_stream: u32,
+    has_had_urgent: bool,
     /// Counts the connections that have joined, and the frames that have come.
     events: u64,
     control: Option<ConnectionId>,
@@ -35,7 +37,7 @@ pub struct Session {
 
 struct Member {
     lane: Lane,
-    /// It is a replacement, and no large frame of pages has come on it.
+    /// No large frame of pages has come on it, and it is not the first control or urgent connection.
     is_unproven: bool,
     /// The session's `events` when it joined, or when a frame last came on it.
     heard: u64,
@@ -58,7 +60,9 @@ impl Session {
             id,
             demand: None,
             open: BTreeMap::new(),
-            first_to_come: 2 + usize::from(streams),
+            streams: streams.into(),
+            lowest_stream: u32::MAX,
+            has_had_urgent: false,
             events: 0,
             control: None,
             urgent: Urgent::Missing,
@@ -70,8 +74,14 @@ impl Session {
     pub fn add(&mut self, id: ConnectionId, lane: Lane) -> Option<ConnectionId> {
         let evicted = (self.open.len() >= MAX_CONNECTIONS).then(|| self.least_useful()).flatten();
         evicted.inspect(|&evicted| _ = self.remove(evicted));
-        let is_unproven = self.first_to_come == 0;
-        self.first_to_come = self.first_to_come.saturating_sub(1);
+        let is_unproven = match lane {
+            Lane::Control => false,
+            Lane::Urgent => std::mem::replace(&mut self.has_had_urgent, true),
+            Lane::Bulk(stream) => {
+                self.lowest_stream = self.lowest_stream.min(stream.0);
+                true
+            }
+        };
         self.events += 1;
         let heard = self.events;
         self.open.insert(id, Member { lane, is_unproven, heard, bytes: None, trickled_at: None });
@@ -81,7 +91,11 @@ impl Session {
     /// Failed replacements pile up, since their FINs and `Retire`s are stuck too.
     fn least_useful(&self) -> Option<ConnectionId> {
         let others = self.open.iter().filter(|&(&id, _)| Some(id) != self.control);
-        let least = others.min_by_key(|(_, it)| (!it.is_unproven, it.trickled_at, it.heard));
+        let is_kept = |it: &Member| {
+            let is_first = |stream: StreamId| stream.0 - self.lowest_stream < self.streams;
+            !it.is_unproven || matches!(it.lane, Lane::Bulk(stream) if is_first(stream))
+        };
+        let least = others.min_by_key(|(_, it)| (is_kept(it), it.trickled_at, it.heard));
         least.map(|(&id, _)| id)
     }
 

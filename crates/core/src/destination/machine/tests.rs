@@ -149,9 +149,11 @@ fn y5_callers_that_find_no_thread_do_not_hide_that_the_guest_gets_no_pages() {
 #[test]
 fn a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have_delivered() {
     let mut rig = Rig::new(30);
-    let mut kept = Vec::from_iter((0..=65).map(|stream| rig.dial(stream)));
-    rig.destination.on_delivered(kept[65], crate::LARGE_FRAME_BYTES);
-    kept.push(rig.control);
+    // Two replacements join before the first streams, whose greetings were held up.
+    let [_, proven] = [64, 65].map(|stream| rig.dial(stream));
+    let mut kept = Vec::from_iter((0..64).map(|stream| rig.dial(stream)));
+    rig.destination.on_delivered(proven, crate::LARGE_FRAME_BYTES);
+    kept.extend([proven, rig.control]);
     for stream in 66..1000 {
         // A batch of zero pages passes a path that drops pages.
         let replacement = rig.dial(stream);
