@@ -18,7 +18,8 @@ swapped)
     boot a web "$devices"
     echo "305: cd $W/shared; mv one.qcow2 x; mv two.qcow2 one.qcow2; mv x two.qcow2" >"$W/a.steps"
     move; at=a; [ -z "$(state b web)" ] || at=b
-    guest_io $at 'read -v 0 16' && await 60 grep -aq '^00000000:' "$W/$at/var/log/libvirt/qemu/web.log" || fail "cannot read the disk"
+    guest_io $at 'read -v 0 16' || fail "cannot ask for a read"
+    await 60 grep -aq '^00000000:' "$W/$at/var/log/libvirt/qemu/web.log" || fail "cannot read the disk"
     ! grep -aq '^00000000:  32' "$W/$at/var/log/libvirt/qemu/web.log" || bug "the guest's first disk is now its second, on $at" ;;
 locked)
     boot a web "$(disk /srv/vms/web.qcow2)"
@@ -31,9 +32,12 @@ hung)
     mkdir "$W/shared/far"; truncate -s 1M "$W/disk"
     for h in a b; do on $h "$W/storage" "$W/disk" /srv/vms/far || fail "this needs FUSE"; done
     boot a web "<disk type='file'><driver type='raw'/><source file='/srv/vms/far/disk'/><target dev='vda' bus='virtio'/></disk>"
-    touch "$W/disk.hang-write"; guest_io a 'aio_write 0 4k' && await 60 advances a web || fail "the guest stopped before any move"
+    touch "$W/disk.hang-write"; guest_io a 'aio_write 0 4k' || fail "cannot ask for a write"
+    await 60 advances a web || fail "the guest stopped before any move"
     move --unsafe &
-    await 60 eval '! advances a web && [ -n "$(state b web)" ]' && sleep 10
+    # shellcheck disable=SC2317,SC2329 # `await` calls it.
+    has_stopped() { ! advances a web && [ -n "$(state b web)" ]; }
+    await 60 has_stopped && sleep 10
     advances a web || advances b web; is_frozen=$?
     rm "$W/disk.hang-write"; await 60 advances b web || fail "the guest does not go on once the write has ended"
     [ $is_frozen = 0 ] || bug "the guest was frozen for as long as the write hung" ;;

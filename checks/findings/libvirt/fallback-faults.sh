@@ -66,7 +66,10 @@ deleted-shown)
     fine "a's stale copy does not run" ;;
 deleted*)
     struck; await 60 runs b web || fail "it does not run on b"
-    case $CASE in deleted-deaf | deleted-crashed) end "${LIBVIRTD[b]}"; start_libvirtd b ;; esac
+    case $CASE in deleted-deaf | deleted-crashed)
+        # libvirtd answers before it has reconnected to its domains, and logs no crash of one that dies until then.
+        end "${LIBVIRTD[b]}"; start_libvirtd b; await 60 v b qemu-monitor-command web --hmp 'info status' || fail "libvirtd does not reconnect"
+    esac
     stop() {
         [ "$CASE" = deleted-crashed ] || { v b destroy web; return; }
         kill -9 "$(cat "$W/b/run/libvirt/qemu/web.pid")" && await 60 sh -c "grep -q reason=crashed $W/b/var/log/libvirt/qemu/web.log"
