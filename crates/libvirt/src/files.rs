@@ -14,6 +14,9 @@ const PATH_ELEMENTS: [&str; 5] = ["kernel", "initrd", "loader", "nvram", "backen
 /// Where libvirt keeps each domain's log, as `NAME.log`.
 pub const LOG_DIRECTORY: &str = "/var/log/libvirt/qemu";
 
+/// Where libvirt keeps the state of each domain's TPM, unless its XML names a place.
+const TPM_DIRECTORY: &str = "/var/lib/libvirt/swtpm";
+
 /// A file that libvirt or QEMU opens for a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NamedFile {
@@ -181,6 +184,25 @@ impl DomainXml<'_> {
         let named = nvram.chain(tpm).map(PathBuf::from);
         let files = flash.map(|it| text_of(it).into()).chain(named).chain(self.mapped_files());
         files.filter(|it: &PathBuf| it.is_absolute()).collect()
+    }
+
+    /// The file in which swtpm keeps an emulated TPM's permanent state, and which it replaces at each change.
+    /// `None` too if the XML gives it one file for all its state.
+    pub fn tpm_file(&self) -> Option<PathBuf> {
+        let mut backends = self.all("devices/tpm/backend");
+        let backend = backends.find(|it| it.attribute("type") == Some("emulator"))?;
+        let (version, file) = match backend.attribute("version") {
+            Some("1.2") => ("tpm1.2", "tpm-00.permall"),
+            _ => ("tpm2", "tpm2-00.permall"),
+        };
+        let directory = match child(backend, "source") {
+            Some(source) if source.attribute("type") != Some("dir") => return None,
+            Some(source) => source.attribute("path")?.into(),
+            None => {
+                Path::new(TPM_DIRECTORY).join(self.domain().ok()?.uuid.to_string()).join(version)
+            }
+        };
+        Some(directory.join(file))
     }
 
     /// The XML with each disk's backing chain written out to its end, so that libvirt reads no

@@ -161,9 +161,11 @@ impl Arrival {
         if !was_alive {
             self.copy.await_cleanup()?;
         }
-        if [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?) {
-            let refusal = match definition::check_room(domain, xml).map(|()| connection.define(xml))
-            {
+        // Without that state the source must keep its definition, and so its TPM's.
+        let synced = self.copy.record().proven.map_or(Ok(()), |it| it.state.sync());
+        if synced.is_err() || [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?) {
+            let ready = synced.and_then(|()| definition::check_room(domain, xml));
+            let refusal = match ready.map(|()| connection.define(xml)) {
                 Ok(Ok(())) => None,
                 Ok(Err(refusal @ decant_libvirt::Error::Refused { .. }))
                     if was_alive == self.copy.is_alive() =>
@@ -171,7 +173,7 @@ impl Arrival {
                     Some(refusal.to_string())
                 }
                 Ok(Err(error)) => return Err(failed(&error)),
-                Err(no_room) => Some(no_room),
+                Err(why) => Some(why),
             };
             if let Some(refusal) = refusal {
                 let path = definition::keep_refused(domain, xml).map_err(|it| failed(&it))?;

@@ -20,6 +20,7 @@ use crate::disks::copy_targets::{Place, Target, Wanted, pin};
 use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::file_conflicts::Reservation;
+use crate::disks::guest_state::GuestState;
 use crate::disks::own_files::{OwnFiles, partial_name};
 use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
@@ -286,7 +287,8 @@ impl ArrivingDisks {
             Ok(ProvenImage { path, id: FileId::of(&image), is_written })
         };
         let images = images.into_iter().map(record).collect::<Result<_, DiskError>>()?;
-        Ok(ProvenFiles { uuid: self.domain.uuid.0, images, others, copies: Vec::new() })
+        let state = GuestState::expect(storage, &xml, &self.libvirt.directories)?;
+        Ok(ProvenFiles { uuid: self.domain.uuid.0, images, others, copies: Vec::new(), state })
     }
 
     /// Whether an open file passes the proof of an image, by its own path.

@@ -12,6 +12,7 @@ pub(crate) mod error;
 pub(crate) mod examination;
 pub(crate) mod file_conflicts;
 pub(crate) mod flush;
+pub(crate) mod guest_state;
 pub(crate) mod left_behind;
 pub(crate) mod marking;
 pub(crate) mod open_images;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Libvirt;
 use crate::disks::descriptors::{FileId, readable_files};
 use crate::disks::error::DiskError;
+use crate::disks::guest_state::GuestState;
 use crate::disks::own_files::{OwnFiles, rename};
 use crate::disks::space::Booking;
 
@@ -27,6 +28,7 @@ pub struct ProvenFiles {
     /// Firmware, UEFI variables, and storage that an operator has vouched for.
     pub(crate) others: Vec<FileId>,
     pub(crate) copies: Vec<PartialCopy>,
+    pub(crate) state: GuestState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +67,7 @@ impl ProvenFiles {
     pub fn before_resume(&self, pid: i32) -> Result<(), DiskError> {
         // A helper of its own, since a helper keeps whatever it has found, and so a wrong mount busy.
         let storage = Storage::spawn()?;
+        self.state.check_written(&storage)?;
         let open = readable_files(&storage, pid)?;
         for ProvenImage { path, id, is_written } in &self.images {
             let now = || storage.find(path).and_then(|it| storage.cached_stat(it));
@@ -156,8 +159,13 @@ mod tests {
     /// Another process stands for QEMU, since this one's descriptors come and go. The record goes
     /// through JSON, as it does for a restarted agent.
     fn may_resume(images: &[ProvenImage], [one, two]: [&File; 2]) -> bool {
-        let proven =
-            ProvenFiles { uuid: [0; 16], images: images.into(), others: vec![], copies: vec![] };
+        let proven = ProvenFiles {
+            uuid: [0; 16],
+            images: images.into(),
+            others: vec![],
+            copies: vec![],
+            state: GuestState::default(),
+        };
         let proven: ProvenFiles =
             serde_json::from_slice(&serde_json::to_vec(&proven).unwrap()).unwrap();
         let mut qemu = Command::new("cat");

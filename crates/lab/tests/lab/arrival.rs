@@ -489,3 +489,66 @@ fn qemus_stream_moves_a_domain_under_debian_12() {
 fn qemus_stream_moves_a_domain_under_debian_testing() {
     assert_qemus_stream_moves_under("forky");
 }
+
+/// swtpm runs on from memory if it cannot write, and the source deletes its state once the move completes.
+#[test]
+fn a_guest_stays_if_its_tpm_state_cannot_be_written() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
+        rig.testbed.start_agents()?;
+        for (carrier, has_old_state) in CARRIERS.into_iter().zip([true, false]) {
+            let name = &format!("web{}", carrier as u8);
+            let state = start_with_tpm(&rig, name, carrier, true)?;
+            let filler = if has_old_state { &state } else { "filler" };
+            let fill = format!(
+                "mount -n --mkdir -t tmpfs -o size=4k full $(dirname {state}); cd $(dirname {state})
+                 fallocate -l 4k {filler}"
+            );
+            rig.script("b", &fill)?;
+            let ended = rig.await_end(send(&rig, name, carrier, Parameters::default())?)?;
+            let failure = ended.failure.expect("it has moved without its TPM's state");
+            assert!(failure.message.contains("swtpm has not written"), "{failure:?}");
+            assert_eq!(rig.settle(name)?, Some("a"));
+            expect_defined_on(&rig, "a", name)?;
+            rig.run("a", &format!("test -s {state}"))?;
+        }
+        Ok(())
+    });
+}
+
+/// A copy of a loop device's file is what a power cut would leave of its file system.
+#[test]
+fn a_power_cut_just_after_a_move_loses_no_tpm_state_and_no_uefi_variables() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
+        rig.testbed.start_agents()?;
+        let disks = "tpm=/var/lib/libvirt/swtpm vars=/var/lib/libvirt/qemu/nvram; cd /var";
+        let mount = "for it in $tpm $vars; do image=${it##*/}.img; truncate -s 16M $image
+            mkfs.ext4 -q $image; mount -n --mkdir -o loop,commit=600 $image $it; done";
+        rig.script("b", &format!("{disks}; {mount}"))?;
+        for carrier in CARRIERS {
+            let name = &format!("web{}", carrier as u8);
+            let state = start_with_tpm(&rig, name, carrier, true)?;
+            let uefi = format!(
+                "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>\
+                 <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>$vars/{name}.fd</nvram></os>\
+                 <features><acpi/></features>"
+            );
+            let restart_with_keys = format!(
+                r#"{disks}; virsh destroy {name}; cp /usr/share/OVMF/OVMF_VARS_4M.ms.fd $vars/{name}.fd
+                   virsh dumpxml {name} | sed "s|</os>|{uefi}|" >uefi.xml
+                   virsh define uefi.xml; virsh start {name}"#
+            );
+            rig.script("a", &restart_with_keys)?;
+            move_to_b(&rig, name, carrier)?;
+            let look = format!(
+                "{disks}; state={state}; for it in swtpm nvram; do cp $it.img $it-{name}.img
+                 mount -n --mkdir -o loop $it-{name}.img {name}/$it; done
+                 test -s {name}/swtpm/${{state#$tpm/}} || echo the TPM is blank
+                 grep -qs Microsoft {name}/nvram/{name}.fd || echo the variables are lost"
+            );
+            assert_eq!(rig.script("b", &look)?, "", "{carrier:?}");
+        }
+        Ok(())
+    });
+}
