@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|several
+# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -59,6 +59,12 @@ several)
     python3 -c 'import sys, tomllib; t = tomllib.load(open(sys.argv[1], "rb"))["vmm"]["libvirt"]
 sys.exit((t["directories"], t["local_directories"]) != (["/srv/vms", "/srv/my \"vms\""], ["/var/lib/libvirt/images"]))' $config || bug "a directory is dropped"
     enroll --storage '/srv/my "vms"' || bug "the same flags are refused the second time" ;;
+bad-flag)
+    enroll && cp $config before && : >~/systemctl || setup_failed "enroll failed"
+    ! enroll --fallback-uri yes 2>said && grep -q 'must name the destination' said || bug "a URI that the agent refuses is taken"
+    ! enroll --local-storage /srv/vms/mine 2>said && grep -q 'must not overlap' said || bug "directories that the agent refuses are taken"
+    cmp before $config && ! grep restart ~/systemctl || bug "a working agent was disturbed"
+    enroll --fallback-uri 'qemu+ssh://{host}/system' || bug "the mended flag is refused" ;;
 *) setup_failed "name a case" ;;
 esac
 fixed "$1"
