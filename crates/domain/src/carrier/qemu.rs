@@ -19,6 +19,11 @@ use crate::Libvirt;
 const INITIAL_THROTTLE: u8 = 20;
 const MAX_THROTTLE: u8 = 99;
 
+/// The first QEMU that survives a failed multifd migration. An earlier one reports the failure before
+/// it has cleaned up, and aborts with its guest if libvirt turns multifd off in between. See
+/// `journal/bug-l37-multifd-aborts-the-source.md`.
+const FIRST_QEMU_WITH_SAFE_MULTIFD: u64 = 11;
+
 /// The parameters that name no file or address on the destination.
 const HARMLESS: [&str; 3] = ["bandwidth", "parallel.connections", "tls.destination"];
 
@@ -54,13 +59,16 @@ impl Libvirt {
             Parameter::Text(disk) => Some((name, StreamValue::Text(disk))),
             _ => None,
         }));
+        let version = connection.qmp(domain, "query-version", json!({}));
+        let major = version.map_err(|it| failed(&it))?["qemu"]["major"].as_u64();
+        let is_parallel = wanted.streams > 1 && major >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD);
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
             | flag_if(!self.fallback_plaintext, flags::TLS)
-            | flag_if(wanted.streams > 1, flags::PARALLEL)
+            | flag_if(is_parallel, flags::PARALLEL)
             | flag_if(wanted.max_throttle_percent > 0, flags::AUTO_CONVERGE);
-        if wanted.streams > 1 {
+        if is_parallel {
             named.push(("parallel.connections", StreamValue::Int(wanted.streams.into())));
         }
         let mib_per_second = wanted.bandwidth.map(|bytes| (bytes >> 20).max(1));
