@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use decant_api::{Bandwidth, LIBVIRT};
 use decant_domain::Libvirt;
@@ -14,7 +13,6 @@ use decant_vmm::cgroup::Cgroups;
 use serde::Deserialize;
 
 use crate::Error;
-use crate::strangers::{Doubt, Strangers};
 
 /// A socket's path has at most 107 bytes, and the rest is needed for the part under `state_dir`.
 const MAX_STATE_DIR_BYTES: usize = 75;
@@ -141,15 +139,6 @@ impl Config {
         cgroups.check().map(|()| cgroups).map_err(|causes| {
             format!("{RISK} ({causes}); set `cgroup.parent` to a cgroup that the agent may manage")
         })
-    }
-
-    /// Says which guests of this machine an agent would not list, and what to do about it.
-    pub fn check_guests(&self) -> Result<(), String> {
-        let strangers = Strangers::new(self);
-        match strangers.doubt(|_| false, Instant::now()) {
-            Some(Doubt::Lasting(why)) => Err(why),
-            _ => Ok(()),
-        }
     }
 
     fn parse(text: &str) -> Result<Self, String> {

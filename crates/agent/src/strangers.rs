@@ -57,6 +57,17 @@ struct Processes {
     names: Vec<String>,
 }
 
+impl Config {
+    /// Says which guests of this machine an agent would not list, and what to do about it.
+    pub fn check_guests(&self) -> Result<(), String> {
+        let strangers = Strangers::new(self);
+        match strangers.doubt(|_| false, Instant::now()) {
+            Some(Doubt::Lasting(why)) => Err(why),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Strangers {
     pub fn new(config: &Config) -> Self {
         let (libvirt, ignored) = (config.vmm.libvirt.clone(), config.ignored_guests.clone());

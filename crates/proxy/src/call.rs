@@ -7,7 +7,7 @@ use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Malformed};
 use decant_libvirt::{Domain, Parameter, Uuid, flags};
 
-use crate::order::{order, unserved};
+use crate::order::{bandwidth, order, unserved};
 
 /// Two kinds of message.
 pub(crate) const CALL_WITH_FDS: u32 = 4;
@@ -137,11 +137,6 @@ pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
     }
     let count = Decoder::new(&message.body).u32()?;
     (count <= MAX_DESCRIPTORS).then_some(count).ok_or(Malformed("it has too many descriptors"))
-}
-
-/// From libvirt's MiB a second. It means no limit both by 0 and by the most that QEMU takes.
-pub(crate) fn bandwidth(mib: u64) -> Option<u64> {
-    (1..i64::MAX.unsigned_abs() >> 20).contains(&mib).then_some(mib << 20)
 }
 
 /// Adds `VIR_MIGRATE_PAUSED` to a `MigratePerform3Params` that has been parsed.

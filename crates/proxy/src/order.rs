@@ -4,8 +4,6 @@ use decant_api::proxy::{Copies, Order, Unserved};
 use decant_api::stream::{Stream, StreamValue};
 use decant_libvirt::{Parameter, Uuid, flags};
 
-use crate::call::bandwidth;
-
 /// The flags that say what becomes of the domain, which the agents carry out.
 const OWN_FLAGS: u32 = flags::LIVE
     | flags::PEER2PEER
@@ -165,6 +163,11 @@ fn host_of(uri: &str, schemes: &[&str]) -> Option<String> {
     };
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
     (!host.is_empty() && host.bytes().all(is_plain)).then(|| host.into())
+}
+
+/// From libvirt's MiB a second. It means no limit both by 0 and by the most that QEMU takes.
+pub(crate) fn bandwidth(mib: u64) -> Option<u64> {
+    (1..i64::MAX.unsigned_abs() >> 20).contains(&mib).then_some(mib << 20)
 }
 
 #[cfg(test)]

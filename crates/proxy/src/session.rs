@@ -268,7 +268,7 @@ impl Session {
                 match (reply.status, Decoder::new(&reply.body).u64()) {
                     (0, Ok(mib)) => {
                         drop(slots);
-                        serve(this, call, call::bandwidth(mib))
+                        serve(this, call, crate::order::bandwidth(mib))
                     }
                     _ => this.pass_on(&call, &[]),
                 }

@@ -23,7 +23,7 @@ pub enum Command {
     /// List the VMs
     List,
     /// Say how each libvirt domain would move, from its XML alone; it needs no agent or controller
-    #[command(after_help = "Example:\n  virsh dumpxml web >web.xml && decant vm check web.xml")]
+    #[command(after_help = "Example:\n  virsh dumpxml web >web.xml\n  decant vm check web.xml")]
     Check {
         /// A domain's XML. Its storage is taken for shared, and its QEMU for supported
         #[arg(required = true, value_name = "FILE")]

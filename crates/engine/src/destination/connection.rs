@@ -18,12 +18,22 @@ use decant_protocol::{BatchId, Round};
 use decant_vmm::Invitation;
 
 use super::arrival::Arrival;
-use super::listener::Expected;
 use super::machine::Machine;
 use super::stage;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, SMALL_FRAME_BYTES, Sender};
 use crate::{Move, priority};
+
+/// What a migration's connections deal with.
+#[derive(Clone)]
+pub struct Expected {
+    pub this: Move,
+    pub machine: Arc<Machine>,
+    /// What takes the pages, unless QEMU's own stream carries them.
+    pub arrival: Option<Arc<Arrival>>,
+    /// Where that stream is to go.
+    pub invitation: Option<Invitation>,
+}
 
 /// A connection that has joined a session.
 pub struct Incoming {

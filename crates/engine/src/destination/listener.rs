@@ -14,12 +14,9 @@ use decant_protocol::handshake::{Hello, Lane, Refusal, Reply};
 use decant_protocol::message::{ToDestination, ToSource};
 use decant_threads::{NoThread, Standby};
 use decant_trust::{PendingHandshakes, Principal};
-use decant_vmm::Invitation;
 use parking_lot::Mutex;
 
-use super::arrival::Arrival;
-use super::connection::Incoming;
-use super::machine::Machine;
+use super::connection::{Expected, Incoming};
 use crate::host::Host;
 use crate::net::{self, Connection, Error};
 use crate::{Move, priority};
@@ -33,17 +30,6 @@ const MAX_EVICTED: usize = 64;
 
 /// The incoming migrations that still take connections.
 pub type Arrivals = Arc<Mutex<BTreeMap<MigrationId, Expected>>>;
-
-/// What a migration's connections deal with.
-#[derive(Clone)]
-pub struct Expected {
-    pub this: Move,
-    pub machine: Arc<Machine>,
-    /// What takes the pages, unless QEMU's own stream carries them.
-    pub arrival: Option<Arc<Arrival>>,
-    /// Where that stream is to go.
-    pub invitation: Option<Invitation>,
-}
 
 /// A committed move needs one connection to finish, and a thread for it. So many moves can lose all
 /// theirs at once while the host can start no thread; more take turns.

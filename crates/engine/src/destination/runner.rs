@@ -16,7 +16,8 @@ use decant_protocol::message::ToSource;
 use decant_threads::{NoThread, Queue, Reserved};
 
 use super::arrival::{self, Arrival};
-use super::listener::{Arrivals, Expected};
+use super::connection::Expected;
+use super::listener::Arrivals;
 use super::load::Load;
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use decant_api::{
     Failure, FailureKind, Migration, MigrationId, Milestone, Phase, Stats, VmOutcome,
 };
+use decant_core::timeout::SourceWatch;
 
 use super::downtime;
 use super::intent::{Change, Changes, MoveOrder, Outcome, Summary, final_phase};
@@ -49,13 +50,22 @@ pub(super) struct MoveRecord {
     pub destination_removed: bool,
     /// The same of the source.
     pub source_removed: bool,
-    pub watch: super::paused_postcopy::Watch,
+    pub watch: Watch,
     /// The final outcome. Once it is set, no report changes it.
     settled: Option<Outcome>,
     /// The outcome has yet to be passed to the backoff and the rollout.
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
     pub number: u64,
+}
+
+/// The controller's watch over the source of one paused postcopy.
+#[derive(Debug, Default)]
+pub(super) struct Watch {
+    pub timer: SourceWatch,
+    /// The source's machine has answered a probe since the last reading.
+    pub has_answered: bool,
+    pub read_ms: Option<u64>,
 }
 
 impl MoveRecord {

@@ -5,22 +5,13 @@ use std::time::Duration;
 
 use decant_api::agent::SourceLoss;
 use decant_api::{Migration, MigrationId, Parameters, Phase};
-use decant_core::timeout::{SourceState, SourceWatch};
+use decant_core::timeout::SourceState;
 
-use super::moves::MoveRecord;
+use super::moves::{MoveRecord, Watch};
 use super::{Fleet, Repair};
 
 /// After a stall of this many seconds, the latest report of a host that answers is newer than the stall.
 const SETTLED_S: u64 = 10;
-
-/// The controller's watch over the source of one paused postcopy.
-#[derive(Debug, Default)]
-pub(super) struct Watch {
-    timer: SourceWatch,
-    /// The source's machine has answered a probe since the last reading.
-    has_answered: bool,
-    read_ms: Option<u64>,
-}
 
 impl Fleet {
     /// The sources of paused postcopies whose agents do not answer. Their machines are to be probed.

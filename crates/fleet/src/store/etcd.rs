@@ -12,10 +12,9 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::gateway::{Condition, Gateway};
+use super::gateway::{Condition, Gateway, LEADER};
 use super::{Entry, Error, LEASE, Record};
 
-pub(super) const LEADER: &str = "decant/leader";
 const RECORDS: &str = "decant/records/";
 /// How often a follower checks for a leader, and a leader renews its lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);

@@ -16,6 +16,9 @@ use serde_json::{Value, json};
 use super::login::{Login, wants_token};
 use super::{Entry, Error, Record};
 
+/// The key that the leader holds. Every controller may read it.
+pub(super) const LEADER: &str = "decant/leader";
+
 /// After this the next member is tried. Several tries must fit into one lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd hashes a password slowly, on purpose.
@@ -43,7 +46,7 @@ impl EtcdConfig {
     pub async fn check(&self) -> Result<(), Error> {
         let (gateway, mut causes) = (Gateway::new(self)?, Vec::new());
         for _ in &self.endpoints {
-            match gateway.range(super::etcd::LEADER, None).await {
+            match gateway.range(LEADER, None).await {
                 Err(Error::Etcd(cause)) => causes.push(cause),
                 outcome => return outcome.map(drop),
             }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
 use rustix::mount::{UnmountFlags, unmount};
 
-use super::devices::Devices;
+use super::domain::Devices;
 use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
 use super::rig::Rig;

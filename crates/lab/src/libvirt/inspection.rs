@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::OFlags;
 
-use super::devices::Devices;
+use super::domain::Devices;
 use super::domain::{Domain, Kind};
 use super::rig::Rig;
 use crate::cgroups;

@@ -10,8 +10,7 @@ use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, VmState};
 use decant_domain::Libvirt;
 
-use super::devices::Devices;
-use super::domain::{Domain, LOCAL_DIRECTORY};
+use super::domain::{Devices, Domain, LOCAL_DIRECTORY};
 use crate::clock::{self, Seconds};
 use crate::qemu::{build_images, lay_network};
 use crate::testbed::{Libvirtd, Options, Testbed};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use super::domain::{Domain, Kind};
-use super::rig::Rig;
+use super::{Domain, Kind};
+use crate::libvirt::rig::Rig;
 use crate::qemu::BRIDGE;
 
 /// The bridge of libvirt's network `default`.

@@ -1,12 +1,14 @@
 //! The lab's domains, as libvirt's XML. All are like a cloud's, and each kind differs in one way.
 
+mod devices;
+
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
 
-use super::devices::Devices;
+pub use self::devices::Devices;
 use crate::progress::progress;
 use crate::qemu::{BRIDGE, linux};
 use crate::testbed::Libvirtd;
