@@ -76,7 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Tests that had been loosened](loosened-tests.md), and what replaced them; [tests that fail by chance](flaky-tests.md).
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
-- [A TPM's state and UEFI variables on arrival](state-files-on-arrival.md): a full disk or a power cut lost them.
+- [A TPM's state and UEFI variables on arrival](state-files-on-arrival.md): a full disk or a power cut lost them. A power cut also left a copied disk's definition.
 - [The findings against a9b7608](second-findings.md), and the test of each.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.

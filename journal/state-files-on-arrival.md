@@ -1,6 +1,6 @@
 # A TPM's state and UEFI variables on arrival
 
-A tester who had not written the code read [the one move](one-move.md), and tried it as an operator would and under faults. That tester found both bugs below, which lose data.
+A tester who had not written the code read [the one move](one-move.md), and tried it as an operator would and under faults. That tester found the bugs below.
 
 ## The finds
 
@@ -29,6 +29,13 @@ This adds one `stat` to the pause. It was run with TPM 2.0 and 1.2.
 QEMU writes the variables only as the guest resumes, so the sync comes after that, and before `Completed`. If it fails, the move ends as when libvirt refuses the definition: the source keeps its own, and with it the TPM's state.
 
 Not checked: a TPM with `<source type='file'>`, which swtpm writes in place. It is only synced.
+
+## A definition that outlived its source's power cut
+
+The same tester cut a source's power at Confirm, in a move that copied a local disk. The move had completed, but the source kept its definition for good, with its stale disk under the old name. No lock joins two local disks, so a `virsh start` there would have run a second copy.
+
+libvirt writes a definition again, unchanged, when the job that copies a disk changes state. The move's record took the file's stamp at the pause, but the record that outlives a reboot had the one from Begin. So the definition passed for an operator's edit.
+That record now gets the pause's stamp before the commit, and is written again only if the stamp differs. To compare texts instead would remove the definition of a domain that has come back.
 
 ## What held
 

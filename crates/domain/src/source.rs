@@ -7,7 +7,7 @@
 mod stream;
 
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
@@ -54,6 +54,8 @@ pub struct Departure {
     disks: Disks,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
+    /// Is told the stamp of that definition at the pause.
+    on_stamp: OnceLock<Box<dyn Fn(Stamp) + Send + Sync>>,
 }
 
 impl Departure {
@@ -167,6 +169,12 @@ impl Departure {
         Self::start(copy, Some(job), saver, disks, Some(offer))
     }
 
+    /// Has `note` called, before the commit, with the stamp of the definition that the move may remove.
+    /// It can differ from the one at Begin, since libvirt writes the same text again when it copies a disk.
+    pub fn on_stamp(&self, note: impl Fn(Stamp) + Send + Sync + 'static) {
+        _ = self.on_stamp.set(Box::new(note));
+    }
+
     pub(crate) fn recover(
         libvirt: &Libvirt,
         file: &Path,
@@ -197,7 +205,9 @@ impl Departure {
         let offered_definition = offer.and_then(|offer| offer.definition.clone());
         let sending = offer.and_then(|offer| offer.stream.clone()).map(Sending::new);
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
-        let this = Arc::new(Self { copy, job, monitor, saver, sending, disks, offered_definition });
+        let on_stamp = OnceLock::new();
+        let this = Self { copy, job, monitor, saver, sending, disks, offered_definition, on_stamp };
+        let this = Arc::new(this);
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
         thread
@@ -288,12 +298,13 @@ impl Departure {
 
     /// `virsh define` and `virsh edit` take no job, so the job does not keep them out.
     fn stamp_definition(&self, job: &mut Job) -> Result<(), Error> {
-        let stamp = Some(Stamp::of(&self.copy.domain)?);
+        let stamp = Stamp::of(&self.copy.domain)?;
         let now = job.definition(&self.copy.domain).map_err(|it| self.copy.blame("pause", it))?;
         if now != self.offered_definition && !self.copy.record().keeps_definition {
             return Err(Error::failed("pause", "its definition was changed during the move"));
         }
-        self.copy.change(|record| Record { stamp, ..record })
+        self.on_stamp.get().inspect(|note| note(stamp));
+        self.copy.change(|record| Record { stamp: Some(stamp), ..record })
     }
 
     fn has_same_definition(&self) -> Result<bool, Error> {

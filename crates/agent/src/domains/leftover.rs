@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_domain::Libvirt;
 use decant_domain::definition::{self, Stamp};
+use decant_domain::{Departure, Libvirt};
 use decant_libvirt::{Domain, State};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,7 @@ fn path(uuid: &str) -> PathBuf {
     Path::new(DIRECTORY).join(format!("{uuid}.json"))
 }
 
-/// Call it before the definition is touched, and whenever its stamp has changed.
+/// Call it before the definition is touched, and then [`follow_stamp`].
 pub fn save(id: MigrationId, domain: &Domain, stamp: Stamp, autostart: bool) -> io::Result<()> {
     save_asking(id, domain, (stamp, autostart), None)
 }
@@ -73,6 +73,20 @@ pub fn save_asking(
     let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
     let _lock = LOCK.lock();
     write(&Leftover { id, name, uuid, stamp, autostart, asked, is_arrival: false })
+}
+
+/// Keeps the stamp that was `saved` for a move up to date. A failure only leaves the definition here.
+pub fn follow_stamp(id: MigrationId, departure: &Departure, saved: Stamp) {
+    departure.on_stamp(move |stamp| {
+        // The guest may be paused, so most moves must not wait for the disk.
+        if stamp == saved {
+            return;
+        }
+        let _lock = LOCK.lock();
+        if let Some(Err(error)) = find(id).map(|it| write(&Leftover { stamp, ..it })) {
+            tracing::warn!(%id, %error, "a power cut would leave its definition here");
+        }
+    });
 }
 
 /// Forgets the arrivals that have left no definition, or whose guests run. Of the others it records the

@@ -218,6 +218,7 @@ impl SetUp<'_> {
             };
             leftover::save_asking(self.attempt.id, domain, (stamp, own.autostart), Some(asked))
                 .map_err(|it| StartError::Failed(internal(it)))?;
+            leftover::follow_stamp(self.attempt.id, &departure, stamp);
             outgoing.attempt.parameters.postcopy_timeout_ms =
                 Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
             let guest = Guest { vmm: departure.clone(), ram: file.clone() };
