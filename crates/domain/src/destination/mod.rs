@@ -114,8 +114,11 @@ impl Arrival {
                     Carrier::Engine(_) => (flags::LIVE, None),
                     Carrier::Stream { flags, cookie } => (flags, cookie),
                 };
-                job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default())?;
-                job
+                match job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default()) {
+                    // Perhaps only the reply is lost. To give the guest back now would spoil its bitmaps.
+                    Err(decant_libvirt::Error::Disconnected(_)) => self.copy.libvirt.connect()?,
+                    finished => finished.map(|()| job)?,
+                }
             }
             None => self.copy.libvirt.connect()?,
         };
