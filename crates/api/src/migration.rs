@@ -136,10 +136,16 @@ impl Parameters {
     /// QEMU's default downtime limit. Without postcopy, decant's own is out of reach for most guests.
     const STREAM_DOWNTIME_MS: u64 = 300;
 
+    /// The least `bandwidth` for each of QEMU's multifd connections. Each sends up to 512 KiB more than
+    /// QEMU's limit allows in every 100 ms, which is an eighth of this.
+    const MULTIFD_BANDWIDTH: u64 = 40 << 20;
+
     /// What holds of these parameters if QEMU's own stream carries the guest, which has no postcopy.
     pub fn for_stream(self) -> Self {
         let floor_ms = if self.postcopy == Postcopy::Never { 1 } else { Self::STREAM_DOWNTIME_MS };
+        let affordable = self.bandwidth.map_or(u64::MAX, |it| it / Self::MULTIFD_BANDWIDTH);
         Self {
+            streams: self.streams.min(affordable.max(1).try_into().unwrap_or(u8::MAX)),
             postcopy: Postcopy::Never,
             max_downtime_ms: self.max_downtime_ms.max(floor_ms),
             ..self

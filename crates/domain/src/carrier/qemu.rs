@@ -50,6 +50,7 @@ impl Libvirt {
         if self.fallback_uri.is_none() {
             return Err(failed(&"`fallback_uri` is not set"));
         }
+        let wanted = wanted.for_stream();
         let mut connection = self.connect().map_err(|it| failed(&it))?;
         let disks = self.plan_disks(&mut connection, domain).map_err(|it| failed(&it))?;
         let images_with_bitmaps = disks.with_bitmaps(&mut connection, domain);
@@ -81,7 +82,7 @@ impl Libvirt {
             flags,
             parameters: named.into_iter().map(|(name, value)| (name.into(), value)).collect(),
             migrate_uri: self.fallback_migrate_uri.replace("{host}", destination),
-            max_downtime_ms: Some(wanted.for_stream().max_downtime_ms),
+            max_downtime_ms: Some(wanted.max_downtime_ms),
             max_throttle_percent: Some(wanted.max_throttle_percent),
             images_with_bitmaps: images_with_bitmaps.map_err(|it| failed(&it))?,
         })
