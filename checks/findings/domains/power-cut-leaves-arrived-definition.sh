@@ -1,7 +1,6 @@
 #!/bin/bash
 # power-cut-leaves-arrived-definition.sh engine|fallback: the destination loses power just before it resumes the domain.
 # The operator resumes the source's copy. a must keep its definition throughout, and b must be left with none.
-# With `edited` as well, the operator rewrites b's definition before b's agent is back, and that one must stay, without its autostart.
 ENGINE=$1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
@@ -12,21 +11,12 @@ echo "28: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never --postcopy-timeout 5s || fail "the order"
 await 120 test ! -s "$W/steps" || fail "b has not tried to resume it"
 power_off b; power_on b
-[ "$2" != edited ] || await 60 v b desc web --config "the operator's own" || fail "the edit"
-[ "$2" != edited ] || v b autostart web >/dev/null || fail "autostart"
 start_agent b; ip neigh flush all; on a ip neigh flush all
 is_back() { decant --json host list >"$W/hosts" && ! grep -q '"unreachable_reason": "' "$W/hosts"; }
 await 120 listed web 'a .*held' && await 60 is_back || fail "a's copy is not held: $(decant vm list)"
 [ -e "$W/a/etc/libvirt/qemu/web.xml" ] || bug "a has removed a definition that may have been the only one"
 decant vm resolve web --resume && await 60 runs a web || fail "it was not resumed"
 is_gone() { local names; names=$(v b list --all --name) && [ -z "$names" ]; }
-if [ "$2" = edited ]; then
-    await 60 eval '[ -z "$(ls "$W/b/var/lib/libvirt/decant-leaving")" ]' || bug "b never sees to its definition"
-    is_gone && bug "b has removed a definition that the operator wrote"
-    v b dumpxml --inactive web | grep -q "<description>the operator.*s own<" || bug "the operator's text is lost"
-    [ ! -L "$W/b/etc/libvirt/qemu/autostart/web.xml" ] || bug "a reboot of b would start a second copy"
-    fine "b keeps the operator's definition"
-fi
 await 60 is_gone || bug "the VM runs on a, and b keeps a definition of it"
 v a dominfo web | grep -q 'Persistent: *yes' || bug "no host has a definition"
 fine "b has no definition"

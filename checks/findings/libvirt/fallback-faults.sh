@@ -4,6 +4,10 @@
 # qemu9 tells a's agent that its QEMU is too old for the bar.
 #   none            no fault
 #   lost-reply      the reply to Finish is lost
+#   lost-finish     b's libvirtd dies just before Finish
+#   slow-finish     the reply to Finish is late, and a's agent is restarted meanwhile
+#   agents-die      both agents die in precopy
+#   source-frozen   a's agent stands still from precopy on, and QEMU sends the last page all the same
 #   source-dies     a's agent and libvirtd die once b has the word to resume, and root tries `virsh resume` on a
 #   after-confirm   a's libvirtd dies when it has ended its QEMU, and before the domain is undefined
 #   edit            the definition is changed in precopy
@@ -24,8 +28,9 @@ host a; TABLE="socket = '$W/b.sock'" host b
 # 306 is Finish, and 28 resumes.
 case $CASE in
 lost-reply) fault=(drop 306 "$W/struck") ;;
+slow-finish) fault=(delay 306 "$W/struck") ;;
 source-dies | deleted) fault=(hold 28 "$W/struck") ;;
-edit) FILL=100 slowly='--bandwidth 8mbit' ;&
+agents-die | source-frozen | edit) FILL=100 slowly='--bandwidth 8mbit' ;&
 *) touch "$W/steps"; fault=(steps "$W/steps") ;;
 esac
 python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" "${fault[@]}" &
@@ -40,12 +45,26 @@ deleted-*) strike="kill -STOP ${AGENT[b]}" ;;
 operator) strike="kill -9 ${LIBVIRTD[b]} ${AGENT[b]}; sleep 0.2" ;;
 esac
 [ -z "$strike" ] || echo "28: $strike; touch $W/struck" >"$W/steps"
+[ "$CASE" != lost-finish ] || echo "306: kill -9 ${LIBVIRTD[b]}; touch $W/struck; sleep 0.2" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy-timeout 30s $slowly || fail "the order"
 struck() { await 120 test -e "$W/struck" || fail "the handover was not reached"; }
 copying() { await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"; }
 home=b
 case $CASE in
-lost-reply) struck; home=a ;;
+lost-reply) struck ;;
+lost-finish) struck; end "${LIBVIRTD[b]}" 2>/dev/null; start_libvirtd b; home=a ;;
+slow-finish)
+    struck; end "${AGENT[a]}"; start_agent a; await 60 sh -c "[ \$(grep -c 'the agent is up' $W/a-agent.log) = 2 ]" || fail "no agent"
+    sleep 3; rm "$W/struck" ;;
+agents-die)
+    copying; end "${AGENT[a]}"; end "${AGENT[b]}"; v a migrate-setspeed web 10000; home=a
+    await 60 eval '[ -z "$(state b web)" ]' && await 60 advances a web || bug "the guest waits for an agent: $(state a web)"
+    start_agent a; start_agent b ;;
+source-frozen)
+    copying; kill -STOP "${AGENT[a]}"; v a migrate-setspeed web 10000; home=a
+    has_ended() { ! v a qemu-monitor-command web query-migrate | grep -Eq '"status":"(setup|active)"'; }
+    await 120 has_ended && await 60 advances a web || bug "the guest waits for its agent: $(state a web)"
+    kill -CONT "${AGENT[a]}" ;;
 source-dies)
     struck; end "${AGENT[a]}"; end "${LIBVIRTD[a]}"; start_libvirtd a; v a resume web
     await 60 runs b web && runs a web && bug "virsh has resumed the copy that left"

@@ -16,7 +16,7 @@ kill -9 \$(cat $W/agent); rm $W/agent; sleep 0.5; mkfifo $pid_file
 END
 chmod +x "$W/b/etc/libvirt/hooks/qemu"; end "${LIBVIRTD[b]}"; start_libvirtd b
 # libvirt saves the status that early only for a domain that it taints, as it does each that the engine brings.
-[ "$1" = engine ] || taint="<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><env name='A' value='b'/></commandline>"
+[ "$1" = engine ] || taint="$BY_LIBVIRT<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><env name='A' value='b'/></commandline>"
 boot a web "$(disk /srv/vms/web.qcow2)" "$taint"; owner=$(stat -c %u "$W/shared/web.qcow2")
 fleet a b; await 60 listed web || fail "web is not listed"
 echo "${AGENT[b]}" >"$W/agent"; decant vm migrate web --to b --no-wait &

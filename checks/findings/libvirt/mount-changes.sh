@@ -4,7 +4,7 @@
 #   (none)    just before a pauses the guest
 #   prepare   between the proof and Prepare, and the mount is gone again by the pause. The disk is read-only, so QEMU opens it only once
 #   fallback  in libvirt's own migration, just before its stream begins
-#   proxy     in a move that the proxy leaves to libvirt, just before it passes the call on
+#   proxy     the same, where the proxy's caller has ordered the move
 #   hook      no mount changes, but in libvirt's own migration b's `migrate` hook points the disk at that other file
 #   resume    just as b's agent has libvirt resume the guest
 #   finish    just before Finish, and the mount is gone again before the agent's next call

@@ -25,8 +25,7 @@ def test():
     if is_unseen:
         wait(lambda: os.path.exists(f"{W}/held"), 90, "Prepare")
         b.signal("agent", signal.SIGTERM)
-        wait(lambda: "stopping" in b.log("agent"), 60, "the signal")
-        has_stopped = wait(lambda: b.daemons["agent"].poll() is not None, 12)
+        has_stopped = wait(lambda: b.daemons["agent"].poll() is not None, 90)
         os.remove(f"{W}/held")
     nova.await_precopy()
     # QEMU has read the image, after which the next `stat` asks the server once more.

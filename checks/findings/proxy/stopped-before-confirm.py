@@ -2,7 +2,7 @@
 """A caller steers a move that the proxy has left to libvirt. The source's agent gets SIGTERM between Perform and Finish, and stays away.
 
 Finish then fails, so the guest must run on at the source. With `control` the agent is not stopped.
-With `late`, Finish comes 45 s later, which is longer than the agent waits for a silent destination."""
+With `late`, Finish comes 120 s later, which is far longer than the agent waits for a silent destination."""
 from rig import *
 
 def test():
@@ -21,7 +21,7 @@ def test():
     wait(lambda: is_in("completed"), 90, "the end of Perform")
     if sys.argv[1:] != ["control"]:
         a.signal("agent", signal.SIGTERM)
-    say("the agent has stopped:", bool(wait(lambda: a.daemons["agent"].poll() is not None, 45 if is_late else 5)))
+    say("the agent has stopped:", bool(wait(lambda: a.daemons["agent"].poll() is not None, 120 if is_late else 5)))
     os.kill(b.qemu(), signal.SIGKILL)
     virsh.send_signal(signal.SIGCONT)
     assert virsh.wait(120), "the move did not fail"

@@ -240,3 +240,19 @@ async fn a_guard_outlives_the_kill_or_freeze_of_its_agents_whole_service() {
         until_call(&a, "resume").await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the guest stays paused")]
+async fn known_issue_c5_a_guard_that_is_killed_with_its_agent_resumes_nothing() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    a.api.start_vm(&spec("vm", 2)).await.unwrap();
+    let go_on = move_until(&a, &b, "save", 1).await;
+    let [guard] = guard_pids(&a)[..] else { panic!("not one guard") };
+    for signal in [Signal::STOP, Signal::KILL] {
+        kill_process(guard, signal).unwrap();
+        a.kill_agent();
+    }
+    go_on();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(last_call(&a), "resume", "the guest stays paused");
+}

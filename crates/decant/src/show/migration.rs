@@ -237,3 +237,22 @@ fn duration_us(migration: &Migration) -> Option<u64> {
     let at = |wanted| migration.timeline.iter().find(|mark| mark.milestone == wanted);
     at(Milestone::Ended)?.at_us.checked_sub(at(Milestone::Started)?.at_us)
 }
+
+#[cfg(test)]
+mod tests {
+    use decant_api::agent::Attempt;
+    use decant_api::{MigrationId, VmSpec};
+
+    use super::*;
+
+    #[test]
+    fn a_postcopy_that_gets_no_page_names_the_mtu() {
+        let (ticket, source, destination, parameters, timed_by_controller) = Default::default();
+        let (id, vm, epoch) = (MigrationId(1), VmSpec::new("vm", 1, "vmm"), 1);
+        let attempt =
+            Attempt { id, ticket, vm, epoch, source, destination, parameters, timed_by_controller };
+        let mut migration = attempt.unstarted(Default::default());
+        (migration.phase, migration.stalled_s) = (Phase::PostcopyPaused, Some(5));
+        assert!(headline(&migration).contains("MTU"), "{}", headline(&migration));
+    }
+}

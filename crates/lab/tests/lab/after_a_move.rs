@@ -126,3 +126,28 @@ fn libvirt_gives_it_ordinary_ram_on_a_host_without_decant_and_after_a_save() {
         Ok(())
     });
 }
+
+#[test]
+fn qemus_stream_gives_it_ordinary_ram() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        let mut guest = move_to_b(&rig)?;
+        let name = guest.domain.name.clone();
+        let before = used_mib(&rig, "b", &name)?;
+        let mark = "urn:decant:engine --key decant --set <engine>libvirt</engine>";
+        rig.virsh("b", &format!("metadata {name} --live {mark}"))?;
+        rig.retry("the mark to be seen", || {
+            let vms = rig.testbed.runtime.block_on(rig.testbed.api.vms())?;
+            ensure!(vms[0].spec.engine() == Some(MigrationEngine::Libvirt), "{vms:?}");
+            Ok(())
+        })?;
+        let moved = rig.await_end(rig.send(&name, "a", Postcopy::Auto)?)?;
+        assert_eq!((moved.engine, moved.phase), (MigrationEngine::Libvirt, Phase::Completed));
+        guest.expect_on("a")?;
+        let used = used_mib(&rig, "a", &name)?;
+        assert!(used < before + SLACK_MIB, "it took {before} MiB, and takes {used}");
+        assert!(!has_files_for_ram(&rig, "a", &name)?);
+        assert_eq!(guest.finish()?.failures, [""; 0]);
+        Ok(())
+    });
+}

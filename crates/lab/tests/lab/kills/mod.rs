@@ -257,6 +257,8 @@ impl Table {
             ensure!(!guest.hosts_with(rig, "--persistent")?.is_empty(), "its definition is lost");
             return guest.ticks().map(|_| None);
         };
+        // A guest that has run for less than a tick leaves no sign of that on its console.
+        ensure!(stage != Stage::Resumed || home == to, "an older copy runs on {home}");
         let truth = (home == from).then_some(VmOutcome::Stayed);
         ensure!(outcome == truth, "it runs on {home}, after {last:?}");
         guest.home = home;
