@@ -204,6 +204,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
 - [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
 - [L37](bug-l37-multifd-aborts-the-source.md). A failed multifd migration aborted the source's QEMU.
+- [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

@@ -43,15 +43,41 @@ pub fn raise(connection: &mut Connection, domain: &Domain) -> Result<(), Error> 
     if connection.qmp(domain, "query-status", json!({}))?["status"] == "postmigrate" {
         return Err(Error::Monitor("it has sent or saved its guest already".into()));
     }
-    let node = json!({
+    connection.qmp(domain, "blockdev-add", blocker()).map(drop)
+}
+
+/// Whether the blocker must wait for the end of QEMU's own stream. A QEMU after 10.0 that cannot
+/// activate its nodes after a failure in the pause stays in `finish-migrate`, which no `cont` ends. See
+/// `journal/bug-l38-blocker-freezes-a-failed-stream.md`.
+pub(crate) fn follows_stream(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    let version = connection.qmp(domain, "query-version", json!({}))?;
+    let number = |name: &str| version["qemu"][name].as_u64();
+    Ok((number("major"), number("minor")) > (Some(10), Some(0)))
+}
+
+/// Raises the blocker in a QEMU that has sent its guest, and has not run it since.
+pub(crate) fn raise_after_stream(
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<(), Error> {
+    let mut node = blocker();
+    node["active"] = false.into();
+    connection.qmp(domain, "blockdev-add", node)?;
+    match connection.qmp(domain, "query-status", json!({}))?["status"].as_str() {
+        Some("postmigrate") => Ok(()),
+        status => Err(Error::Monitor(format!("it is {} after its stream", status.unwrap_or("?")))),
+    }
+}
+
+fn blocker() -> Value {
+    json!({
         "driver": "file",
         "node-name": BLOCKER,
         "filename": "/proc/self/exe",
         "read-only": true,
         "locking": "off",
         "x-check-cache-dropped": true,
-    });
-    connection.qmp(domain, "blockdev-add", node).map(drop)
+    })
 }
 
 /// Keeps QEMU from saving or migrating the guest, until [`lower`]. Its devices can still be saved.

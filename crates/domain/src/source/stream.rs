@@ -13,7 +13,8 @@ use crate::carrier::qemu;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
-use crate::steps::SEND;
+use crate::resume_blocker;
+use crate::steps::{SEND, Step};
 
 /// How often libvirt is asked to abort a stream that goes on.
 const ABORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -105,16 +106,27 @@ impl StreamSender for Departure {
         let mut kept = self.job.lock();
         let job = kept.as_mut().filter(|job| job.is_open());
         let job = job.ok_or_else(|| self.copy.blame(ACTION, "its job in libvirt has ended"))?;
-        self.take_steps(ACTION, job, &SEND)?;
+        let is_late = resume_blocker::follows_stream(job, domain);
+        let is_late = is_late.map_err(|error| self.copy.blame(ACTION, error))?;
+        let steps = SEND.into_iter().filter(|step| !(is_late && *step == Step::RaiseBar));
+        self.take_steps(ACTION, job, &Vec::from_iter(steps))?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
         let began = Instant::now();
         let performed = qemu::perform(job, domain, &sending.options, invitation, address);
         sending.images.lock().take();
-        let cookie = self.copy.watch(performed).map_err(|error| {
-            // libvirt has ended the job, so a cancel could only end someone else's.
-            kept.take().into_iter().for_each(Job::forget);
-            self.copy.blame(ACTION, error)
-        })?;
+        let cookie = match self.copy.watch(performed) {
+            Ok(cookie) => cookie,
+            Err(error) => {
+                // libvirt has ended the job, so a cancel could only end someone else's.
+                kept.take().into_iter().for_each(Job::forget);
+                return Err(self.copy.blame(ACTION, error));
+            }
+        };
+        // Nothing is committed yet, so libvirt may safely resume the guest if the job ends before this.
+        if is_late {
+            let raised = resume_blocker::raise_after_stream(job, domain);
+            raised.map_err(|error| self.copy.blame(ACTION, error))?;
+        }
         let statistics = cookie_statistics(&cookie);
         let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));
         let paused_for = paused_at.elapsed().ok().filter(|it| *it <= began.elapsed());

@@ -28,7 +28,8 @@ pub enum Step {
 pub const STOP: [Step; 4] =
     [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
 
-/// Comes before QEMU's own stream, which pauses the guest whenever it sees fit.
+/// Comes before QEMU's own stream, which pauses the guest whenever it sees fit. A QEMU after 10.0 gets
+/// its bar [just after that stream](crate::resume_blocker::follows_stream) instead.
 pub const SEND: [Step; 2] = [Step::Record(Pause::Asked), Step::RaiseBar];
 
 /// Takes the place of [`STOP`] after that stream. A source that loses power before it keeps autostart.
