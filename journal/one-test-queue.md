@@ -27,6 +27,7 @@ Those three run side by side before the queue, since tests need them; the lints 
 Incremental state was about 4 GB of a fresh 7.8 GB, so the sabotage build and CI keep none. Lower optimisation for some crates was not tried.
 
 **Result.** From a fresh clone, held to 16 cores on that loaded machine: 26.3 minutes, 20.5 of them in the queue, and all 1,718 tests passed.
+With the weights as they are now, 1,802 tests took 16.9 minutes in a queue of 24 cores, at a load of about 100. Their times added up to 212 minutes.
 
 **What went wrong.**
 

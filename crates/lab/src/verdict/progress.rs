@@ -26,7 +26,7 @@ const SUSTAINED_GBIT: f64 = 1.0;
 /// The migrations that an agent still has under way at `now`, and should have ended.
 ///
 /// Silence is no excuse before the guest has resumed. After that it pauses the move, and
-/// [`lingering`](super::loss::lingering) says when it must end it.
+/// `loss::lingering` says when it must end it.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
     let limit = longest_silence(fleet) + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
