@@ -113,6 +113,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
 - [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page. *Open.*
+- [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again. *Open.*
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
@@ -204,7 +205,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
 - [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
 - [L37](bug-l37-multifd-aborts-the-source.md). A failed multifd migration aborted the source's QEMU.
-- [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause.
+- [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause. *Open under the proxy.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

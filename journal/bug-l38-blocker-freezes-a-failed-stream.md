@@ -16,3 +16,8 @@ The commit comes later, under the same job, so a resume by libvirt before the bl
 
 `libvirt/blocker-after-stream.sh` shows that such a blocker holds after the commit, though the source's agent and libvirtd die.
 The model of libvirt's calls still has only the earlier order, and the table of kills runs only QEMU 10.0.
+
+## What is left
+
+In a call that the proxy passes on, libvirt makes every step itself, so there is no moment after the stream at which to raise the blocker. It is still raised first, and the guest still freezes.
+`proxy/fails-in-the-pause.sh` shows it, with 39a7c91 too. With `virsh` alone the guest runs on, so the harm is decant's.
