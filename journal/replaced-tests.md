@@ -6,7 +6,7 @@ One move for both carriers, a wider engine and the new postcopy rules changed ma
 
 **A lost reply to Finish spoiled the bitmaps.** `fallback-locked-file.sh` had been changed to kill QEMU before Finish, since the original failed: the destination gave the guest back after QEMU had opened its images. It now connects again and asks for the state, as a restarted agent always did. The original fault is back in the test. If libvirtd itself dies just then, the bitmaps are still lost, and that case is in `open`.
 
-**QEMU's stream ignored a low `--bandwidth`.** 101 MiB under a limit of 100 Mbit/s took 1.9 s on 16 connections, and 9.1 s on one. `virsh migrate --parallel` took 2.3 s, so the limit is QEMU's to miss, but the 16 connections were decant's default. The numbers fit one packet of 512 KiB for each connection in each 100 ms. So a limit now allows one connection for each 40 MiB/s. No limit above 100 Mbit/s was measured. Every test that held a precopy open with `--bandwidth 8mbit` had been racing.
+**QEMU's stream ignored a low `--bandwidth`.** 101 MiB under a limit of 100 Mbit/s took 1.9 s on 16 connections, and 9.1 s on one. `virsh migrate --parallel` took 2.3 s, so the limit is QEMU's to miss, but the 16 connections were decant's default. The numbers fit one packet of 512 KiB for each connection in each 100 ms. So a limit now allows one connection for each 40 MiB/s. That was QEMU 10, which has since been given one connection [in any case](bug-l37-multifd-aborts-the-source.md). Neither QEMU 11 without this rule, nor a limit above 100 Mbit/s, was measured. Every test that held a precopy open with `--bandwidth 8mbit` had been racing.
 
 ## Weaker, and restored
 
@@ -17,7 +17,7 @@ One move for both carriers, a wider engine and the new postcopy rules changed ma
 | `kills::` | an older copy passed if the newer had run for less than a tick | once resumed, it must run on the destination |
 | `nvram*.sh`, `redirected-nvram.sh`, `shared-nvdimm.sh`, `base-of-whole-copy.sh` | the proxy serves these calls itself now, so none was passed on | `passed-on` passes, but for `header`, which is stock libvirt's |
 | H18's two scripts | waits of 120 and 90 s had become 45 and 12 | both pass with the old waits |
-| a TPM whose destination dies | only the engine was tried | the stream passed too |
+| a TPM whose destination dies | only the engine was tried | both carriers |
 | `pivoted-after-proof.sh` | nothing tried a pivot after Begin | `late` passes |
 | `killed-in-prepare.sh fallback` | nothing pinned it to the stream | pinned |
 | unused RAM after the engine, then the stream | had no test | `after_a_move::` has one |

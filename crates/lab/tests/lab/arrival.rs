@@ -419,16 +419,24 @@ fn with_swtpm(options: Options) -> Options {
 fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
     in_sandbox(|options| {
         let rig = Rig::start(2, 10.0, with_swtpm(options))?;
+        // QEMU's stream cannot crawl as the engine can, so nothing reaches its ports.
+        rig.run("b", "nft add table hold")?;
+        rig.run("b", "nft add chain hold input { type filter hook input priority 0 ; }")?;
         rig.testbed.start_agents()?;
-        for (name, is_defined) in [("defined", true), ("transient", false)] {
-            let state = start_with_tpm(&rig, name, MigrationEngine::Decant, is_defined)?;
+        for (carrier, is_defined) in CARRIERS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let name = &format!("web{}-{is_defined}", carrier as u8);
+            let state = start_with_tpm(&rig, name, carrier, is_defined)?;
             let crawl = Parameters {
                 bandwidth: Some(1 << 10),
                 postcopy: Postcopy::Never,
                 ..Parameters::default()
             };
-            let id = send(&rig, name, MigrationEngine::Decant, crawl)?;
-            await_status(&rig, id, |it| it.phase == Phase::Active)?;
+            rig.run("b", "nft add rule hold input tcp dport 49152-49215 tcp flags == syn drop")?;
+            let id = send(&rig, name, carrier, crawl)?;
+            await_status(&rig, id, |it| {
+                it.phase == Phase::Active || carrier == MigrationEngine::Libvirt
+            })?;
+            ensure!(rig.virsh("b", &format!("domstate {name}"))? == "paused", "no QEMU waits");
             let b = rig.testbed.host("b");
             let (libvirtd, agent) = (b.kill_libvirtd()?, b.kill_agent()?);
             (libvirtd.heal)().and_then(|()| rig.await_libvirtd("b"))?;
@@ -436,6 +444,7 @@ fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
                 ensure!(rig.virsh("b", "list --name")?.is_empty());
                 Ok(())
             })?;
+            rig.run("b", "nft flush chain hold input")?;
             assert!(rig.virsh("b", &format!("start {name}")).is_err(), "a placeholder has started");
             (agent.heal)()?;
             assert_eq!(rig.settle(name)?, Some("a"));
