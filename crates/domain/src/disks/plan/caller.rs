@@ -192,11 +192,21 @@ fn check_state_kept(
     theirs: &str,
 ) -> Result<(), String> {
     let Some(defined) = libvirt.definition(domain).map_err(text)? else { return Ok(()) };
-    // Where the caller's XML has no path, libvirt chooses one before it sends that XML.
-    let theirs = &libvirt.check_destination_xml(domain, theirs).map_err(text)?;
     let files = |xml: &str| DomainXml::parse(xml).map(|it| it.state_files()).map_err(text);
-    let (own, theirs, defined) = (files(own)?, files(theirs)?, files(&defined)?);
-    let left = own.iter().find(|it| defined.contains(it) && !theirs.contains(it));
+    let (own, defined) = (files(own)?, files(&defined)?);
+    let left_by = |xml: &str| {
+        let theirs = files(xml)?;
+        Ok::<_, String>(own.iter().find(|it| defined.contains(it) && !theirs.contains(it)))
+    };
+    if left_by(theirs)?.is_none() {
+        return Ok(());
+    }
+    // Where the caller's XML has no path, libvirt chooses one before it sends that XML. It cannot be
+    // asked while a migration's job is open, and then the XML is taken as it is.
+    let left = match libvirt.check_destination_xml(domain, theirs) {
+        Err(error) if error.is_invalid() => left_by(theirs)?,
+        completed => left_by(&completed.map_err(text)?)?,
+    };
     left.map_or(Ok(()), |path| {
         Err(format!(
             "the XML for the destination has another path for {}, but the definition that would go \
