@@ -255,6 +255,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
+- [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk can leave its source's definition. *Open.*
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.

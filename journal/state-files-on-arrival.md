@@ -37,6 +37,10 @@ The same tester cut a source's power at Confirm, in a move that copied a local d
 libvirt writes a definition again, unchanged, when the job that copies a disk changes state. The move's record took the file's stamp at the pause, but the record that outlives a reboot had the one from Begin. So the definition passed for an operator's edit.
 That record now gets the pause's stamp before the commit, and is written again only if the stamp differs. To compare texts instead would remove the definition of a domain that has come back.
 
+## Left open
+
+That tester also found [T10](bug-t10-passed-on-copy-keeps-definition.md).
+
 ## What held
 
 With a guest that checks its RAM and its disk:

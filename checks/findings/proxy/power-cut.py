@@ -1,9 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
-It takes a way. With `kept`, the caller has asked to keep the definition.
+It takes a way. With `kept`, the caller has asked to keep the definition. With `copied`, it has a local disk copied.
 With `destination`, that host loses power as it resumes the guest, and the source's copy is resumed."""
 from rig import *
+
+NON_SHARED_DISK = 1 << 6
 
 def drop_from(*last):
     """Drops the message of that procedure and kind, and all that follow it on its connection."""
@@ -23,7 +25,13 @@ def test():
     a.start("agent")
     a.boot_guest(mib=32, disk_more=WAY_DISK)
     a.virsh("autostart web")
-    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", NOVA & ~(UNDEFINE * is_kept), migrate_uri="tcp://b", **WAY_PARAMETERS)
+    flags, copies = NOVA & ~(UNDEFINE * is_kept), {}
+    if "copied" in sys.argv:
+        for host in a, b:
+            host.sh("truncate -s 16M /var/local.raw")
+        a.virsh("attach-disk web /var/local.raw vdb --subdriver raw --live --config")
+        flags, copies = flags | NON_SHARED_DISK, {"migrate_disks": "vdb"}
+    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", flags, migrate_uri="tcp://b", **WAY_PARAMETERS, **copies)
     wait(lambda: reached or nova.said, 60, "the last step")
     assert reached and ("leaving a migration" in a.log("proxy")) == by_libvirt, nova
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
