@@ -21,3 +21,7 @@ The model of libvirt's calls still has only the earlier order, and the table of 
 
 In a call that the proxy passes on, libvirt makes every step itself, so there is no moment after the stream at which to raise the blocker. It is still raised first, and the guest still freezes.
 `proxy/fails-in-the-pause.sh` shows it, with 39a7c91 too. With `virsh` alone the guest runs on, so the harm is decant's.
+
+The guest can be had back by hand, as was tried once. With `virsh qemu-monitor-command`, remove the blocker by `blockdev-del '{"node-name":"decant-bar-2"}'`, and then run
+`migrate '{"uri":"file:PATH"}'` to a file that QEMU may write. That takes QEMU out of `finish-migrate`, and the agent resumes the guest. The file holds the guest's RAM, so delete it.
+A fix could do the same into a pipe.
