@@ -77,6 +77,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Tests that had been loosened](loosened-tests.md), and what replaced them; [tests that fail by chance](flaky-tests.md).
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.
 - [An independent check of the promises](independent-check.md), which found the most.
+- [The independent check of the one move](check-of-the-one-move.md): judges that excused too much, and two ways to lose a guest by QEMU's stream.
 - [A TPM's state and UEFI variables on arrival](state-files-on-arrival.md): a full disk or a power cut lost them. A power cut also left a copied disk's definition.
 - [The findings against a9b7608](second-findings.md), and the test of each.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
@@ -206,6 +207,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
 - [L37](bug-l37-multifd-aborts-the-source.md). A failed multifd migration aborted the source's QEMU.
 - [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause. *Open under the proxy.*
+- [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare. *Open.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

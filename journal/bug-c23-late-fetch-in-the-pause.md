@@ -9,3 +9,6 @@
 **Not fixed,** and no fix was tried. More time means a longer pause for every guest whose move is going to fail, which C11 has twice had to shorten. Answers on bulk streams would need a change of the protocol. A drain repeats the move.
 
 **Test.** `known_issue_c23_…` in `core/src/source/machine/tests.rs`. `outsider/one-left-in-the-pause.py` shows it on real processes, by chance.
+
+**In the simulator.** Seed 628285095968, at 4c6f21f6 and f8ccf291, has the same shape with a longer pause. The load's fetch comes on an urgent connection that drops large packets, and is then closed.
+The one stream that works has become the control connection, but never carries that page. The guest stays after 10 s.

@@ -1,0 +1,67 @@
+# The independent check of the one move
+
+Since 39a7c91 the way a domain moves, the proxy, the rule for killing a guest and a host's identity were replaced. Someone who wrote none of that code
+brought [the promises](../checks/promises.md) up to date, read the changed judges, and ran the checks from outside. [The verdicts](../checks/verdicts.md) are the result.
+
+The builds were of the `dev` profile, on one machine of 32 cores, at a load of 25 to 127. Every seed was drawn afresh, and no failed seed was repeated to get a pass.
+The product changed during the check, so no commit had every run, and the last commits had none. `make soak`, `make paging`, `make long-cut` and the other soaks were not run.
+
+## The judges
+
+The changes for [silence](silence-pauses-a-postcopy.md) were as strict as the promise in the simulator. The others excused or allowed too much:
+
+| judge | was | now |
+| --- | --- | --- |
+| Outsider | A death was excused while only the stream port's SYNs were dropped, small packets came, or the controller or the destination was cut off. | None of these is an excuse. |
+| Outsider | A guest could wait out its timeout for a source that had rebooted. | It must be killed within 8 s of that host's return. |
+| Outsider | A frozen machine counted as heard, though its kernel answers nothing. | It is as one that is cut off: the kill is excused, and demanded. |
+| Lab | A block on new connections made a source unheard, though the controller kept its old one. Time counted while the destination was cut off. | Neither does. |
+| Domains' soak | An absent agent on the source, or a cut of the destination, excused a lost VM. Without a blocker, a destination could hold a copy. | Only a cut of the source excuses one, and only a source may hold. |
+| Proxy's soak | It only printed a wrong record of Nova's, an accepted abort whose guest moved, and a success with the source's QEMU still there. | Each fails it. |
+
+The domains' soak also gained `SIGTERM`, domains with SPICE, QXL, sound, USB, a watchdog, a network, a TPM and an I/O thread, and checks of the carrier, of partial copies and of a TPM's state.
+Each of those three fired on a planted bug. Nobody else has read these changes. One of them, the frozen machine, excuses a death that had been flagged.
+
+The outsider's self-test has 53 cases, and 52 passed in each of two runs. `left held, with no controller` fails if the guest draws a delay of over 3 s before its first pass, which is not new.
+
+## The runs
+
+Every domains' soak had `WRITES=1`. Moves include those that failed at once.
+
+| commit | run | seed | seconds | moves | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4c6f21f6 | Domains, power cuts | 182258 | 300 | 210 | 52 | **A VM lost: L37** |
+| 4c6f21f6 | Domains, long faults, other storage | 275166 | 300 | 207 | 24 | **A VM lost: L37** |
+| 4c6f21f6 | Domains, libvirt 12.8 | 115286 | 240 | 111 | 31 | **A guest frozen: L38** |
+| 4c6f21f6 | Domains, libvirt 9.0 | 163705 | 210 | 62 | 16 | **A cancel never ended** |
+| 23f5bac2 | Domains | 700530 | 330 | 259 | 53 | held |
+| 23f5bac2 | Domains, power cuts | 783999 | 300 | 176 | 29 | **A definition left** |
+| 23f5bac2 | Domains, power cuts, long faults | 583402 | 240 | 241 | 22 | held |
+| f8ccf291 | Domains, power cuts, other storage | 180372 | 390 | 276 | 59 | held |
+| f8ccf291 | Domains, libvirt 12.8, power cuts | 582782 | 420 | 303 | 66 | held |
+| f8ccf291 | Domains, QEMU 11.1, its stream only | 740563 | 200 | 100 | 37 | held |
+| f8ccf291 | Domains, libvirt 9.0 | 720307 | 220 | 172 | 42 | **Root owns a disk: L41** |
+| 4c6f21f6 | Proxy: the engine; QEMU's stream | 251984; 145688 | 300; 300 | 94; 90 | | held |
+| 23f5bac2 | The same | 772511; 443261 | 330; 300 | 124; 124 | | held |
+| f8ccf291 | Proxy: the engine | 519651 | 240 | 78 | | held |
+| 4c6f21f6 | Outsider: `narrow`, `crawl`, `short`, `flows` | 372611, 676228, 906711, 937060 | 90 to 120 | 505 | 360 | held |
+| 4c6f21f6 | `silences` | 873945 | 120 | 85 | 41 | **The judge's error** |
+| 4c6f21f6 | `hosts` | 870971 | 120 | 132 | 42 | **A wrong page in a copy that never ran: C24** |
+| 23f5bac2 | `disks`, `races-faults`, `drains`, `rollouts --hook`, `storm` | 479240, 463943, 801038, 843128, 521767 | 90 to 120 | 888 | 198 | held |
+| 23f5bac2 | `all`, `mixed`, `races`, `never`, `trickle` | 648732, 806658, 164529, 414791, 102876 | 60 to 90 | 552 | 66 | held |
+| f8ccf291 | `calm`, `silences`, `narrow`, `hosts` | 189035, 967089, 877026, 270028 | 60 to 120 | 599 | 172 | held |
+| 23f5bac2 | Chaos, 300 runs | 773788 | 548 | 980 | 848 | held |
+| 4c6f21f6 | The simulator, a million runs | from 628285000000 | | | 2,964,275 | **One pause of 10 s: C23** |
+
+The soaks ran for 77 minutes, and the runs that held make 51 of those. Three more were trials of the soak itself or were stopped by hand, and are not counted: seeds 481001, 481002 and 553176.
+
+## What was found
+
+- [L37](bug-l37-multifd-aborts-the-source.md): a failed multifd migration aborted the source's QEMU. Fixed in 23f5bac2.
+- [L38](bug-l38-blocker-freezes-a-failed-stream.md): under QEMU 11.1 the resume blocker froze a guest whose stream failed in the pause. Fixed in 741d5c0b, but for the calls that the proxy passes on.
+- **A cancel never ended** under QEMU 7.2, whose monitor answered no more while its guest was shown as running. That move used multifd, so it is probably of L37's kind. It was not reproduced, and did not come back in 172 moves without multifd.
+- **A definition was left** on a source that lost power in Confirm, after a copy of a disk. libvirt rewrites the definition for such a copy, so the agent took it for an operator's. d4c77f53 had just fixed that.
+- [C24](bug-c24-fetch-after-the-guards-resume.md), [L41](bug-l41-root-owns-the-disk-after-prepare.md), and a longer case of [C23](bug-c23-late-fetch-in-the-pause.md) are open.
+- **The judge's error** was the frozen machine, above. The guest was killed 5.4 s after its timeout, as promised, and the mended judge passes that record.
+
+The checker wrote the fixes of L37 and L38, so those two have had no check by anyone else.
