@@ -34,3 +34,8 @@ With the weights as they are now, 1,802 tests took 16.9 minutes in a queue of 24
 - At a load of 100 to 165 on 32 cores, five tests in the nested machine ran into timeouts. Their limits were left as they are, and their weight was doubled.
 - `make -n test` ran cargo, which passed `-n` on to jemalloc's own make, and cached the empty result.
 - The longest tests, those of paging, take about 200 s. They start first and end well before the queue, so they were not split.
+
+## On a nearly quiet machine
+
+With its dependencies built, `make test` at 4fc0078d took 11.9 minutes on 32 cores. One test of 1,832 failed: the tuned domain's echo never came.
+The test's guest closed its channel after each end of file, and Linux discards what has arrived by then. That cause is read from the script, not traced. Before the guest kept the port open, 1 more run of 8 hung; afterwards none of 32.
