@@ -310,7 +310,7 @@ impl Move {
         match lane {
             Lane::Control => self.change(|it| it.record.migration.channels.control = Some(local)),
             Lane::Urgent => self.change(|it| it.record.migration.channels.urgent = Some(local)),
-            Lane::Bulk(_) => {
+            Lane::Bulk(_) | Lane::Relay(_) => {
                 let streams = &mut self.0.state.lock().record.migration.stream_addresses;
                 streams.extend((streams.len() < MOST_LISTED).then_some(local));
             }

@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::cast::narrow;
 pub use crate::malformed::Malformed;
-use crate::{BatchId, Round, pages};
+use crate::{BatchId, Round, pages, relay};
 
 /// Bytes in a header.
 pub const HEADER_BYTES: usize = 40;
@@ -54,11 +54,13 @@ pub enum Kind {
     WordLzPages = 6,
     /// The same, with WordLZ and then Zstandard.
     WordLzZstdPages = 7,
+    /// The next bytes of a stream that the [`relay`] carries.
+    Relayed = 8,
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Kind; 7] = [
+    pub const ALL: [Kind; 8] = [
         Kind::Handshake,
         Kind::Message,
         Kind::Pages,
@@ -66,10 +68,14 @@ impl Kind {
         Kind::ZstdPages,
         Kind::WordLzPages,
         Kind::WordLzZstdPages,
+        Kind::Relayed,
     ];
 
-    /// Those that may follow the handshake.
-    pub const IN_SESSION: &[Kind] = Self::ALL.split_at(1).1;
+    /// Those that may follow the handshake on a session's connections.
+    pub const IN_SESSION: &[Kind] = {
+        let [_handshake, kinds @ .., _relayed] = &Self::ALL;
+        kinds
+    };
 
     /// The longest body of this kind.
     pub const fn max_bytes(self) -> usize {
@@ -81,6 +87,7 @@ impl Kind {
             | Kind::ZstdPages
             | Kind::WordLzPages
             | Kind::WordLzZstdPages => pages::MAX_BODY_BYTES,
+            Kind::Relayed => relay::MAX_BODY_BYTES,
         }
     }
 }

@@ -13,6 +13,7 @@ use subtle::ConstantTimeEq;
 use crate::cast::narrow;
 use crate::compression::Codec;
 use crate::frame::Malformed;
+use crate::relay::Service;
 use crate::{PAGE_BYTES, StreamId, delta, frame, message};
 
 /// The protocol versions that this release speaks.
@@ -143,6 +144,8 @@ pub enum Lane {
     Urgent,
     /// All other pages, like one of QEMU's multifd channels.
     Bulk(StreamId),
+    /// One of the VMM's own [streams](crate::relay). It belongs to no session.
+    Relay(Service),
 }
 
 /// The source's first message on a connection. Its frame's header names the migration.
@@ -231,6 +234,9 @@ pub enum Refusal {
     /// The connection's session has ended.
     #[error("the destination has no place for this connection in its session")]
     Session,
+    /// The destination's VMM does not take the stream that was to be relayed.
+    #[error("the destination does not take the relayed stream: {0}")]
+    Relay(#[serde(deserialize_with = "crate::text::deserialize")] String),
 }
 
 impl Hello {

@@ -26,6 +26,7 @@ pub mod message;
 mod page_set;
 pub mod page_versions;
 pub mod pages;
+pub mod relay;
 mod text;
 mod units;
 

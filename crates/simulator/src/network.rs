@@ -47,7 +47,7 @@ impl Lanes {
         match lane {
             Lane::Control => self.control,
             Lane::Urgent => self.urgent,
-            Lane::Bulk(_) => self.bulk,
+            Lane::Bulk(_) | Lane::Relay(_) => self.bulk,
         }
     }
 }

@@ -11,6 +11,7 @@ mod launcher;
 pub mod output;
 mod process;
 pub mod qemu;
+mod relay;
 mod sandbox;
 pub mod socket;
 pub mod storage;
@@ -20,11 +21,14 @@ mod throttle;
 mod whereabouts;
 
 use std::os::fd::BorrowedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu};
+pub use relay::{Relay, Service};
 pub use stream::{Invitation, Sent, StreamFigures, StreamSender};
 pub use throttle::Throttle;
 pub use whereabouts::{FindDomain, Whereabouts, job_label};
@@ -116,6 +120,14 @@ pub trait Vmm: Send + Sync {
     /// On such a destination: how its source can reach it. A later agent has none.
     fn invitation(&self) -> Option<Invitation> {
         None
+    }
+
+    /// On a source, before precopy: gives the VMM its move's relay.
+    fn use_relay(&self, _relay: Arc<dyn Relay>) {}
+
+    /// On a destination: connects to the socket at which the VMM takes a relayed stream.
+    fn open_service(&self, service: Service) -> Result<UnixStream, Error> {
+        Err(Error::failed("take a stream", format!("it has no socket for {service:?}")))
     }
 
     /// Once an arrived guest needs its source no more: has this host remember the VM through a

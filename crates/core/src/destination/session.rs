@@ -75,7 +75,7 @@ impl Session {
         let evicted = (self.open.len() >= MAX_CONNECTIONS).then(|| self.least_useful()).flatten();
         evicted.inspect(|&evicted| _ = self.remove(evicted));
         let is_unproven = match lane {
-            Lane::Control => false,
+            Lane::Control | Lane::Relay(_) => false,
             Lane::Urgent => std::mem::replace(&mut self.has_had_urgent, true),
             Lane::Bulk(stream) => {
                 self.lowest_stream = self.lowest_stream.min(stream.0);
@@ -122,7 +122,7 @@ impl Session {
             // If the greeting got stuck, the source has named another control connection by now.
             Some(Lane::Control) => _ = self.control.get_or_insert(id),
             Some(Lane::Urgent) => self.urgent = Urgent::Open(id, FetchTimer::default()),
-            Some(Lane::Bulk(_)) | None => {}
+            Some(Lane::Bulk(_) | Lane::Relay(_)) | None => {}
         }
     }
 

@@ -19,6 +19,7 @@ use decant_vmm::Invitation;
 
 use super::arrival::Arrival;
 use super::machine::Machine;
+use super::relay::Relay;
 use super::stage;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, SMALL_FRAME_BYTES, Sender};
@@ -33,6 +34,8 @@ pub struct Expected {
     pub arrival: Option<Arc<Arrival>>,
     /// Where that stream is to go.
     pub invitation: Option<Invitation>,
+    /// What takes the VMM's own streams.
+    pub relay: Option<Arc<Relay>>,
 }
 
 /// A connection that has joined a session.
@@ -51,7 +54,7 @@ pub struct Incoming {
 
 impl Incoming {
     pub fn join(
-        Expected { this, machine, arrival, invitation }: Expected,
+        Expected { this, machine, arrival, invitation, .. }: Expected,
         link: &Link,
         hello: &Hello,
         sender: &Sender,
@@ -77,7 +80,7 @@ impl Incoming {
                 priority::raise();
                 connection.eager()
             }
-            Lane::Control | Lane::Bulk(_) => connection.without_read_timeout(),
+            _ => connection.without_read_timeout(),
         };
         let greeting = (self.lane == Lane::Control).then(|| self.greet(&sender, &mut receiver));
         self.machine.with(|destination| destination.on_greeted(self.id, greeting.as_ref()));

@@ -141,24 +141,34 @@ fn welcome(
     host.close_if_revoked(&connection, &this);
     let arrival = arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format_for(&this));
-    match arrival {
+    match (arrival, hello.lane) {
         // Precopy can fail with no harm, and must leave those threads to the guests that wait.
-        Some(_) if is_on_standby && !this.has_begun_handover() => {
+        (Some(_), _) if is_on_standby && !this.has_begun_handover() => {
             tracing::warn!("dropped a connection of precopy, since no thread can be started");
             Ok(())
         }
-        Some(arrival) => match Incoming::join(arrival, &host.link, hello, &connection.sender) {
-            Ok(incoming) => {
-                // The session bounds its connections from here on.
-                drop(slot);
-                // A failure closes the connection, and serving it then frees its slot.
-                _ = connection.sender.greet(&accept);
-                incoming.serve(connection);
-                Ok(())
+        (Some(Expected { relay, .. }), Lane::Relay(service)) => {
+            let Some(relay) = relay else { return refuse(Refusal::Session) };
+            let serve = relay.join(service, connection, &accept)?;
+            // The relay bounds its connections from here on.
+            drop(slot);
+            serve(&host.link);
+            Ok(())
+        }
+        (Some(arrival), _) => {
+            match Incoming::join(arrival, &host.link, hello, &connection.sender) {
+                Ok(incoming) => {
+                    // The session bounds its connections from here on.
+                    drop(slot);
+                    // A failure closes the connection, and serving it then frees its slot.
+                    _ = connection.sender.greet(&accept);
+                    incoming.serve(connection);
+                    Ok(())
+                }
+                Err(refusal) => refuse(refusal),
             }
-            Err(refusal) => refuse(refusal),
-        },
-        None => match this.step() {
+        }
+        (None, _) => match this.step() {
             (Step::Destination(step), reason) if hello.lane == Lane::Control && step.is_over() => {
                 connection.sender.greet(&accept)?;
                 tell_outcome(&this, &ToSource::Step(step, reason), connection)

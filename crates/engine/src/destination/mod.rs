@@ -17,6 +17,7 @@ mod load;
 mod machine;
 mod memory;
 mod prealloc;
+mod relay;
 mod runner;
 pub mod stage;
 #[cfg(test)]

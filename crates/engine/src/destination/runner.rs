@@ -21,6 +21,7 @@ use super::listener::Arrivals;
 use super::load::Load;
 use super::machine::Machine;
 use super::memory::{GuestMemory, finals_path};
+use super::relay::Relay;
 use super::stage::Stage;
 use crate::host::Host;
 use crate::link::{ArrivalGuard, Link};
@@ -53,6 +54,8 @@ pub struct Runner {
     guest: Option<Guest>,
     /// `None` once no more pages are taken.
     arrival: Option<Arc<Arrival>>,
+    /// `None` in a later agent, if the guest may have run.
+    relay: Option<Arc<Relay>>,
     threads: Vec<JoinHandle<()>>,
     /// From the handover on, whoever sends to this host should keep its queue short.
     low_latency: Option<ArrivalGuard>,
@@ -74,12 +77,13 @@ impl Runner {
             Arrival::start(reserved.arrival, this.clone(), machine.clone(), guest, stage)
         };
         let (arrival, threads) = stage.zip(guest.clone()).map(start).unzip();
+        let waiting = guest.as_ref().filter(|_| !this.has_begun_handover());
+        let relay = waiting.map(|guest| Relay::new(guest.vmm.clone()));
         if arrival.is_some() || this.carrier() == Carrier::Qemu {
             let invitation = guest.as_ref().and_then(|guest| guest.vmm.invitation());
-            let (machine, arrival) = (machine.clone(), arrival.clone());
-            arrivals
-                .lock()
-                .insert(this.id(), Expected { this: this.clone(), machine, arrival, invitation });
+            let (machine, arrival, relay) = (machine.clone(), arrival.clone(), relay.clone());
+            let expected = Expected { this: this.clone(), machine, arrival, invitation, relay };
+            arrivals.lock().insert(this.id(), expected);
         }
         let runner = Self {
             queue: reserved.queue,
@@ -91,6 +95,7 @@ impl Runner {
             machine,
             guest,
             arrival,
+            relay,
             threads: threads.unwrap_or_default(),
             low_latency: None,
             published: None,
@@ -155,6 +160,8 @@ impl Runner {
                 }
             }
             Action::ResumeGuest => {
+                // The source must not write to the disks of a guest that runs here.
+                self.relay.iter().for_each(|relay| relay.close());
                 let this = self.this.clone();
                 self.call_vmm("resume", move |guest| this.resume(guest).map(|()| Input::Resumed));
             }
@@ -188,6 +195,7 @@ impl Runner {
             Action::RevealPages => self.arrival().reveal_all(),
             Action::RepeatFaults => self.arrival.iter().for_each(|it| it.repeat_faults()),
             Action::ClosePages => {
+                self.relay.iter().for_each(|relay| relay.close());
                 self.update_stats();
                 if let Some(arrival) = self.arrival.take() {
                     arrival.close();

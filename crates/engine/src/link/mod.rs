@@ -50,6 +50,10 @@ const POLL: Duration = Duration::from_millis(1);
 /// The demand is sent again this often, since it may have been lost with its connection.
 const RETELL: Duration = Duration::from_millis(100);
 
+/// Other migrations hold back a relayed frame for at most this long. A guest's disk write may be
+/// waiting for it, and a stream that stood still would be taken for a broken one.
+const MAX_RELAYED_HOLD: Duration = Duration::from_millis(20);
+
 #[derive(Clone)]
 pub struct Link(Arc<Shared>);
 
@@ -132,21 +136,35 @@ impl Flow {
     /// Blocks until the scheduler and the pacer let a frame of `bytes` be written. Any number of
     /// threads may call it.
     pub fn await_turn(&self, bytes: usize) {
+        self.take_turn(bytes, Duration::MAX, || self.is_session_closed.load(Relaxed));
+    }
+
+    /// The same for a frame of a relayed stream, which waits no longer once that `is_closed`.
+    pub fn await_relayed_turn(&self, bytes: usize, is_closed: impl Fn() -> bool) {
+        self.take_turn(bytes, MAX_RELAYED_HOLD, is_closed);
+    }
+
+    fn take_turn(&self, bytes: usize, max_hold: Duration, is_closed: impl Fn() -> bool) {
         if self.with(|scheduler, now| scheduler.on_ready(self.id, bytes, now)) {
             return;
         }
         // Lower the timer slack: the default of 50 µs is half the gap between two paced frames.
         _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
-        let _next_in_line = self.next_in_line.lock();
-        let take_turn = |scheduler: &mut Scheduler, now| {
-            let wait = scheduler.next_turn(self.id, now) - now;
-            if wait.is_zero() || self.is_session_closed.load(Relaxed) {
-                scheduler.on_turn(self.id, bytes, now);
-                return None;
-            }
-            Some(wait)
+        let (_next_in_line, began) = (self.next_in_line.lock(), Instant::now());
+        let ask = |is_closed: bool| {
+            self.with(|scheduler, now| {
+                let turn = match now - began < max_hold {
+                    true => scheduler.next_turn(self.id, now),
+                    false => scheduler.next_paced_turn(self.id, now),
+                };
+                if turn <= now || is_closed {
+                    scheduler.on_turn(self.id, bytes, now);
+                    return None;
+                }
+                Some(turn - now)
+            })
         };
-        while let Some(wait) = self.with(take_turn) {
+        while let Some(wait) = ask(is_closed()) {
             sleep(wait.min(POLL));
         }
     }

@@ -79,6 +79,15 @@ pub struct SocketQueues {
     pub unacknowledged: usize,
 }
 
+impl std::ops::Add for SocketQueues {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let unacknowledged = self.unacknowledged + other.unacknowledged;
+        Self { qdisc: self.qdisc + other.qdisc, unacknowledged }
+    }
+}
+
 #[derive(Debug)]
 enum Pacing {
     /// Plain TCP.

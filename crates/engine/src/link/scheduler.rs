@@ -416,6 +416,12 @@ impl Scheduler {
             (flow.has_yielded, flow.held_since) = (true, Some(now));
             return now + BACKLOG_LINGER;
         }
+        self.next_paced_turn(id, now)
+    }
+
+    /// When the limits on its rate let a frame of `id` go, whatever other migrations want.
+    pub fn next_paced_turn(&self, id: FlowId, now: Instant) -> Instant {
+        let flow = &self.flows[&id];
         let host_cap = self.cap.map(|_| self.cap_pacer.next());
         let own_limit = self.own_limit(flow, now).map(|_| flow.pacer.next());
         [self.path_of(id).next_frame(), host_cap, own_limit]

@@ -116,7 +116,7 @@ impl Connection {
             let server = Principal::Host(name.into()).server_name();
             let config =
                 if is_spared { identity.lenient_client_config() } else { identity.client_config() };
-            rustls::ClientConnection::new(config, server).map(Into::into)
+            tls::Handshake::of_client(&config, server)
         });
         let socket = Socket::connect(address, timeout::CONNECTION / 3)?;
         let mut this = Self::new(socket, tls, label, wait)?;
@@ -161,7 +161,7 @@ impl Connection {
         let tls = identity.map(|it| {
             let config =
                 if is_any_spared() { it.lenient_server_config() } else { it.server_config() };
-            rustls::ServerConnection::new(config).map(Into::into)
+            tls::Handshake::of_server(&config)
         });
         let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
         let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
@@ -172,12 +172,12 @@ impl Connection {
 
     fn new(
         socket: Socket,
-        tls: Option<Result<rustls::Connection, rustls::Error>>,
+        tls: Option<io::Result<tls::Handshake>>,
         label: Label,
         wait: Wait,
     ) -> io::Result<Self> {
         let socket = Arc::new(socket);
-        let (key, reader, peer, binding) = match tls.transpose().map_err(io::Error::other)? {
+        let (key, reader, peer, binding) = match tls.transpose()? {
             None => (None, SocketReader::plain(socket.clone()), None, Default::default()),
             Some(tls) => {
                 let tls::Agreed { sending_key, reader, peer, binding } =

@@ -8,6 +8,7 @@
 //! lock. It hands over its keys for kernel TLS, which does just what this does.
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hkdf::{self, KeyType, Prk};
 use decant_protocol::cast::narrow;
 use decant_trust::CertError;
 use rustls::crypto::cipher::{self, Iv};
@@ -24,7 +25,11 @@ pub const MAX_BYTES: usize = HEADER_BYTES + CONTENT_BYTES + 256;
 const TAG_BYTES: usize = 16;
 const TAIL_BYTES: usize = 1 + TAG_BYTES;
 const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
 const DATA: u8 = 23;
+
+/// The handshake message `KeyUpdate`, which asks for none in return.
+const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 
 /// As many records as AES-GCM should protect with one key: 256 GiB of pages.
 const KEY_RECORDS: u64 = 1 << 24;
@@ -41,9 +46,8 @@ pub enum Error {
     Revoked,
     #[error("the peer sent a TLS message that has no place after the handshake")]
     Unexpected,
-    /// The key has reached [`KEY_RECORDS`]. The connection is then replaced like a broken one, so
-    /// TLS's `KeyUpdate` is not needed.
-    #[error("the TLS key has reached its limit of records, so the connection must be replaced")]
+    /// The key has reached [`KEY_RECORDS`], and was not [updated](Key::update).
+    #[error("the TLS key has reached its limit of records")]
     WornOut,
 }
 
@@ -52,6 +56,8 @@ pub struct Key {
     key: LessSafeKey,
     iv: Iv,
     sequence: u64,
+    /// The traffic secret, from which the next key is derived.
+    secret: Option<Prk>,
 }
 
 /// What goes before and after a record's encrypted contents.
@@ -80,17 +86,57 @@ impl Key {
             _ => unreachable!("only AES-GCM is offered"),
         };
         let key = UnboundKey::new(algorithm, key.as_ref()).expect("the key fits its cipher");
-        Self { key: LessSafeKey::new(key), iv, sequence }
+        Self { key: LessSafeKey::new(key), iv, sequence, secret: None }
+    }
+
+    /// Gives the key the traffic secret that it came from, so that it can be updated.
+    pub fn with_secret(self, secret: &[u8]) -> Self {
+        Self { secret: Some(Prk::new_less_safe(self.hash(), secret)), ..self }
+    }
+
+    /// Whether half of the key's records are used. The other half is enough for any frame.
+    pub fn needs_update(&self) -> bool {
+        self.sequence >= KEY_RECORDS / 2
+    }
+
+    /// Changes to the next key, and gives the record that tells the peer so. A relayed stream cannot
+    /// go on over another connection, and may be a disk of any size.
+    pub fn update(&mut self) -> Result<Vec<u8>, Error> {
+        let mut message = KEY_UPDATE;
+        let Wrapping { header, tail } = self.seal_as(HANDSHAKE, &mut message)?;
+        *self = self.next().ok_or(Error::WornOut)?;
+        Ok([&header[..], &message, &tail].concat())
+    }
+
+    /// RFC 8446, sections 7.2 and 7.3.
+    fn next(&self) -> Option<Self> {
+        let secret: Prk = expand(self.secret.as_ref()?, "traffic upd", self.hash());
+        let key: UnboundKey = expand(&secret, "key", self.key.algorithm());
+        let IvBytes(iv) = expand(&secret, "iv", IvBytes::default());
+        Some(Self { key: LessSafeKey::new(key), iv: iv.into(), sequence: 0, secret: Some(secret) })
+    }
+
+    /// The hash of the one cipher suite that has the key's cipher.
+    fn hash(&self) -> hkdf::Algorithm {
+        if *self.key.algorithm() == aead::AES_128_GCM {
+            hkdf::HKDF_SHA256
+        } else {
+            hkdf::HKDF_SHA384
+        }
     }
 
     /// Encrypts up to [`CONTENT_BYTES`] in place.
     pub fn seal(&mut self, contents: &mut [u8]) -> Result<Wrapping, Error> {
+        self.seal_as(DATA, contents)
+    }
+
+    fn seal_as(&mut self, kind: u8, contents: &mut [u8]) -> Result<Wrapping, Error> {
         assert!(contents.len() <= CONTENT_BYTES);
         let [high, low] = u16::to_be_bytes(narrow(contents.len() + TAIL_BYTES));
         let (header, mut tail) = ([DATA, 3, 3, high, low], [0; TAIL_BYTES]);
         let nonce = self.next_nonce()?;
         self.key
-            .seal_in_place_scatter(nonce, Aad::from(header), contents, &[DATA], &mut tail)
+            .seal_in_place_scatter(nonce, Aad::from(header), contents, &[kind], &mut tail)
             .expect("the tail has room for the type and the tag");
         Ok(Wrapping { header, tail })
     }
@@ -108,6 +154,10 @@ impl Key {
         let end = opened.iter().rposition(|&byte| byte != 0).ok_or(Error::Unexpected)?;
         match (opened[end], &opened[..end]) {
             (DATA, _) => Ok(end),
+            (HANDSHAKE, message) if message == KEY_UPDATE => {
+                *self = self.next().ok_or(Error::Unexpected)?;
+                Ok(0)
+            }
             (ALERT, &[_level, description]) => Err(match description.into() {
                 AlertDescription::CertificateRevoked => Error::Revoked,
                 other => Error::Alert(other),
@@ -123,6 +173,34 @@ impl Key {
         let nonce = cipher::Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
         Ok(Nonce::assume_unique_for_key(nonce.0))
+    }
+}
+
+/// TLS's `HKDF-Expand-Label`, with no context.
+fn expand<L: KeyType, T>(secret: &Prk, label: &str, length: L) -> T
+where
+    T: for<'a> From<hkdf::Okm<'a, L>>,
+{
+    let label = format!("tls13 {label}");
+    let bytes = u16::to_be_bytes(narrow(length.len()));
+    let info = [&bytes[..], &[narrow(label.len())], label.as_bytes(), &[0]];
+    secret.expand(&info, length).expect("a key is short").into()
+}
+
+#[derive(Default)]
+struct IvBytes([u8; aead::NONCE_LEN]);
+
+impl KeyType for IvBytes {
+    fn len(&self) -> usize {
+        aead::NONCE_LEN
+    }
+}
+
+impl From<hkdf::Okm<'_, Self>> for IvBytes {
+    fn from(material: hkdf::Okm<'_, Self>) -> Self {
+        let mut this = Self::default();
+        material.fill(&mut this.0).expect("it has that length");
+        this
     }
 }
 
@@ -165,6 +243,17 @@ mod tests {
         for len in HEADER_BYTES..record.len() {
             assert_eq!(open(&mut key(0), &record[..len]), Err(Error::Forged), "{len} bytes");
         }
+    }
+
+    #[test]
+    fn a_key_that_is_updated_outlasts_its_limit_and_refuses_the_old_key() {
+        let [mut sender, mut receiver] =
+            [(); 2].map(|()| key(KEY_RECORDS - 1).with_secret(&[3; 48]));
+        assert!(sender.needs_update());
+        assert_eq!(open(&mut receiver, &sender.update().unwrap()).unwrap(), b"");
+        assert!(!sender.needs_update());
+        assert_eq!(open(&mut receiver, &seal(&mut sender, b"more").unwrap()).unwrap(), b"more");
+        assert_eq!(open(&mut receiver, &seal(&mut key(1), b"old").unwrap()), Err(Error::Forged));
     }
 
     #[test]

@@ -82,6 +82,30 @@ fn our_records_and_those_of_rustls_are_the_same() {
 }
 
 #[test]
+fn rustls_follows_our_key_updates() {
+    let (identity, listener) = (identity(), listen(([127, 0, 0, 1], 0).into()).unwrap());
+    let name = identity.principal().server_name();
+    let tls = rustls::ClientConnection::new(identity.client_config(), name).unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let answering = thread::spawn(move || {
+        let socket = listener.accept().unwrap().0;
+        let answered = Connection::answer(socket, Some(&identity), || false).unwrap().0;
+        let sender = answered.with_timeout(None).sender;
+        for _ in 0..3 {
+            sender.writer.lock().update_key().unwrap();
+            sender.send(Kind::Message, body(20_000)).unwrap();
+        }
+    });
+    let mut peer = rustls::StreamOwned::new(tls, socket);
+    peer.write_all(&sealed(Kind::Handshake, &handshake::encode(&hello()))).unwrap();
+    let expected = sealed(Kind::Message, &body(20_000)).repeat(3);
+    let mut heard = vec![0; expected.len()];
+    peer.read_exact(&mut heard).unwrap();
+    assert!(heard == expected);
+    answering.join().unwrap();
+}
+
+#[test]
 fn a_peer_that_reads_nothing_may_have_a_large_message_wait_but_not_small_ones_without_end() {
     const LARGE: usize = 16 << 20;
     let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();

@@ -2,11 +2,12 @@
 //! keys.
 
 use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::hmac;
 use decant_trust::CertError;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ServerConfig};
 
 use super::reader::{Intake, SocketReader};
 use super::records::Key;
@@ -15,6 +16,47 @@ use super::socket::{Socket, Wait};
 /// The most bytes to read from the socket at once, so that they are still in the CPU's cache when
 /// decrypted.
 const INTAKE_BYTES: usize = 128 << 10;
+
+/// A TLS handshake that has yet to run.
+pub struct Handshake {
+    tls: rustls::Connection,
+    secrets: Arc<TrafficSecrets>,
+}
+
+/// The client's and the server's first traffic secret. rustls tells them only to a key log.
+#[derive(Default)]
+struct TrafficSecrets([OnceLock<Vec<u8>>; 2]);
+
+impl Handshake {
+    pub fn of_client(config: &ClientConfig, server: ServerName<'static>) -> io::Result<Self> {
+        let (mut config, secrets) = (config.clone(), Arc::new(TrafficSecrets::default()));
+        config.key_log = secrets.clone();
+        let tls = rustls::ClientConnection::new(config.into(), server);
+        Ok(Self { tls: tls.map_err(io::Error::other)?.into(), secrets })
+    }
+
+    pub fn of_server(config: &ServerConfig) -> io::Result<Self> {
+        let (mut config, secrets) = (config.clone(), Arc::new(TrafficSecrets::default()));
+        config.key_log = secrets.clone();
+        let tls = rustls::ServerConnection::new(config.into());
+        Ok(Self { tls: tls.map_err(io::Error::other)?.into(), secrets })
+    }
+}
+
+impl rustls::KeyLog for TrafficSecrets {
+    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
+        let labels = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"];
+        if let Some(side) = labels.iter().position(|&it| it == label) {
+            _ = self.0[side].set(secret.into());
+        }
+    }
+}
+
+impl std::fmt::Debug for TrafficSecrets {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("TrafficSecrets").finish_non_exhaustive()
+    }
+}
 
 /// The result of a TLS handshake.
 pub struct Agreed {
@@ -39,7 +81,7 @@ impl Binding {
 
 pub fn shake_hands(
     socket: &Arc<Socket>,
-    mut tls: rustls::Connection,
+    Handshake { mut tls, secrets }: Handshake,
     wait: Wait,
 ) -> io::Result<Agreed> {
     let mut intake = Intake::new(socket.clone(), INTAKE_BYTES);
@@ -60,9 +102,14 @@ pub fn shake_hands(
     let peer = tls.peer_certificates().and_then(|chain| chain.first().cloned());
     let binding = tls.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
     let binding = Binding(binding.map_err(io::Error::other)?);
-    let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
-    let reader = SocketReader::decrypting(intake, Key::new(secrets.rx));
-    Ok(Agreed { sending_key: Key::new(secrets.tx), reader, peer, binding })
+    let [client, server] = secrets.0.each_ref().map(|it| it.get().expect("the handshake is over"));
+    let (ours, theirs) = match tls {
+        rustls::Connection::Client(_) => (client, server),
+        rustls::Connection::Server(_) => (server, client),
+    };
+    let keys = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
+    let reader = SocketReader::decrypting(intake, Key::new(keys.rx).with_secret(theirs));
+    Ok(Agreed { sending_key: Key::new(keys.tx).with_secret(ours), reader, peer, binding })
 }
 
 fn send_flight(socket: &Socket, tls: &mut rustls::Connection, wait: Wait) -> io::Result<()> {

@@ -42,6 +42,9 @@ impl Writer {
         if self.unsent.len() > MAX_UNSENT_BYTES + 2 * self.largest_body {
             return Err(io::Error::other("the other host does not read what is sent to it"));
         }
+        if self.key.as_ref().is_some_and(Key::needs_update) {
+            self.update_key()?;
+        }
         let mut wrappings = Vec::new();
         if let Some(key) = &mut self.key {
             for piece in [&mut header[..]].into_iter().chain(body.chunks_mut(CONTENT_BYTES)) {
@@ -68,6 +71,13 @@ impl Writer {
             }
         }
         rest.iter().for_each(|slice| self.unsent.extend(&**slice));
+        Ok(())
+    }
+
+    /// Encrypts later frames with TLS's next key.
+    pub fn update_key(&mut self) -> io::Result<()> {
+        let record = self.key.as_mut().map(Key::update).transpose().map_err(io::Error::other)?;
+        self.unsent.extend(record.unwrap_or_default());
         Ok(())
     }
 

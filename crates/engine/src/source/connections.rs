@@ -271,10 +271,7 @@ impl<'a> Emptying<'a> {
 
 /// The total bytes that `senders` have queued in the kernel.
 pub fn socket_queues(senders: &[Sender]) -> SocketQueues {
-    senders.iter().map(Sender::queues).fold(SocketQueues::default(), |sum, it| SocketQueues {
-        qdisc: sum.qdisc + it.qdisc,
-        unacknowledged: sum.unacknowledged + it.unacknowledged,
-    })
+    senders.iter().map(Sender::queues).fold(SocketQueues::default(), std::ops::Add::add)
 }
 
 #[cfg(test)]

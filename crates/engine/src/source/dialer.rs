@@ -18,6 +18,7 @@ use super::deltas::Encoder;
 use crate::host::Host;
 use crate::link::Flow;
 use crate::net::{self, Connection};
+use crate::relay::Streams;
 use crate::{Error, Move};
 
 /// libvirt's cookie is a few hundred bytes, and a certificate's name or two.
@@ -28,6 +29,7 @@ pub struct Dialer {
     pub flow: Flow,
     pub host: Arc<Host>,
     pub deltas: Encoder,
+    pub relayed: Streams,
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
     next_session: AtomicU64,
@@ -54,6 +56,7 @@ impl Dialer {
         Self {
             flow: host.link.flow(address.ip(), this.attempt().parameters.bandwidth),
             deltas: Encoder::new(this.pages()),
+            relayed: Streams::default(),
             this,
             host,
             acknowledged_bytes: 0.into(),

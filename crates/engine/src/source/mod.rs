@@ -21,6 +21,7 @@ mod parking;
 mod policy;
 mod precopy;
 mod reader;
+mod relay;
 mod replies;
 mod rounds;
 mod runner;

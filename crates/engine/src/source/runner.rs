@@ -22,6 +22,7 @@ use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::precopy;
 use super::precopy::Suspension;
+use super::relay::Relay;
 use super::session::{Job, Session};
 use super::stats::Publisher;
 use super::stream;
@@ -95,6 +96,7 @@ impl Runner {
     ) {
         let _span = dialer.this.span().entered();
         let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
+        vmm.iter().for_each(|vmm| vmm.use_relay(Arc::new(Relay(Arc::downgrade(&dialer)))));
         let runner = Self {
             queue: threads.queue,
             workers: threads.workers,
@@ -134,7 +136,7 @@ impl Runner {
             let ping_interval = self.dialer.flow.ping_interval();
             let timeout = self.machine.lock().source.on_timer(ping_interval, Instant::now());
             if self.act() {
-                return;
+                return self.dialer.relayed.close();
             }
             match &mut self.session {
                 Some(session) => session.poll(timeout),
@@ -263,6 +265,7 @@ impl Runner {
             Action::FreezePages => self.outbox.iter().for_each(|outbox| outbox.pause()),
             Action::PushMissing => self.outbox.iter().for_each(|outbox| outbox.push_missing()),
             Action::ClosePages => {
+                self.dialer.relayed.close();
                 self.outbox.iter().for_each(|outbox| outbox.close());
                 flow.set_urgent(false);
             }

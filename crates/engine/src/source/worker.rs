@@ -120,7 +120,8 @@ impl Workers {
         );
         drop(connections);
         let (flow, queues) = (&self.dialer.flow, connections::socket_queues(&senders));
-        flow.on_socket_queues(queues);
+        let relayed = connections::socket_queues(&self.dialer.relayed.senders());
+        flow.on_socket_queues(queues + relayed);
         // TCP has delivered these bytes, and the destination has yet to place them. Even one that
         // keeps up holds part of a frame for each stream.
         let delivered = in_flight.saturating_sub(queues.unacknowledged);

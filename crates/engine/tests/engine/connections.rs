@@ -55,7 +55,7 @@ fn a_control_connection_that_works_only_towards_the_source_is_replaced() {
             _ if is_new => frame.has_data(),
             Lane::Control => frame.has_data() || is_stuck.is_raised(),
             Lane::Urgent => frame.has_data(),
-            Lane::Bulk(_) => frame.copy_of(LAST).is_some() && is_stuck.raise(),
+            _ => frame.copy_of(LAST).is_some() && is_stuck.raise(),
         };
         if is_lost { Fate::Stall } else { Fate::Pass }
     });

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use decant_engine::Guest;
 use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
 use decant_protocol::{Page, Span};
-use decant_vmm::{Attachment, Error, RamLayout, Region, Throttle, Vmm};
+use decant_vmm::{Attachment, Error, RamLayout, Region, Relay, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
@@ -62,6 +63,8 @@ pub struct Puppet {
     pub is_suspended: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
     pub on_protect: Mutex<Option<Hook>>,
+    /// The relay of its latest move away.
+    pub relay: Mutex<Option<Arc<dyn Relay>>>,
 }
 
 impl Puppet {
@@ -121,6 +124,7 @@ impl Puppet {
             was_resumed: false.into(),
             is_suspended: false.into(),
             on_protect: None.into(),
+            relay: None.into(),
         })
     }
 
@@ -190,6 +194,11 @@ impl Puppet {
         let contents = self.contents(page);
         assert!(contents.iter().all(|&byte| byte == contents[0]), "page {page} is torn");
         contents[0]
+    }
+
+    /// Where a test listens, if the puppet is to have that service.
+    pub fn socket_of(&self, service: Service) -> PathBuf {
+        self.path.with_extension(format!("{service:?}"))
     }
 
     pub fn is_running(&self) -> bool {
@@ -263,6 +272,14 @@ impl Vmm for Puppet {
         self.has_run.store(true, SeqCst);
         self.running.store(true, SeqCst);
         Ok(())
+    }
+
+    fn use_relay(&self, relay: Arc<dyn Relay>) {
+        *self.relay.lock() = Some(relay);
+    }
+
+    fn open_service(&self, service: Service) -> Result<UnixStream, Error> {
+        UnixStream::connect(self.socket_of(service)).map_err(|it| Error::failed("be reached", it))
     }
 
     fn has_run(&self) -> Result<bool, Error> {

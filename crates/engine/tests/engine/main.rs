@@ -30,6 +30,7 @@ mod progress;
 mod ram_file;
 mod records;
 mod regions;
+mod relay;
 mod revocation;
 mod threads;
 mod tracking;

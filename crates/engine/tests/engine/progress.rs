@@ -168,7 +168,7 @@ fn a_guest_does_not_wait_for_the_bulk_streams_when_the_urgent_connection_stalls(
         _ if !frame.has_data() || frame.is_answer() => Fate::Pass,
         // Retransmissions end up here. Holding them would block the only way that an answer has left.
         Lane::Control => Fate::Deferred(has_read.clone()),
-        Lane::Bulk(_) => {
+        _ => {
             has_read.wait("the guest has its page");
             Fate::Pass
         }

@@ -13,6 +13,7 @@ use self::records::{CONTENT_BYTES, Error, HEADER_BYTES, Key};
 
 // A private module of the engine, which depends on nothing else in it.
 #[path = "../../../engine/src/net/records.rs"]
+#[allow(dead_code, reason = "a key with no traffic secret is never updated")]
 mod records;
 
 const KEY: [u8; 32] = [7; 32];

@@ -653,7 +653,7 @@ impl Pool {
         let rank = |id: StreamId, member: &Member| match member.lane {
             _ if id == self.control => 2,
             Lane::Urgent => 1,
-            Lane::Bulk(_) | Lane::Control => 0,
+            _ => 0,
         };
         // The control connection has nothing after it to fall back on, so it skips its probation.
         let is_usable = |id, it: &Member| it.is_trusted() || id == self.control && !it.is_stalled;

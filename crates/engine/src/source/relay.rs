@@ -1,0 +1,105 @@
+//! The source's end of [the relay](crate::relay): it dials for each stream, and sends by the move's flow.
+
+use std::io;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::{Arc, Weak};
+
+use decant_protocol::cast::narrow;
+use decant_protocol::frame::HEADER_BYTES;
+use decant_protocol::handshake::Lane;
+use decant_protocol::relay::{MAX_BODY_BYTES, Service};
+use decant_threads::Reserved;
+
+use super::dialer::Dialer;
+use crate::Error;
+use crate::net::{self, Sender};
+use crate::relay::Pacing;
+
+/// Shorter frames would cost more in system calls than they save other moves in latency.
+const MIN_FRAME_BYTES: usize = 32 << 10;
+
+/// A VMM may keep this for longer than its move, whose flow must not stay open for that.
+#[derive(Clone)]
+pub struct Relay(pub Weak<Dialer>);
+
+/// Paces one stream by the link's scheduler.
+struct Scheduled {
+    dialer: Arc<Dialer>,
+    /// The bytes that TCP had delivered when the scheduler was last told.
+    delivered: u64,
+}
+
+impl Relay {
+    fn open_dialer(&self) -> Result<Arc<Dialer>, Error> {
+        self.0.upgrade().filter(|dialer| !dialer.relayed.is_closed()).ok_or(Error::Ended)
+    }
+
+    fn carry(&self, service: Service, local: UnixStream) -> Result<(), Error> {
+        let dialer = self.open_dialer()?;
+        let _span = dialer.this.span().entered();
+        let reserve = |name| dialer.host.cpus.confine(|| Reserved::new(name));
+        let (sending, receiving) = (reserve("relay-send")?, reserve("relay-receive")?);
+        // A relayed stream belongs to no session.
+        let (connection, _) = dialer.dial(0, Lane::Relay(service))?;
+        let (stream, receiver) = dialer.relayed.add(local, connection).map_err(broken)?;
+        let (delivered, outgoing) = (stream.sender.traffic().delivered, stream.clone());
+        sending.run(move || outgoing.send_all(Scheduled { dialer, delivered }));
+        receiving.run(move || stream.receive_all(receiver, |_| {}));
+        Ok(())
+    }
+
+    fn listen(&self, service: Service, listener: UnixListener) -> Result<(), Error> {
+        let (dialer, relay) = (self.open_dialer()?, self.clone());
+        let listener = dialer.relayed.add_listener(listener).map_err(broken)?;
+        decant_threads::spawn("relay-accept", move || {
+            // One at a time, since QEMU 7.2 takes its first connection for the main channel.
+            let mut callers = listener.incoming();
+            let ended = callers.try_for_each(|it| relay.carry(service, it.map_err(broken)?));
+            if let (Err(error), Ok(dialer)) = (ended, relay.open_dialer()) {
+                dialer.this.abandon_for(error.into());
+            }
+        })?;
+        Ok(())
+    }
+}
+
+impl decant_vmm::Relay for Relay {
+    fn connect(&self, service: Service, stream: UnixStream) -> Result<(), decant_vmm::Error> {
+        self.carry(service, stream).map_err(unreached)
+    }
+
+    fn serve(&self, service: Service, listener: UnixListener) -> Result<(), decant_vmm::Error> {
+        self.listen(service, listener).map_err(unreached)
+    }
+
+    fn close(&self) {
+        self.0.upgrade().inspect(|dialer| dialer.relayed.close());
+    }
+}
+
+fn broken(error: io::Error) -> Error {
+    net::Error::from(error).into()
+}
+
+fn unreached(error: Error) -> decant_vmm::Error {
+    decant_vmm::Error::failed("reach its destination", error)
+}
+
+// A full socket is not reported as a backlog: a slow disk at the destination fills it too, and would
+// then keep other moves off an idle link. The session reports what waits in the qdisc.
+impl Pacing for Scheduled {
+    fn frame_bytes(&self) -> usize {
+        self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_BODY_BYTES)
+    }
+
+    fn await_turn(&mut self, sender: &Sender, bytes: usize) {
+        let delivered = sender.traffic().delivered;
+        match delivered.saturating_sub(std::mem::replace(&mut self.delivered, delivered)) {
+            0 => {}
+            acknowledged => self.dialer.flow.on_ack(narrow(acknowledged)),
+        }
+        // QEMU takes what it has written for sent, so whatever waits here lengthens its pause.
+        sender.limit_unsent(self.frame_bytes().next_multiple_of(MIN_FRAME_BYTES));
+        self.dialer.flow.await_relayed_turn(HEADER_BYTES + bytes, || sender.is_closed());
+    }
+}

@@ -1,0 +1,22 @@
+//! Byte streams between a source's VMM and a destination's, which the engine carries.
+
+use std::os::unix::net::{UnixListener, UnixStream};
+
+pub use decant_protocol::relay::Service;
+
+use crate::Error;
+
+/// The source's end of one move's relay. Its streams have the move's TLS, ticket and share of the link.
+///
+/// A stream whose connection breaks is closed at both ends. All are closed when the move ends, and
+/// before either host resumes the guest.
+pub trait Relay: Send + Sync {
+    /// Carries `stream` to and from the destination's `service`. Returns once that has taken it.
+    fn connect(&self, service: Service, stream: UnixStream) -> Result<(), Error>;
+
+    /// Connects each caller of `listener` in turn. One that cannot be connected fails the move.
+    fn serve(&self, service: Service, listener: UnixListener) -> Result<(), Error>;
+
+    /// Closes every stream and listener, and takes no more.
+    fn close(&self);
+}
