@@ -21,6 +21,7 @@ fn lists(script: &mut Script, host: &str, vms: Vec<Vm>) {
 /// The host finds its domains as they were, five seconds later.
 fn scans(script: &mut Script, host: &str) {
     let mut report = script.fleet.hosts[host].report.clone().unwrap();
+    report.vms = script.fleet.hosts[host].copies().into();
     report.watermark.clock_us += 5_000_000;
     report.scanned_us = Some(report.watermark.clock_us);
     script.fleet.handle_report(report);

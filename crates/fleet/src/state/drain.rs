@@ -109,6 +109,6 @@ impl Fleet {
         cordon_saved
             && host.is_empty()
             && host.refuses_starts() != Some(false)
-            && !self.moves.open().any(needs_pages)
+            && !self.moves.open_at(name).any(needs_pages)
     }
 }

@@ -3,7 +3,7 @@
 //! The recorder only reads, so no decision depends on it, and the fleet need not remember to tell it
 //! anything.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use decant_api::events::EventKind;
 use decant_api::overview::{Condition, Sample, VmSummary};
@@ -89,9 +89,10 @@ impl EventRecorder {
         if before == *now {
             return;
         }
-        events.extend(now.iter().filter(|vm| !before.contains(vm)).cloned().map(EventKind::Vm));
-        let lists = |list: &[VmSummary], name: &str| list.iter().any(|it| it.vm == name);
-        let recovered = fleet.best_copies(|name| lists(&before, name) && !lists(now, name));
+        let is_new = |vm: &&VmSummary| !namesakes(&before, &vm.vm).contains(vm);
+        events.extend(now.iter().filter(is_new).cloned().map(EventKind::Vm));
+        let names = before.iter().map(|it| &*it.vm).filter(|it| namesakes(now, it).is_empty());
+        let recovered = fleet.best_copies(BTreeSet::from_iter(names));
         events.extend(recovered.iter().map(|vm| EventKind::Vm(summarise_vm(vm))));
     }
 
@@ -118,6 +119,12 @@ impl EventRecorder {
             }
         }
     }
+}
+
+/// The VMs of one name in a `list` that is sorted by name.
+fn namesakes<'a>(list: &'a [VmSummary], name: &str) -> &'a [VmSummary] {
+    let rest = &list[list.partition_point(|it| *it.vm < *name)..];
+    &rest[..rest.partition_point(|it| it.vm == name)]
 }
 
 impl TrackedMigration {

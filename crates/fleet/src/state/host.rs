@@ -1,6 +1,7 @@
 //! What is known of one host.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use decant_api::agent::Report;
 use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
@@ -36,8 +37,13 @@ pub(super) struct HostRecord {
     pub reachable: bool,
     /// Why the agent last failed to answer.
     pub unreachable_reason: Option<String>,
-    /// The latest report, however old. Its migrations are kept in [`MoveRecords`](super::moves::MoveRecords).
+    /// The latest report, however old. Its VMs are kept in `copies`, and its migrations in
+    /// [`MoveRecords`](super::move_records::MoveRecords).
     pub report: Option<Report>,
+    /// Snapshots share these, so they are copied on a write.
+    copies: Arc<Vec<Vm>>,
+    /// How many of them live, and the MiB that those have.
+    pub live: (usize, u64),
     /// The migrations that the agent still remembers.
     pub listed: BTreeSet<MigrationId>,
     /// VMs that an unfinished order may put here.
@@ -88,6 +94,8 @@ impl HostRecord {
             reachable: false,
             unreachable_reason: None,
             report,
+            copies: Arc::default(),
+            live: (0, 0),
             listed,
             expected,
             unconfirmed,
@@ -153,11 +161,17 @@ impl HostRecord {
             || report.cloud != last.cloud
             || report.networks != last.networks
             || report.unlisted != last.unlisted;
-        let changed = std::mem::replace(&mut report.vms, last.vms);
-        report.vms.retain(|vm| {
-            !gone.contains(&vm.spec.name) && changed.iter().all(|it| it.spec.name != vm.spec.name)
-        });
-        report.vms.extend(changed);
+        let changed = std::mem::take(&mut report.vms);
+        if !(changed.is_empty() && gone.is_empty()) {
+            let copies = Arc::make_mut(&mut self.copies);
+            copies.retain(|Vm { spec: VmSpec { name, .. }, .. }| {
+                !gone.contains(name) && changed.iter().all(|it| it.spec.name != *name)
+            });
+            copies.reserve_exact(changed.len());
+            copies.extend(changed);
+            let mib = self.live_copies().map(|vm| vm.spec.memory_mib).sum();
+            self.live = (self.live_copies().count(), mib);
+        }
         self.report = Some(report);
         has_changed
     }
@@ -169,7 +183,22 @@ impl HostRecord {
 
     /// The host's copies of VMs, as last reported.
     pub fn copies(&self) -> &[Vm] {
-        self.report.as_ref().map_or(&[], |report| &report.vms)
+        &self.copies
+    }
+
+    pub fn shared_copies(&self) -> Arc<Vec<Vm>> {
+        self.copies.clone()
+    }
+
+    /// A host has at most one copy of a name.
+    pub fn copy(&self, name: &str) -> Option<&Vm> {
+        self.copies.iter().find(|vm| vm.spec.name == name)
+    }
+
+    /// The memory of the host's [occupants](Self::occupants).
+    pub fn used_mib(&self) -> u64 {
+        let unreported = self.expected.iter().filter(|spec| self.live_copy(&spec.name).is_none());
+        self.live.1 + unreported.map(|spec| spec.memory_mib).sum::<u64>()
     }
 
     pub fn live_copies(&self) -> impl Iterator<Item = &Vm> {

@@ -2,12 +2,13 @@
 //! through here.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use decant_api::{Vm, VmOutcome, VmSpec, VmState, word};
 
 use super::moves::MoveRecord;
-use super::names::{either, identity, is_same_vm};
+use super::names::{either, identity, is_alive, is_same_vm};
 use super::rivals::Certainty;
 use super::views::rank;
 use super::{Fleet, HostRecord};
@@ -16,12 +17,16 @@ use super::{Fleet, HostRecord};
 pub(super) const LAST_WORD_MS: u64 = 5 * 60_000;
 
 impl Fleet {
-    /// The authoritative copy (see [`rank`]) of each VM whose name is `wanted`, sorted by name. Any
+    /// The authoritative copy (see [`rank`]) of each VM of these `names`, sorted by name. Any
     /// other copy that runs is listed too, so that neither a fault nor a lying host can hide it.
-    pub(super) fn best_copies(&self, wanted: impl Fn(&str) -> bool) -> Vec<Cow<'_, Vm>> {
-        let all =
-            self.copies().map(Cow::Borrowed).chain(self.missing().into_iter().map(Cow::Owned));
-        let mut best: Vec<_> = all.filter(|vm| wanted(&vm.spec.name)).collect();
+    pub(super) fn best_copies<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> Vec<Cow<'_, Vm>> {
+        let names = Vec::from_iter(names);
+        let copies = names.iter().flat_map(|name| self.copies_of(name)).map(Cow::Borrowed);
+        let mut best: Vec<_> =
+            copies.chain(self.missing(&names).into_iter().map(Cow::Owned)).collect();
         best.sort_by(|a, b| {
             identity(&a.spec).cmp(&identity(&b.spec)).then_with(|| rank(b).cmp(&rank(a)))
         });
@@ -67,37 +72,30 @@ impl Fleet {
 
     /// Whether a copy's host has been silent for so long that its last word means nothing.
     pub(super) fn is_out_of_sight(&self, vm: &Vm) -> bool {
-        let since_ms =
-            self.hosts.get(&vm.host).filter(|host| !host.reachable).and_then(|host| host.silent_ms);
         !matches!(vm.state, VmState::Failed | VmState::Unknown)
-            && since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + LAST_WORD_MS)
+            && self.hosts.get(&vm.host).is_some_and(|host| self.has_long_been_silent(host))
     }
 
-    /// One pass over all moves and copies, however many VMs have died.
+    pub(super) fn has_long_been_silent(&self, host: &HostRecord) -> bool {
+        !host.reachable && host.silent_ms.is_some_and(|it| self.now_ms >= it + LAST_WORD_MS)
+    }
+
+    /// One pass over the hosts, however many VMs have died.
     fn revise_dead_copies(&self, best: &mut [Cow<Vm>]) {
-        let dead = best.iter().filter(|vm| vm.state == VmState::Failed);
-        let mut evidence: BTreeMap<_, _> =
-            dead.map(|vm| (vm.spec.name.clone(), Evidence::default())).collect();
-        if evidence.is_empty() {
-            return;
-        }
-        for record in self.moves.all() {
-            evidence.get_mut(&record.attempt.vm).into_iter().for_each(|it| it.moves.push(record));
-        }
-        for copy in self.copies().filter(|copy| copy.state != VmState::Failed) {
-            evidence.get_mut(&copy.spec.name).into_iter().for_each(|it| it.live.push(copy));
-        }
+        let opaque_hosts = LazyCell::new(|| self.opaque_hosts());
         for vm in best.iter_mut().filter(|vm| vm.state == VmState::Failed) {
-            if let Some(truth) = self.revise_dead_copy(vm, evidence[&vm.spec.name].clone()) {
+            if let Some(truth) = self.revise_dead_copy(vm, &opaque_hosts) {
                 *vm = Cow::Owned(truth);
             }
         }
     }
 
     /// What to show instead of a dead copy, unless the VM surely died with it.
-    fn revise_dead_copy(&self, dead: &Vm, Evidence { moves, mut live }: Evidence) -> Option<Vm> {
+    fn revise_dead_copy(&self, dead: &Vm, opaque_hosts: &[OpaqueHost]) -> Option<Vm> {
         let name = &dead.spec.name;
-        live.retain(|copy| is_same_vm(&copy.spec, &dead.spec));
+        let moves = Vec::from_iter(self.moves.of_vm(name));
+        let mut live = Vec::from_iter(self.copies_of(name));
+        live.retain(|copy| is_alive(copy) && is_same_vm(&copy.spec, &dead.spec));
         let is_latest = self.entry_of(&dead.spec).is_none_or(|(_, last)| last.epoch <= dead.epoch);
         let fatal_move = moves.iter().find(|record| {
             is_latest
@@ -128,9 +126,8 @@ impl Fleet {
 
         let mut hosts: BTreeSet<_> = live.iter().map(|copy| &copy.host).collect();
         if fatal_move.is_none_or(|record| record.is_hearsay()) {
-            hosts.extend(
-                self.possible_holders(name, &moves).into_iter().filter(|&host| *host != dead.host),
-            );
+            let possible_holders = self.possible_holders(name, &moves, opaque_hosts);
+            hosts.extend(possible_holders.into_iter().filter(|&host| *host != dead.host));
             let unaccounted = moves.iter().filter(|record| {
                 record.attempt.epoch >= dead.epoch
                     && record.may_have_arrived_unseen()
@@ -145,11 +142,22 @@ impl Fleet {
         Some(Vm { host, state: VmState::Unknown, reason: Some(reason), ..dead.clone() })
     }
 
-    /// The known hosts that may hold a copy of `vm` which no report shows. `moves` are the VM's.
+    /// The known hosts that may hold a copy which no report shows.
+    pub(super) fn opaque_hosts(&self) -> Vec<OpaqueHost<'_>> {
+        let is_opaque = |host: &HostRecord| host.is_unknown() || !host.unconfirmed.is_empty();
+        self.hosts.iter().filter(|(_, host)| is_opaque(host)).collect()
+    }
+
+    /// Those of the `opaque_hosts` that may hold a copy of `vm`. `moves` are the VM's.
     ///
     /// A VM moves only once the store has its host in the registry. So if that host reports sending
     /// the VM to a host that has never reported, the VM cannot have gone on from there to a third.
-    pub(super) fn possible_holders(&self, vm: &str, moves: &[&MoveRecord]) -> Vec<&String> {
+    pub(super) fn possible_holders<'a>(
+        &self,
+        vm: &str,
+        moves: &[&MoveRecord],
+        opaque_hosts: &[OpaqueHost<'a>],
+    ) -> Vec<&'a String> {
         let is_unheard = |name| self.hosts.get(name).is_some_and(|host| host.is_unknown());
         // Moves go by name, so they say nothing certain of one of several namesakes.
         let mut entries = self.entries_of(vm).map(|(_, vm)| vm);
@@ -161,7 +169,7 @@ impl Fleet {
                 && is_unheard(&attempt.destination)
         });
         let sent_to: Vec<_> = departures.map(|record| &record.attempt.destination).collect();
-        let possible_holders = self.hosts.iter().filter(|(name, host)| {
+        let possible_holders = opaque_hosts.iter().copied().filter(|(name, host)| {
             host.unconfirmed.iter().any(|it| it == vm)
                 || host.is_unknown() && (sent_to.is_empty() || sent_to.contains(name))
         });
@@ -169,12 +177,7 @@ impl Fleet {
     }
 }
 
-/// What is known of a VM besides its dead copy.
-#[derive(Clone, Default)]
-struct Evidence<'a> {
-    moves: Vec<&'a MoveRecord>,
-    live: Vec<&'a Vm>,
-}
+type OpaqueHost<'a> = (&'a String, &'a HostRecord);
 
 fn second_copy(vm: &Vm, other: &str, certainty: Certainty) -> String {
     let Vm { spec: VmSpec { name, .. }, host, .. } = vm;

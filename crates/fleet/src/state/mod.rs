@@ -16,10 +16,13 @@ mod end_tests;
 mod ends;
 mod event_recorder;
 mod host;
+#[cfg(test)]
+mod index_tests;
 mod intent;
 mod liveness;
 #[cfg(test)]
 mod lying_host_tests;
+mod move_records;
 mod moves;
 mod names;
 mod old_store;
@@ -46,6 +49,8 @@ mod tests;
 mod transfers;
 mod validation;
 mod views;
+mod vm_index;
+mod vm_list;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,7 +66,8 @@ use intent::Changes;
 pub use intent::{
     Change, HostIntent, Intent, MoveOrder, Outcome, RolloutIntent, RolloutStep, Summary,
 };
-use moves::{MoveRecord, MoveRecords};
+use move_records::MoveRecords;
+use moves::MoveRecord;
 pub use names::Target;
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
@@ -70,6 +76,8 @@ pub use requests::Error;
 use rivals::Rivals;
 pub use rollout::{HookEnd, HookRun};
 pub(crate) use validation::make_printable;
+use vm_index::VmIndex;
+pub use vm_list::{VmList, VmSnapshot};
 
 /// All that one controller knows.
 #[derive(Debug)]
@@ -79,6 +87,7 @@ pub struct Fleet {
     unheard: BTreeSet<String>,
     /// See [`Intent::vms`].
     registry: BTreeMap<String, Vm>,
+    index: VmIndex,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
     /// By `NAME/UUID`.
@@ -120,6 +129,7 @@ impl Fleet {
                 .into_iter()
                 .map(|(name, host)| (name, HostRecord::new(host)))
                 .collect(),
+            index: VmIndex::of(&intent.vms),
             registry: intent.vms,
             destroying: Vec::new(),
             rivals: BTreeMap::new(),
@@ -150,19 +160,19 @@ impl Fleet {
             return;
         }
         let name = delta.report.host.clone();
-        self.deregister_shut_off(&delta.report, |vm| {
-            delta.report.vms.iter().all(|it| it.spec.name != vm)
-        });
+        let known = self.hosts[&name].copies().iter().map(|copy| &copy.spec.name);
+        let is_gone = |vm: &&String| delta.report.vms.iter().all(|it| it.spec.name != **vm);
+        delta.vms_gone = known.filter(is_gone).cloned().collect();
         let host = self.host_mut(&name);
         let listed = delta.report.migrations.iter().map(|view| view.id).collect();
         delta.migrations_gone = host.listed.difference(&listed).copied().collect();
-        (host.report, host.reachable) = (None, true);
+        host.reachable = true;
         host.unconfirmed.clear();
         self.needs_step = true;
         self.unheard.remove(&name);
         self.apply(delta);
         let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
-        self.moves.retire_unexpected(is_unheard, &mut self.changes);
+        self.moves.retire_unexpected(&name, is_unheard, &mut self.changes);
         self.close_if_it_may_reboot(&name);
         let host = &self.hosts[&name];
         let has_rebooted = |boot: &str| Some(boot_of(boot)) != host.boot_id().map(boot_of);
@@ -178,7 +188,6 @@ impl Fleet {
     /// Takes in what has changed on a host since its last report or delta.
     pub fn handle_delta(&mut self, mut delta: Delta) {
         if self.accept(&mut delta, false) {
-            self.deregister_shut_off(&delta.report, |vm| delta.vms_gone.iter().any(|it| it == vm));
             self.apply(delta);
         }
     }
@@ -200,6 +209,7 @@ impl Fleet {
 
     fn apply(&mut self, Delta { mut report, vms_gone, mut migrations_gone }: Delta) {
         let name = report.host.clone();
+        self.deregister_shut_off(&report, &vms_gone);
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
         }
@@ -211,7 +221,10 @@ impl Fleet {
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
         migrations_gone.retain(|id| host.listed.remove(id));
+        let changed = report.vms.iter().filter(|vm| host.copy(&vm.spec.name) != Some(vm));
+        let changed: Vec<_> = changed.map(|vm| vm.spec.name.clone()).collect();
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
+        changed.iter().chain(&vms_gone).for_each(|vm| self.reindex_copy(vm, &name));
         for view in views {
             // Charge this host's write quota now: the outcome may become final at another host's
             // report, and that host must not pay for it.
@@ -227,7 +240,7 @@ impl Fleet {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
             self.retire_if_unlisted(id);
         }
-        self.settle_outcomes();
+        self.settle_outcomes(&name);
     }
 
     /// Notes that a host's agent does not answer, and why. The next report must be one that was
@@ -238,7 +251,7 @@ impl Fleet {
             self.needs_step |= std::mem::take(&mut host.reachable);
             make_printable(host.unreachable_reason.insert(cause.to_string()));
         }
-        self.settle_outcomes();
+        self.settle_outcomes(name);
     }
 
     /// Why a host is unreachable, if it is.
@@ -332,11 +345,12 @@ impl Fleet {
         self.changes.unsaved_vms.get(vm).copied().unwrap_or(0)
     }
 
-    /// Call this after whatever may end a move, so that a final outcome is frozen before it is shown.
-    fn settle_outcomes(&mut self) {
+    /// Call this after whatever may end one of a host's moves, so that a final outcome is frozen
+    /// before it is shown.
+    fn settle_outcomes(&mut self, host: &str) {
+        self.moves.note_news_of(host);
         if self.has_caught_up() {
             let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
-            self.moves.settle(is_reachable, &mut self.changes);
             // A host that reports in this term, and is not busy, has had its last command from any
             // earlier one. If neither has lost its records since, each would list a move that began.
             let is_unsent = |order: &MoveOrder, is_overtaken| {
@@ -352,7 +366,7 @@ impl Fleet {
                     is_overtaken || source.live_copy(&summary.vm).is_some_and(is_unmoved)
                 })
             };
-            self.moves.settle_unsent(is_unsent, &mut self.changes);
+            self.moves.settle(is_reachable, is_unsent, &mut self.changes);
         }
     }
 
@@ -479,13 +493,5 @@ impl Fleet {
 
     fn is_reachable(&self, host: &str) -> bool {
         self.hosts.get(host).is_some_and(|host| host.reachable)
-    }
-
-    fn copies(&self) -> impl Iterator<Item = &Vm> {
-        self.hosts.values().flat_map(HostRecord::copies)
-    }
-
-    fn copies_of(&self, vm: &str) -> impl Iterator<Item = &Vm> {
-        self.copies().filter(move |copy| copy.spec.name == vm)
     }
 }

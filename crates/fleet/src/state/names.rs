@@ -56,7 +56,7 @@ impl Fleet {
         suits: impl Fn(&Vm) -> bool,
     ) -> Result<(Target, Vm), Error> {
         let (name, host) = self.name_and_host(words);
-        let listed = self.best_copies(|it| it == name);
+        let listed = self.best_copies([name]);
         let mut meant: Vec<&Vm> = listed.iter().map(Cow::as_ref).collect();
         meant.retain(|vm| host.is_none_or(|host| vm.host == host));
         if meant.iter().any(|vm| suits(vm)) {
@@ -89,10 +89,8 @@ impl Fleet {
     /// can leave one on each of its hosts, and only the operator knows which must go.
     pub(super) fn select_held(&self, words: &str) -> Result<&Vm, Error> {
         let (name, host) = self.name_and_host(words);
-        let is_meant = |it: &&Vm| {
-            it.spec.name == name && it.state == VmState::Held && host.is_none_or(|on| it.host == on)
-        };
-        let held: Vec<_> = self.copies().filter(is_meant).collect();
+        let is_meant = |it: &&Vm| it.state == VmState::Held && host.is_none_or(|on| it.host == on);
+        let held: Vec<_> = self.copies_of(name).filter(is_meant).collect();
         let is_latest =
             |it: &&Vm| !held.iter().any(|to| is_same_vm(&it.spec, &to.spec) && to.epoch > it.epoch);
         match &held.iter().copied().filter(is_latest).collect::<Vec<_>>()[..] {
@@ -119,7 +117,7 @@ impl Fleet {
 
     /// The copies that hosts report of a VM.
     pub(super) fn copies_in<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = &'a Vm> {
-        self.copies().filter(|copy| target.includes(&copy.spec, &copy.host))
+        self.copies_of(target.name()).filter(|copy| target.includes(&copy.spec, &copy.host))
     }
 }
 

@@ -71,7 +71,7 @@ impl Fleet {
                 if let Some(record) = self.moves.get_mut(*id) {
                     (record.ordering, record.refusal) = (false, refusal);
                 }
-                self.settle_outcomes();
+                self.settle_outcomes(source);
                 self.retire_if_unlisted(*id);
             }
             Order::Repair { .. } => self.repairing.retain(|other| other != order),
@@ -182,6 +182,8 @@ impl Fleet {
             has_ended: false,
         };
         self.moves.order(&view, order, &mut self.changes);
+        // The order may have overtaken an earlier controller's.
+        self.settle_outcomes(source);
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());

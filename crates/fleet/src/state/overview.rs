@@ -2,7 +2,6 @@
 //! migrations.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
 
 use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
@@ -30,7 +29,7 @@ impl Fleet {
 
     /// The state of every VM.
     pub fn vm_states(&self) -> Vec<VmState> {
-        self.best_copies(|_| true).iter().map(|vm| vm.state).collect()
+        self.vm_snapshot().iter().map(|vm| vm.state).collect()
     }
 
     pub(super) fn host_summaries(&self) -> impl Iterator<Item = HostSummary> {
@@ -85,17 +84,7 @@ impl Fleet {
         let is_unhealthy = |vm: &&Vm| {
             matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
         };
-        let missing = self.missing();
-        let mut seen = HashSet::new();
-        let suspects = self.copies().chain(&missing).filter(|vm| {
-            let is_repeated = !seen.insert(&vm.spec.name);
-            is_repeated || is_unhealthy(vm) || self.is_out_of_sight(vm)
-        });
-        let suspects: BTreeSet<_> = suspects.map(|vm| &*vm.spec.name).collect();
-        if suspects.is_empty() {
-            return Vec::new();
-        }
-        let best = self.best_copies(|name| suspects.contains(name));
+        let best = self.best_copies(self.suspect_names(|host| self.has_long_been_silent(host)));
         let is_double = |vm: &Vm| {
             runs_twice(&best, vm) && self.certainty_of_rivals(vm) != Certainty::AwaitsScan
         };

@@ -1,4 +1,5 @@
-//! Hosts that report anything at all, among an operator's requests. Nothing may panic or spin.
+//! Hosts that report anything at all, among an operator's requests. Nothing may panic or spin, and
+//! every index must agree with a plain recomputation.
 
 use decant_api::agent::{Attempt, MemoryStats};
 use decant_api::controller::{AddHost, MigrateVm, StartVm};
@@ -145,8 +146,16 @@ impl Chaos {
             18..22 if fleet.is_reachable(&report.host) => {
                 fleet.handle_delta(Delta::between(&earlier, &report))
             }
-            _ => fleet.handle_report(report),
+            _ => {
+                let host = report.host.clone();
+                fleet.handle_report(report);
+                if fleet.is_reachable(&host) {
+                    fleet.check_all_is_retired();
+                }
+            }
         }
+        fleet.check_indexes();
+        fleet.check_all_is_settled();
         fleet.handle_saved(fleet.changes_made());
         self.orders.extend(fleet.step(now_ms));
         for order in &self.orders {
@@ -154,6 +163,7 @@ impl Chaos {
                 self.attempts.push(outgoing.attempt.clone());
             }
         }
+        fleet.check_indexes();
         _ = (fleet.vms(), fleet.hosts(), fleet.migrations(), fleet.overview(now_ms));
         _ = (fleet.rollout(), fleet.drain_plan(host, now_ms), fleet.plan_move(vm, None));
         _ = (fleet.host_of(vm), self.events.poll(fleet));

@@ -3,6 +3,7 @@
 //! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So
 //! the registry is kept in the store, and read only for VMs of which no host reports a copy.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use decant_api::agent::Report;
@@ -36,10 +37,7 @@ impl Fleet {
             true => *last != entry,
             false => rank(&entry) > rank(last),
         };
-        let has_room = || {
-            self.registry.len() < MAX_VMS
-                || self.registry.values().filter(|vm| vm.host == copy.host).count() < MAX_VMS
-        };
+        let has_room = || self.index.entry_counts.get(&copy.host).is_none_or(|&it| it < MAX_VMS);
         // A host has one VM of a name, so an earlier one there is gone.
         let earlier = || self.entries_of(name).find(|(_, vm)| vm.host == copy.host);
         let key = match self.entry_of(&copy.spec).or_else(earlier) {
@@ -51,13 +49,19 @@ impl Fleet {
         let reason = copy.reason.as_deref().unwrap_or_default();
         self.charge(&copy.host, 1, &[&key, vmm, uuid.unwrap_or_default(), reason]);
         self.changes.record(Change::Vm(key.clone(), Some(entry.clone().into())));
-        self.registry.insert(key, entry);
+        self.index.count_in(&entry);
+        if let Some(earlier) = self.registry.insert(key, entry) {
+            self.index.count_out(&earlier);
+            self.reindex_name(&earlier.spec.name);
+        }
+        self.reindex_name(name);
     }
 
     /// The entries of every VM that has this name, with their keys.
     pub(super) fn entries_of(&self, name: &str) -> impl Iterator<Item = (&String, &Vm)> {
-        // `0` is the character after `/`.
-        let later = self.registry.range(format!("{name}/")..format!("{name}0"));
+        let prefix = [name, "/"].concat();
+        let later = self.registry.range::<String, _>(&prefix..);
+        let later = later.take_while(move |(key, _)| key.starts_with(&prefix));
         let entries = self.registry.get_key_value(name).into_iter().chain(later);
         entries.filter(move |(_, vm)| vm.spec.name == name)
     }
@@ -68,16 +72,15 @@ impl Fleet {
 
     /// Forgets the domains that were at rest on a host, and that its new `report` no longer lists.
     /// Others may shut a domain off or move it, and that is no loss. A reboot of its host is.
-    pub(super) fn deregister_shut_off(&mut self, report: &Report, is_gone: impl Fn(&str) -> bool) {
+    pub(super) fn deregister_shut_off(&mut self, report: &Report, gone: &[String]) {
         let host = &self.hosts[&report.host];
         let last = host.report.as_ref().filter(|last| last.boot_id == report.boot_id);
         let is_shut_off = |Vm { spec, state, .. }: &&Vm| {
             spec.vmm == LIBVIRT
                 && matches!(state, VmState::Running | VmState::Paused)
-                && is_gone(&spec.name)
                 && !host.departing.contains(&spec.name)
         };
-        let copies = last.into_iter().flat_map(|last| &last.vms);
+        let copies = last.into_iter().flat_map(|_| gone).filter_map(|name| host.copy(name));
         let entries = copies.filter(is_shut_off).filter_map(|copy| self.entry_of(&copy.spec));
         let entries = entries.filter(|(_, vm)| vm.host == report.host);
         for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
@@ -116,37 +119,41 @@ impl Fleet {
     }
 
     fn remove_entry(&mut self, key: String) {
-        self.registry.remove(&key);
-        self.changes.record(Change::Vm(key, None));
+        if let Some(entry) = self.registry.remove(&key) {
+            self.index.count_out(&entry);
+            self.reindex_name(&entry.spec.name);
+            self.changes.record(Change::Vm(key, None));
+        }
     }
 
-    /// The registered VMs that no host reports or expects, and nobody is destroying, each with its presumed state.
-    pub(super) fn missing(&self) -> Vec<Vm> {
-        let is_in_place = |vm: &&Vm| {
-            let copies = self.hosts.get(&vm.host).map_or(&[][..], HostRecord::copies);
-            copies.iter().any(|copy| is_entry_of(vm, &copy.spec))
+    /// The registered VMs of these names that no host reports or expects, and nobody is destroying,
+    /// each with its presumed state.
+    pub(super) fn missing(&self, names: &[&str]) -> Vec<Vm> {
+        let expected = LazyCell::new(|| {
+            let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
+            let specs = self.hosts.values().flat_map(|host| &host.expected);
+            specs.for_each(|spec| by_name.entry(&spec.name).or_default().push(spec));
+            by_name
+        });
+        let is_missing = |vm: &&Vm| {
+            let name = &vm.spec.name;
+            !(self.copies_of(name).any(|copy| is_entry_of(vm, &copy.spec))
                 || self.is_being_destroyed(&vm.spec, &vm.host)
+                || expected.get(name).into_iter().flatten().any(|it| is_entry_of(vm, it)))
         };
-        let mut missing: Vec<_> = self.registry.values().filter(|vm| !is_in_place(vm)).collect();
-        if !missing.is_empty() {
-            let expected = self.hosts.values().flat_map(|host| &host.expected);
-            let specs = self.copies().map(|copy| &copy.spec).chain(expected);
-            let mut elsewhere: HashMap<_, Vec<_>> = HashMap::new();
-            specs.for_each(|spec| elsewhere.entry(&spec.name).or_default().push(spec));
-            missing.retain(|vm| {
-                !elsewhere.get(&vm.spec.name).into_iter().flatten().any(|it| is_entry_of(vm, it))
-            });
-        }
-        missing.into_iter().map(|vm| self.presume_state(vm.clone())).collect()
+        let unknown_hosts = LazyCell::new(|| either(&self.hosts_where(HostRecord::is_unknown)));
+        let entries = names.iter().flat_map(|name| self.entries_of(name)).map(|(_, vm)| vm);
+        let presume = |vm: &Vm| self.presume_state(vm.clone(), || unknown_hosts.clone());
+        entries.filter(is_missing).map(presume).collect()
     }
 
     /// A missing VM has failed, unless its host has yet to report.
-    fn presume_state(&self, vm: Vm) -> Vm {
+    fn presume_state(&self, vm: Vm, unknown_hosts: impl Fn() -> String) -> Vm {
         let name = &vm.host;
         let reason = match self.hosts.get(name) {
             _ if vm.state == VmState::Failed => return vm,
             Some(host) if host.is_unknown() && host.intent.has_outdated_vms => {
-                let hosts = either(&self.hosts_where(HostRecord::is_unknown));
+                let hosts = unknown_hosts();
                 let reason = format!(
                     "only an old copy of the store tells of it; if it lives, it may be on {hosts}. \
                      See `decant host list`"
@@ -164,7 +171,7 @@ impl Fleet {
 }
 
 /// A stored entry may lack its domain's UUID, and then goes by its name.
-fn is_entry_of(Vm { spec: entry, .. }: &Vm, spec: &VmSpec) -> bool {
+pub(super) fn is_entry_of(Vm { spec: entry, .. }: &Vm, spec: &VmSpec) -> bool {
     is_same_vm(entry, spec)
         || uuid(entry).is_none() && (&entry.name, &entry.vmm) == (&spec.name, &spec.vmm)
 }

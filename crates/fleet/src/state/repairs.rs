@@ -41,7 +41,7 @@ impl Fleet {
             .filter(|it| it.redirected && it.is_in_precopy())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
         let waiting = ends_of_waits.iter().map(|(host, repair)| (host, repair.clone()));
-        let held = self.copies().filter_map(|copy| {
+        let held = self.restless_copies().filter_map(|copy| {
             let resume = match copy.state {
                 VmState::Held => self.should_resume(copy)?,
                 // Remove the dead copy, or it would be shown whenever the live one is unreachable.
@@ -191,10 +191,8 @@ impl Fleet {
             None => self.hosts.contains_key(destination) && !self.is_reachable(destination),
         };
         let was_sent_to = |host: &String| {
-            self.moves.all().any(|MoveRecord { attempt, source, .. }| {
-                (&attempt.vm, &attempt.destination) == (&held.spec.name, host)
-                    && attempt.epoch >= held.epoch
-                    && source.is_some()
+            self.moves.of_vm(&held.spec.name).any(|MoveRecord { attempt, source, .. }| {
+                attempt.destination == *host && attempt.epoch >= held.epoch && source.is_some()
             })
         };
         !may_have_stayed || self.successors(held).any(|copy| was_sent_to(&copy.host))
@@ -202,12 +200,8 @@ impl Fleet {
 
     /// The move that left a copy held, unless its record was lost.
     fn handover_of(&self, held: &Vm) -> Option<&MoveRecord> {
-        let candidates = self.moves.all().filter(|it| {
-            let attempt = &it.attempt;
-            attempt.vm == held.spec.name
-                && attempt.epoch == held.epoch
-                && attempt.source == held.host
-        });
+        let candidates = (self.moves.of_vm(&held.spec.name))
+            .filter(|it| it.attempt.epoch == held.epoch && it.attempt.source == held.host);
         // Controllers may have given two attempts one epoch. Only one can have reached the source.
         candidates.filter(|it| it.source.is_some()).max_by_key(|it| it.number)
     }

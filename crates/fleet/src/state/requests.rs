@@ -139,7 +139,8 @@ impl Fleet {
             let outdated = !self.witnesses.is_empty();
             let intent = HostIntent { outdated, ..HostIntent::new(address, rack) };
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
-            self.hosts.insert(name.into(), HostRecord { last_change, ..HostRecord::new(intent) });
+            self.hosts.entry(name.into()).or_insert(HostRecord::new(intent)).last_change =
+                last_change;
         }
         Ok(())
     }
@@ -158,12 +159,14 @@ impl Fleet {
         self.drop_from_rollout(name);
         self.unheard.remove(name);
         self.needs_step = true;
-        for id in self.hosts.remove(name).into_iter().flat_map(|host| host.listed) {
+        let host = self.hosts.remove(name).expect("the host is known");
+        host.copies().iter().for_each(|copy| self.reindex_copy(&copy.spec.name, name));
+        for id in host.listed {
             self.moves.forgotten(name, id, |_| false);
             self.retire_if_unlisted(id);
         }
         self.moves.host_removed(name);
-        self.settle_outcomes();
+        self.settle_outcomes(name);
         self.changes.record(Change::Host(name.into(), None));
         Ok(())
     }
@@ -197,7 +200,7 @@ impl Fleet {
     /// Whether a VM has no move under way, yet a host still reports it as leaving or arriving. That
     /// passes as soon as the hosts of its last move have tidied up and said so.
     pub fn is_settling(&self, vm: &str) -> bool {
-        let answering = self.hosts.values().filter(|host| host.reachable);
+        let answering = self.hosts_of(vm).map(|(_, host)| host).filter(|host| host.reachable);
         let in_motion = answering.flat_map(HostRecord::occupants).any(|(spec, mobility)| {
             spec.name == vm && matches!(mobility, Mobility::Leaving | Mobility::Arriving)
         });
@@ -210,7 +213,7 @@ impl Fleet {
         let (target, _) = self.select(vm, is_alive)?;
         let vm = target.name();
         self.check_not_destroying(vm)?;
-        let occupants = self.hosts.iter().flat_map(|(name, host)| {
+        let occupants = self.hosts_of(vm).flat_map(|(name, host)| {
             host.occupants()
                 .filter(|(spec, _)| target.includes(spec, name))
                 .map(move |it| (name, it))
@@ -351,7 +354,7 @@ impl Fleet {
         let vm = held.spec.name.clone();
         let is_rival =
             |it: &&Vm| it.host != held.host && is_alive(it) && is_same_vm(&it.spec, &held.spec);
-        let rival = if resume { self.copies().find(is_rival) } else { self.fetcher_of(held) };
+        let rival = if resume { self.copies_of(&vm).find(is_rival) } else { self.fetcher_of(held) };
         self.check_hosts_confirmed()?;
         match rival.map(|rival| rival.host.clone()) {
             Some(host) if !self.is_reachable(&host) => Err(Error::Silent { hosts: vec![host], vm }),
@@ -363,8 +366,9 @@ impl Fleet {
 
     /// The copy that needs the pages of a held copy, or will once the commit reaches it.
     pub(super) fn fetcher_of(&self, held: &Vm) -> Option<&Vm> {
-        let mut copies =
-            self.copies().filter(|it| it.epoch == held.epoch && is_same_vm(&it.spec, &held.spec));
+        let mut copies = self
+            .copies_of(&held.spec.name)
+            .filter(|it| it.epoch == held.epoch && is_same_vm(&it.spec, &held.spec));
         copies.find(|copy| matches!(copy.state, VmState::Incoming | VmState::Postcopy))
     }
 
@@ -374,11 +378,12 @@ impl Fleet {
 
     /// Fails if a host may hold a copy of a VM that no report shows.
     fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
-        if self.possible_holders(vm, &[]).is_empty() {
+        let opaque_hosts = self.opaque_hosts();
+        if self.possible_holders(vm, &[], &opaque_hosts).is_empty() {
             return Ok(());
         }
-        let moves: Vec<_> = self.moves.all().filter(|record| record.attempt.vm == vm).collect();
-        let hosts = self.possible_holders(vm, &moves).into_iter().cloned().collect();
+        let moves: Vec<_> = self.moves.of_vm(vm).collect();
+        let hosts = self.possible_holders(vm, &moves, &opaque_hosts).into_iter().cloned().collect();
         Err(Error::Silent { hosts, vm: vm.into() })
     }
 

@@ -39,7 +39,7 @@ impl Fleet {
     pub(super) fn note_rivals(&mut self) {
         let mut domains: HashMap<_, Vec<&Vm>> = HashMap::new();
         let is_rival = |it: &&Vm| it.spec.vmm == LIBVIRT && it.state != VmState::Incoming;
-        for copy in self.copies().filter(is_rival) {
+        for copy in self.restless_copies().filter(is_rival) {
             domains.entry(identity(&copy.spec)).or_default().push(copy);
         }
         domains.retain(|_, all| all.len() > 1 && all.iter().any(|it| it.state == VmState::Running));

@@ -1,14 +1,12 @@
 //! What operators are shown.
 
-use std::borrow::Cow;
-use std::collections::HashMap;
-
 use decant_api::agent::{Report, Watermark};
 use decant_api::controller;
-use decant_api::{Migration, MigrationId, Phase, Vm, VmSpec, VmState};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
+use super::intent::final_phase;
 use super::moves::MoveRecord;
-use super::names::{is_alive, namesakes};
+use super::names::is_alive;
 use super::{Error, Fleet, HostRecord, Intent};
 use crate::planner::Service;
 
@@ -16,8 +14,6 @@ use crate::planner::Service;
 const DOUBTFUL_IN_FULL: usize = 128;
 /// How many ended moves are listed. A big fleet's agents remember more than a client would read.
 const MAX_ENDED: usize = 10_000;
-/// A list has about so much of one host's VMs' settings, since a client reads 64 MiB at most.
-const SETTINGS_BYTES: usize = 1 << 20;
 
 impl Fleet {
     /// Every host, by name.
@@ -38,61 +34,44 @@ impl Fleet {
         Ok((best.spec.name.clone(), best.host.clone()))
     }
 
-    /// The authoritative copy of every VM, and any second copy that runs, sorted by name.
-    pub fn vms(&self) -> Vec<Vm> {
-        let best = self.best_copies(|_| true);
-        let annotate = |vm: &Cow<Vm>| {
-            let Vm { spec: VmSpec { name, .. }, host, .. } = vm.as_ref();
-            let silent = !self.is_reachable(host) && is_alive(vm);
-            let doubt =
-                silent.then(|| format!("host `{host}` does not answer; this was its last word"));
-            let clash = (namesakes(&best, name).len() > 1)
-                .then(|| format!("another VM has this name; call this one `{name}@{host}`"));
-            Vm { reason: vm.reason.clone().or(doubt).or(clash), ..vm.as_ref().clone() }
-        };
-        let mut vms: Vec<_> = best.iter().map(annotate).collect();
-        let mut settings_bytes: HashMap<String, usize> = HashMap::new();
-        for vm in vms.iter_mut().filter(|vm| !vm.spec.settings.is_null()) {
-            let bytes = settings_bytes.entry(vm.host.clone()).or_default();
-            if *bytes > SETTINGS_BYTES {
-                vm.spec.settings = serde_json::Value::Null;
-            }
-            *bytes += vm.spec.settings.to_string().len();
-        }
-        // A VM that is ordered takes its name before any host reports it.
-        for (name, host) in &self.hosts {
-            for spec in &host.expected {
-                if let Err(index) = vms.binary_search_by_key(&&spec.name, |vm| &vm.spec.name) {
-                    let reason = Some(format!("host `{name}` has not reported it yet"));
-                    let (spec, host, state) = (spec.clone(), name.clone(), VmState::Starting);
-                    vms.insert(index, Vm { spec, host, epoch: 0, state, reason });
-                }
-            }
-        }
-        vms
-    }
-
     /// Migrations under way and lately ended, oldest first.
     pub fn migrations(&self) -> Vec<Migration> {
-        let mut all = self.oldest_first(self.moves.all());
+        self.migrations_where(|_, _, _| true)
+    }
+
+    /// Those of them that are `wanted`, by their VM, their hosts and their phase.
+    pub fn migrations_where(
+        &self,
+        wanted: impl Fn(&str, [&String; 2], Phase) -> bool,
+    ) -> Vec<Migration> {
+        // A move with no time is one that this controller ordered, or else an old one from the store.
+        let reported = self.moves.all().filter_map(|record| {
+            let Migration { id, vm, source, destination, .. } = &record.attempt;
+            let phase = record.outcome(|host| self.is_reachable(host)).0;
+            let age = (started_us(record).unwrap_or(u64::MAX), record.number);
+            wanted(vm, [source, destination], phase).then_some((age, *id, phase))
+        });
+        let inherited = self.moves.inherited().iter().filter_map(|(&id, outcome)| {
+            let (summary, phase) =
+                (outcome.summary.as_ref(), final_phase(outcome.failure.as_ref()));
+            let age = (summary.and_then(|it| it.started_us).unwrap_or(0), u64::MAX);
+            wanted(summary.map_or("", |it| &it.vm), outcome.hosts.each_ref(), phase)
+                .then_some((age, id, phase))
+        });
+        let mut all: Vec<_> = reported.chain(inherited).collect();
+        all.sort_unstable_by_key(|&(age, id, _)| (age, id));
+        let mut excess = all.iter().filter(|it| it.2.is_over()).count().saturating_sub(MAX_ENDED);
+        all.retain(|(_, _, phase)| {
+            let is_dropped = excess > 0 && phase.is_over();
+            excess -= usize::from(is_dropped);
+            !is_dropped
+        });
+        let mut all = Vec::from_iter(all.iter().filter_map(|it| self.migration(it.1).ok()));
         // Anybody can invent moves. Only the latest are listed in full, so that the list stays within
         // what a client reads.
         let is_doubtful =
             |it: &&mut Migration| self.moves.get(it.id).is_some_and(|it| !it.is_confirmed());
         all.iter_mut().rev().filter(is_doubtful).skip(DOUBTFUL_IN_FULL).for_each(abridge);
-        all.extend(self.moves.inherited().iter().map(|(&id, outcome)| outcome.show(id)));
-        // An inherited move with no time is old, and any other is one that this controller ordered.
-        all.sort_by_cached_key(|it| match self.moves.get(it.id) {
-            Some(record) => started_us(record).unwrap_or(u64::MAX),
-            None => it.timeline.first().map_or(0, |mark| mark.at_us),
-        });
-        let mut excess =
-            all.iter().filter(|it| it.phase.is_over()).count().saturating_sub(MAX_ENDED);
-        all.retain(|it| {
-            let is_dropped = excess > 0 && it.phase.is_over();
-            excess -= usize::from(is_dropped);
-            !is_dropped
-        });
         all
     }
 
@@ -171,8 +150,8 @@ impl Fleet {
             cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),
             capacity_mib: host.capacity_mib(),
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
-            used_mib: host.occupants().map(|(spec, _)| spec.memory_mib).sum(),
-            vms: host.live_copies().count(),
+            used_mib: host.used_mib(),
+            vms: host.live.0,
             drain: (host.service() == Service::Draining).then(|| self.drain_progress(name, host)),
         }
     }
