@@ -17,7 +17,7 @@ use decant_vmm::Vmm;
 use parking_lot::Mutex;
 
 use super::deltas::Encoder;
-use crate::marker::Note;
+use crate::marker::{self, Note};
 use crate::{Error, Guest};
 
 pub struct Reader {
@@ -226,6 +226,12 @@ impl Reader {
         }
         self.ram.check()?;
         self.given_up.get().map_or(Ok(()), |why| Err(Error::Unreadable(why.clone())))
+    }
+
+    /// Whether the guard may have resumed the guest of the attempt of this `epoch`. It changes the marker
+    /// first, so whatever was read before a `false` is from the pause.
+    pub fn is_taken_back(&self, epoch: u64) -> bool {
+        marker::has_stayed(&self.ram_path, epoch)
     }
 
     /// Fails if any read has failed. That ends a move only before its commit.

@@ -20,7 +20,7 @@ use decant_protocol::cast::narrow;
 use decant_protocol::compression::{Codec, Compressor, looks_compressible};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
-use decant_protocol::{BatchId, Buffer, PAGE_BYTES, delta};
+use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -276,7 +276,10 @@ impl Workers {
             this.count_pages(body);
         }
         let is_over = this.is_released() || self.outbox().is_closed();
-        if is_over || self.outbox().reader.check().is_err() {
+        // This agent may have stood still since the pause, and not know yet what its guard has done.
+        let is_taken_back =
+            batch.round == Round::FINAL && self.outbox().reader.is_taken_back(this.attempt().epoch);
+        if is_over || is_taken_back || self.outbox().reader.check().is_err() {
             Ok(false)
         } else {
             read.map(|()| true)

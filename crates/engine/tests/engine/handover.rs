@@ -9,10 +9,11 @@ use decant_engine::LocalState;
 use decant_protocol::frame::Kind;
 use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::ToDestination;
+use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_protocol::{Page, Round};
 use decant_vmm::{Error, Vmm};
 use parking_lot::Mutex;
+use rustix::fs::{XattrFlags, setxattr};
 
 use crate::guest::Puppet;
 use crate::pair::{Flag, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback, until};
@@ -80,6 +81,37 @@ fn loading_device_state_never_sees_a_write_from_after_the_pause() {
     let moves = pair.start(|_| Fate::Pass);
     loading.wait("the destination is loading");
     moves.out.cancel().unwrap();
+    pair.stayed(&moves);
+    assert!(matches!(seen.get(), None | Some(1)), "`load` read {seen:?}");
+}
+
+/// The test does as the guard does while its agent stands still, and the source is not told.
+#[test]
+fn loading_device_state_never_sees_a_write_from_after_the_guard_has_resumed_the_guest() {
+    let pair = with_a_missing_page(Postcopy::Force);
+    let (seen, is_unanswered) = (Arc::new(OnceLock::new()), Flag::default());
+    *pair.new.on_load.lock() = Some(Box::new({
+        let (old, seen) = (pair.old.clone(), seen.clone());
+        let stayed = [&pair.attempt.epoch.to_le_bytes()[..], &[Step::Stayed as u8]].concat();
+        move |guest| {
+            setxattr(&old.path, "trusted.decant.step", &stayed, XattrFlags::empty()).unwrap();
+            old.write(PAGE, 2);
+            seen.get_or_init(|| guest.read(PAGE));
+            Ok(())
+        }
+    }));
+    let stalled = is_unanswered.clone();
+    let back = move |frame: &mut Frame| {
+        if matches!(message::decode(&frame.body), Ok(ToSource::UrgentStalled)) {
+            stalled.raise();
+        }
+        Fate::Pass
+    };
+    let moves = pair.start_with(|_: &mut Frame| Fate::Pass, back);
+    until("the fetch has had its time", || {
+        seen.get().is_some() || is_unanswered.is_raised() || moves.out.migration().phase.is_over()
+    });
+    moves.out.cancel().unwrap_or_else(|_| panic!("`load` read {seen:?}"));
     pair.stayed(&moves);
     assert!(matches!(seen.get(), None | Some(1)), "`load` read {seen:?}");
 }
