@@ -113,8 +113,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages.
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
 - [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.
-- [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page. *Open.*
-- [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again. *Open.*
+- [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
+- [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.

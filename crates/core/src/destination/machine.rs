@@ -171,7 +171,11 @@ impl Destination {
         let id = self.next_id;
         self.next_id.0 += 1;
         let current = self.session.as_mut().filter(|current| current.id == session);
-        self.closed.extend(current.ok_or(Refusal::Session)?.add(id, lane));
+        let current = current.ok_or(Refusal::Session)?;
+        let had_urgent = current.has_urgent();
+        self.closed.extend(current.add(id, lane));
+        // If the urgent connection has made room, its fetches and their timer have gone with it.
+        self.must_repeat_faults |= had_urgent && !current.has_urgent();
         Ok(id)
     }
 

@@ -179,6 +179,10 @@ impl Session {
         }
     }
 
+    pub fn has_urgent(&self) -> bool {
+        matches!(self.urgent, Urgent::Open(..))
+    }
+
     pub fn is_urgent_stalled(&self) -> bool {
         matches!(self.urgent, Urgent::Stalled(_))
     }

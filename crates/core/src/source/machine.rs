@@ -29,6 +29,10 @@ const MAX_DOWNTIME: Duration = Duration::from_secs(10);
 /// Until this long after the VMM has given the device state, another connection may take over from the control connection.
 const FAILOVER_IN_PAUSE: Duration = Duration::from_millis(1500);
 
+/// The first failover of a pause has this long, however late it comes. A load that needs a page may be the
+/// first to send a large packet on a control connection that no longer passes one.
+const FIRST_FAILOVER: Duration = Duration::from_millis(600);
+
 /// The migration fails when one drain of the guest's disks has taken this long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -141,6 +145,8 @@ pub struct Source {
     sent_state: Option<SentState>,
     /// The control connection has failed since one was last known to have carried the device state.
     is_interrupted: bool,
+    /// When the control connection first failed while the destination loaded the guest.
+    load_interrupted_at: Option<Instant>,
     /// When the destination said that the guest runs. The downtime ends here.
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
@@ -199,6 +205,7 @@ impl Source {
             saved_at: None,
             sent_state: None,
             is_interrupted: false,
+            load_interrupted_at: None,
             resumed_at: None,
             ended_at: None,
             preempted: Duration::ZERO,
@@ -229,6 +236,9 @@ impl Source {
             Input::Disconnected(cause) => {
                 self.connection_error = Some(cause.clone());
                 self.is_interrupted = true;
+                if self.handover.is_loading() {
+                    self.load_interrupted_at.get_or_insert(now);
+                }
             }
             Input::Paused(_) => self.saved_at = Some(now),
             Input::Heard(Peer::Loaded, _) => self.sent_state = None,
@@ -460,8 +470,9 @@ impl Source {
             self.handle(Input::Failed(hung.unwrap_or(Cause::DiskHung(disk_wait))), now);
         }
         let downtime = self.paused_at.map(|at| now - at);
-        let may_fail_over = self.time_since_save(now).is_some_and(|it| it < FAILOVER_IN_PAUSE)
-            && self.pool().is_some_and(Pool::may_fail_over);
+        let has_time = self.time_since_save(now).is_some_and(|it| it < FAILOVER_IN_PAUSE)
+            || self.load_interrupted_at.is_some_and(|at| now - at < FIRST_FAILOVER);
+        let may_fail_over = has_time && self.pool().is_some_and(Pool::may_fail_over);
         let drained_at = self.sent_state.as_ref().and_then(|sent| sent.drained_at);
         let is_state_draining = drained_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
         let has_no_way = self.is_interrupted && !may_fail_over && !is_state_draining;

@@ -165,6 +165,19 @@ fn a_full_session_makes_room_and_keeps_its_first_connections_and_those_that_have
 }
 
 #[test]
+fn a_fetch_is_repeated_if_its_connection_is_closed_to_make_room() {
+    let mut rig = Rig::new(30);
+    let [_, replacement] = [(); 2].map(|()| rig.destination.on_hello(1, Lane::Urgent).unwrap());
+    rig.destination.on_greeted(replacement, None);
+    while rig.destination.poll_action().is_some() {}
+    assert_eq!(rig.destination.route_fetch(rig.now), Some(replacement));
+    (0..MAX_CONNECTIONS).for_each(|stream| _ = rig.dial(stream));
+    assert!(rig.destination.take_closed().contains(&replacement));
+    assert_eq!(rig.destination.poll_action(), Some(Action::RepeatFaults));
+    assert_eq!(rig.destination.route_fetch(rig.now), Some(rig.control));
+}
+
+#[test]
 fn a_source_that_keeps_moving_its_control_connection_cannot_hold_up_a_cancellation() {
     let now = Instant::now();
     let mut destination = Destination::new(Parameters::default(), now);

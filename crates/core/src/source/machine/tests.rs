@@ -315,10 +315,10 @@ fn load_with_one_stream_left(fetch_ms: u64) -> Option<VmOutcome> {
 }
 
 #[test]
-#[should_panic(expected = "a connection worked")]
-fn known_issue_c23_a_load_that_needs_a_page_late_finds_the_one_connection_that_works() {
-    assert_eq!(load_with_one_stream_left(500), None);
-    assert_eq!(load_with_one_stream_left(1100), None, "a connection worked");
+fn a_load_that_needs_a_page_late_finds_the_one_connection_that_works() {
+    for fetch_ms in (0..6000).step_by(100) {
+        assert_eq!(load_with_one_stream_left(fetch_ms), None, "after {fetch_ms} ms");
+    }
 }
 
 #[test]

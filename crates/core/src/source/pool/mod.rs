@@ -86,6 +86,8 @@ pub struct Pool {
     /// The guest is paused until the destination has its device state, and the pages that loading it needs.
     /// That leaves no time to try them on one connection after another.
     is_loading: bool,
+    /// The control connection has failed meanwhile.
+    was_load_interrupted: bool,
     /// The guest is paused until its last page has arrived, and has been for longer than its downtime goal.
     is_overdue: bool,
     /// The batch timeout when the guest last ran.
@@ -220,6 +222,7 @@ impl Pool {
             streams: streams.into(),
             guest: Guest::Running,
             is_loading: false,
+            was_load_interrupted: false,
             is_overdue: false,
             precopy_timeout: MAX_BATCH_TIMEOUT,
             open: [(control, Member::new(Lane::Control, false, now))].into(),
@@ -287,8 +290,10 @@ impl Pool {
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
             // The ping is queued behind the device state, which may only be slow. However slow the batches
             // were, half of the pause's timeout must be left for the failover.
-            let hurried_timeout = batch_timeout.min(PING_TIMEOUT / 2);
-            let is_hurried = self.guest == Guest::JustPaused
+            let is_early = self.guest == Guest::JustPaused;
+            let hurried_timeout =
+                if is_early { batch_timeout.min(PING_TIMEOUT / 2) } else { PING_TIMEOUT / 2 };
+            let is_hurried = (is_early || self.is_loading && !self.was_load_interrupted)
                 && id == self.control
                 && member.drained_at.is_none_or(|at| waited(at) > hurried_timeout);
             let ping_timeout = if is_hurried { hurried_timeout } else { PING_TIMEOUT };
@@ -496,6 +501,7 @@ impl Pool {
     fn lose_control(&mut self, now: Instant) {
         if self.control_down_since.is_none() {
             self.control_down_since = Some(now);
+            self.was_load_interrupted |= self.is_loading;
             self.actions.push_back(Action::ControlDown);
         }
     }
