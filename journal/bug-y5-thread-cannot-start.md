@@ -41,3 +41,10 @@ The spare takes jobs in order and each waits only for earlier ones, so they cann
 A source that is recovered after a restart now needs three threads, where it needed two.
 
 **Second reader, of the hidden stall.** No fault found. By reading, the timeout counts as it did. `y5_callers_that_find_no_thread_do_not_hide_…` fails without the fix, and the engine's `y5_` tests gave the same result six times.
+
+## The standby threads were kept by silent connections
+
+A destination keeps eight standby threads for the connections of committed moves. One move dials 18, so it took them all. If those were then cut off with no reset, nothing closed them, and no replacement of any move found a thread until the shortage ended.
+
+More threads would only need more faults. Now a caller that finds no thread closes the connections on standby threads that have had no byte for 3 s (`destination/standby.rs`). That is the rule for a full session: close only to make room.
+Connections that work keep their threads, so other moves wait for their turn, and none is killed for it. Without the fix `connections_that_have_gone_silent_give_up_the_standby_threads` fails.

@@ -17,6 +17,7 @@ use decant_trust::{PendingHandshakes, Principal};
 use parking_lot::Mutex;
 
 use super::connection::{Expected, Incoming};
+use super::standby::Holders;
 use crate::host::Host;
 use crate::net::{self, Connection, Error};
 use crate::{Move, priority};
@@ -57,6 +58,7 @@ pub fn standby_threads() -> Result<Standby, NoThread> {
 pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, standby: &Standby) {
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
+    let holders = Arc::new(Holders::default());
     loop {
         let accepted =
             listener.accept().and_then(|(socket, from)| Ok((socket.try_clone()?, socket, from)));
@@ -76,7 +78,7 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, sta
             continue;
         }
         let dropped_callers = &host.dropped_callers;
-        let (host, arrivals) = (host.clone(), arrivals.clone());
+        let (host, arrivals, on_standby) = (host.clone(), arrivals.clone(), holders.clone());
         let thread = standby.run("receive", move |is_on_standby| {
             let is_any_spared = || {
                 let moves = Vec::from_iter(arrivals.lock().values().map(|it| it.this.clone()));
@@ -85,7 +87,14 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, sta
             let greeted =
                 Connection::answer(socket, host.settings.identity.as_ref(), is_any_spared);
             if let Err(error) = greeted.and_then(|(connection, hello)| {
-                welcome(&host, &arrivals, slot, connection, &hello, is_on_standby)
+                welcome(
+                    &host,
+                    &arrivals,
+                    slot,
+                    connection,
+                    &hello,
+                    is_on_standby.then_some(&on_standby),
+                )
             }) {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
@@ -95,6 +104,7 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, sta
         // A source dials again.
         if let Err(error) = thread {
             dropped_callers.fetch_add(1, Relaxed);
+            holders.make_room();
             tracing::warn!(%from, %error, "dropped a connection");
         }
     }
@@ -118,7 +128,7 @@ fn welcome(
     slot: Slot,
     connection: Connection,
     hello: &Hello,
-    is_on_standby: bool,
+    on_standby: Option<&Holders>,
 ) -> Result<(), Error> {
     let connection = connection.with_timeout(Some(timeout::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
@@ -143,7 +153,7 @@ fn welcome(
     let accept = Reply::Ok(host.format_for(&this));
     match (arrival, hello.lane) {
         // Precopy can fail with no harm, and must leave those threads to the guests that wait.
-        (Some(_), _) if is_on_standby && !this.has_begun_handover() => {
+        (Some(_), _) if on_standby.is_some() && !this.has_begun_handover() => {
             tracing::warn!("dropped a connection of precopy, since no thread can be started");
             Ok(())
         }
@@ -160,6 +170,7 @@ fn welcome(
                 Ok(incoming) => {
                     // The session bounds its connections from here on.
                     drop(slot);
+                    on_standby.inspect(|holders| holders.add(&connection.sender));
                     // A failure closes the connection, and serving it then frees its slot.
                     _ = connection.sender.greet(&accept);
                     incoming.serve(connection);

@@ -22,6 +22,7 @@ mod runner;
 pub mod stage;
 #[cfg(test)]
 mod stage_tests;
+mod standby;
 
 use std::sync::Arc;
 use std::time::Instant;

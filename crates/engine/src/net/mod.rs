@@ -366,10 +366,13 @@ impl Sender {
 impl WeakSender {
     /// Sends a message, if the connection is still open. Errors are left for its reader to see.
     pub fn tell(&self, message: &impl Serialize) {
-        if let Some((socket, writer)) = self.socket.upgrade().zip(self.writer.upgrade()) {
-            let label = self.label;
-            Sender { socket, writer, label, relies_on_tls: false, wait: Wait::Never }.tell(message);
-        }
+        self.upgrade().inspect(|sender| sender.tell(message));
+    }
+
+    /// A sender that never waits, if the connection is still open.
+    pub fn upgrade(&self) -> Option<Sender> {
+        let (socket, writer) = self.socket.upgrade().zip(self.writer.upgrade())?;
+        Some(Sender { socket, writer, label: self.label, relies_on_tls: false, wait: Wait::Never })
     }
 }
 

@@ -172,6 +172,32 @@ fn a_committed_move_that_loses_its_connections_needs_no_new_thread() {
     assert_ne!(outcome, Some(VmOutcome::InDoubt), "a shortage of threads has cost the move");
 }
 
+/// The replacements take every standby thread, and are then cut off in their turn, with no word to either end.
+#[test]
+fn connections_that_have_gone_silent_give_up_the_standby_threads() {
+    let mut pair = with_every_page_missing();
+    pair.attempt.parameters.postcopy_timeout_ms = None;
+    pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
+    limited(|| pair.destination.open()).unwrap();
+    let (greeted, joined) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let address = pair.tapped(in_postcopy(&pair, move |frame| {
+        set_limit(Some(0));
+        let (mut greeted, mut joined) = (greeted.lock(), joined.lock());
+        if frame.is_greeting() {
+            greeted.push(frame.connection);
+            return Fate::Pass;
+        }
+        if greeted.contains(&frame.connection) && !joined.contains(&frame.connection) {
+            joined.push(frame.connection);
+        }
+        let is_late = joined.iter().skip(8).any(|&it| it == frame.connection);
+        if is_late { Fate::Pass } else { Fate::BlackHole }
+    }));
+    let moves = Moves { into: pair.receive(), out: pair.send(address) };
+    pair.moved(&moves);
+    pair.assert_differs_in(&[]);
+}
+
 /// Strangers that say nothing hold every standby thread, so the source may be among those that are dropped.
 #[test]
 fn y5_a_guest_outlives_a_shortage_of_threads_that_outlasts_the_postcopy_timeout() {
