@@ -13,7 +13,7 @@ use super::silence::{GAP, gaps, merge, outages, silences};
 use crate::clock::Seconds;
 use crate::guest::wire::Event;
 use crate::history::{Copy, Harm, History, Outage, VmHistory};
-use crate::workload::Fleet;
+use crate::workload::{Fleet, Kind};
 
 /// How long after the postcopy timeout a guest may take to be killed and found gone. Of that, 6 s are for
 /// a source that is on its way back.
@@ -140,18 +140,24 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     // The timeout counts only while the controller is at work, and reaches a destination that is awake.
     let absences = [Harm::AgentDown, Harm::Frozen, Harm::Cut, Harm::NoConnect, Harm::Crashed];
     let mut blind = outages(history, &[destination], &absences);
-    blind.extend(control_faults(fleet, history));
-    let after = |spans: &[Range<Seconds>], from: Seconds| {
-        spans.iter().filter(|it| it.start < span.end).fold(from, |since, it| since.max(it.end))
-    };
+    let leaderless = control_faults(fleet, history, Kind::is_of_control_plane);
+    blind.extend(leaderless.clone());
+    let lost_stores =
+        control_faults(fleet, history, |it| matches!(it, Kind::StoreLoss | Kind::StoreRollback));
     let detail = blows.find_map(|blow| {
-        let timed_out = after(&blind, blow.from) + longest_silence(fleet);
-        let mut away = outages(history, &[source], &absences);
-        // A later leader never sees the reboot of a host that has been switched off since.
-        if !control_faults(fleet, history).is_empty() {
-            away.extend(outages(history, &[source], &[Harm::SwitchedOff]));
-        }
-        let is_back = after(&blind, after(&away, blow.until));
+        let timeout = longest_silence(fleet);
+        let timed_out = first_calm(&blind, blow.from, timeout) + timeout;
+        let mut away = [blind.clone(), outages(history, &[source], &absences)].concat();
+        let is_back = first_calm(&away, blow.until, KILLING_ON_EVIDENCE);
+        // Only the leader that called the source drained has seen its reboot. So a switch-off is an excuse
+        // only if that leader then failed before the kill was due, or the move's order had left the store.
+        let is_forgotten = |off: &Range<Seconds>| {
+            leaderless.iter().any(|it| it.start <= is_back && off.start < it.end)
+                || lost_stores.iter().any(|it| it.start <= is_back && copy.hello.at < it.end)
+        };
+        let switched_off = outages(history, &[source], &[Harm::SwitchedOff]);
+        away.extend(switched_off.into_iter().filter(is_forgotten));
+        let is_back = first_calm(&away, is_back, KILLING_ON_EVIDENCE);
         if timed_out < span.end.min(blow.until) {
             Some(format!("it was not stopped within the postcopy timeout after {source} was lost"))
         } else if blow.harm == Harm::Crashed && is_back + KILLING_ON_EVIDENCE < span.end {
@@ -163,15 +169,27 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     detail.map(|detail| Violation::new(4, name, detail))
 }
 
-/// When a fault of the control plane may have left the fleet with no leader.
-fn control_faults(fleet: &Fleet, history: &History) -> Vec<Range<Seconds>> {
+/// The first time since `from` after which none of the `spans` comes for `length`. One that begins later
+/// than that excuses nothing.
+fn first_calm(spans: &[Range<Seconds>], from: Seconds, length: Seconds) -> Seconds {
+    let mut spans = spans.to_vec();
+    spans.sort_by(|a, b| a.start.total_cmp(&b.start));
+    spans
+        .iter()
+        .fold(from, |since, it| if it.start < since + length { since.max(it.end) } else { since })
+}
+
+/// When the control plane had a fault of a kind that `counts`.
+fn control_faults(
+    fleet: &Fleet,
+    history: &History,
+    counts: fn(Kind) -> bool,
+) -> Vec<Range<Seconds>> {
     let faults = fleet.faults.iter().zip(&history.faults);
-    let spans = faults.filter(|(fault, _)| fault.kind.is_of_control_plane()).filter_map(
-        |(fault, state)| {
-            let end = state.finished.filter(|_| fault.for_s.is_some());
-            Some(state.fired?..end.unwrap_or(f64::INFINITY))
-        },
-    );
+    let spans = faults.filter(|(fault, _)| counts(fault.kind)).filter_map(|(fault, state)| {
+        let end = state.finished.filter(|_| fault.for_s.is_some());
+        Some(state.fired?..end.unwrap_or(f64::INFINITY))
+    });
     spans.collect()
 }
 

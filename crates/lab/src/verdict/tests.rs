@@ -12,8 +12,8 @@ use super::*;
 use crate::clock::Seconds;
 use crate::guest::wire::{Event, Hello};
 use crate::guest::{Meters, Schedule, Work};
-use crate::history::{Attempt, Copy, Outage, VmHistory};
-use crate::workload::{Group, Guest, Since};
+use crate::history::{Attempt, Copy, FaultState, Outage, VmHistory};
+use crate::workload::{Fault, Group, Guest, Kind, Since, Target, Trigger};
 
 const FOREVER: Seconds = f64::INFINITY;
 const SOURCE: usize = 0;
@@ -81,6 +81,21 @@ impl Story {
 
     fn harmed(mut self, host: &str, harm: Harm, from: Seconds, until: Seconds) -> Self {
         self.history.outages.push(Outage { host: host.into(), harm, from, until });
+        self
+    }
+
+    fn leaderless(mut self, kind: Kind, from: Seconds, until: Seconds) -> Self {
+        self.fleet.faults.push(Fault {
+            kind,
+            target: Target::Source,
+            direction: None,
+            when: Trigger::Drain,
+            vm: None,
+            after_s: from,
+            for_s: Some(until - from),
+        });
+        let (fired, finished) = (Some(from), Some(until));
+        self.history.faults.push(FaultState { pending: false, fired, acted: true, finished });
         self
     }
 
@@ -339,6 +354,31 @@ fn a_guest_may_not_wait_out_the_timeout_for_a_source_that_has_rebooted() {
     let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, 27.0).dies(SOURCE, 25.1);
     assert!(orphan().dies(DESTINATION, 30.0).broken().is_empty());
     assert_eq!(orphan().dies(DESTINATION, 36.0).broken(), [4]);
+}
+
+/// The source is back at 27, so the kill is due at 35. Being empty, it is switched off at 28.
+#[test]
+fn a_fault_of_the_control_plane_excuses_a_late_kill_only_if_it_can_have_cost_the_evidence() {
+    let broken = |kind, from, until| {
+        let story = Story::until(25.0).harmed("a", Harm::Crashed, 25.0, 27.0).dies(SOURCE, 25.1);
+        let story = story.harmed("a", Harm::SwitchedOff, 28.0, FOREVER).dies(DESTINATION, 45.0);
+        story.leaderless(kind, from, until).broken()
+    };
+    for (from, until) in [(1.0, 2.0), (23.0, 24.0), (25.5, 27.5), (36.0, 44.0)] {
+        assert_eq!(broken(Kind::ControllerCrash, from, until), [4], "from {from}");
+    }
+    assert!(broken(Kind::ControllerCrash, 29.0, 30.0).is_empty());
+    assert_eq!(broken(Kind::StoreLoss, 1.0, 2.0), [4]);
+    assert!(broken(Kind::StoreLoss, 23.0, 24.0).is_empty());
+}
+
+#[test]
+fn a_fault_that_begins_after_the_timeout_has_run_out_does_not_excuse_a_late_kill() {
+    let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, FOREVER).dies(SOURCE, 25.1);
+    let broken = |from| {
+        orphan().leaderless(Kind::ControllerCrash, from, 75.0).dies(DESTINATION, 90.0).broken()
+    };
+    assert_eq!([broken(60.0), broken(70.0)], [vec![], vec![4]]);
 }
 
 #[test]
