@@ -95,7 +95,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back.
 - [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
 - [C4](bug-c4-source-never-says-its-pages-are-gone.md). A source whose pages were gone never said so.
-- [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stayed paused while the source's agent was down. *Open.*
+- [C5](bug-c5-paused-while-the-agent-is-down.md). The guest stayed paused while the source's agent was down.
 - [C6](bug-c6-trials-overflow.md). About 66 trials of a path overflowed a `Duration`.
 - [C7](bug-c7-round-after-the-last.md). A supervised move could run past its last round (W8).
 - [C8](bug-c8-threads-wait-for-room.md). A destination that waited for room gained 15 threads a second.
@@ -220,7 +220,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
-- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host. *Open.*
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1.
 - [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move was called blocked for a moment.
 - [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
@@ -241,8 +241,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M21](bug-m21-fraction-in-the-settings.md). A VM with a long fraction in its settings could never move.
 - [M22](bug-m22-patching-host-taken-for-empty.md). A host that had VMs after its handover was taken for empty, which made a second copy.
 - [M29](bug-m29-unsent-move-stays-in-doubt.md). A move that never began stayed `in-doubt` if its VM moved again first.
-- [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran. *Open.*
-- [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them. *Open.*
+- [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
+- [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
 - [N4](bug-n4-package-from-tmp.md). install.md gave root to any local user.
 - [N5](bug-n5-host-added-as-loopback.md). `enroll`, run on one of the hosts, added it as 127.0.1.1.
@@ -261,7 +261,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
-- [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM. *Open.*
+- [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM.
 - [W2](bug-w2-discarded-ram-sent-as-zeros.md). RAM that a source discarded as it exited was sent as zeros.
 - [W3](bug-w3-poisoned-page-ends-agent.md). A poisoned page in a RAM file ended the agent.
 - [W4](bug-w4-balloon-hole-without-room.md). A balloon's hole, with no room, killed the VM at once (K18).

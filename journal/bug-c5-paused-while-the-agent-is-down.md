@@ -49,3 +49,9 @@ A domain's agent was thawed, or restarted, at each of six calls of its guard, wi
 
 **Second reader, running both.** An agent was killed with `Saved` in its record, as if between those two writes. Both times the guest ran on, was whole under the next agent, and then moved.
 Without the mend, `agent-stays-down.sh STOP` failed in only 3 of 5 runs, so the thawed agent does not always write `Saved`. Without `on_commit_refused`, the model check fails.
+
+## What is left is stock libvirt's too
+
+The guard has a cgroup of its own, so one `systemctl kill` or `freeze` no longer reaches both. It takes two kills, within one pause.
+In the control, `stock-faults.sh dies-in-the-pause`, one kill of libvirtd 11.3 as it sends Finish leaves the guest paused, and it is still `paused (migrating)` once libvirtd is back. decant's next agent resumes it.
+A first try killed libvirtd at QEMU's `STOP` event, with all of RAM yet to send, and the guest ran 5 s later. So stock libvirt survives a kill early in the pause, and decant one kill anywhere in it.

@@ -30,3 +30,11 @@ An agent drops its lock when a controller of the latest term, which lacks that, 
 `drained-then-rolled-back.sh` shows it, and `e15_…` in `http/tests/fencing.rs` that a deposed controller does not count.
 
 **Second reader, of that.** Saw `e15_…` fail when any term counts, and ran both scripts three times. The script's wait went from 5 s to 60 s, which is as strict: the refusal never ended by itself. A replay was judged by reading only: the agent has seen the term of whoever had it take the lock.
+
+## Fixed: the refusal outlives the agent
+
+The hook now refuses while the file exists, and a new agent takes the file over, so that a controller can lift it. The earlier choice had the harms the wrong way round:
+a start that is wrongly refused says what to do, and one that is wrongly allowed loses a guest at the reboot.
+
+The file is in `/run`, so a reboot removes it, and so does the package's removal. The one cost is a host that is removed from the fleet while its agent is down: it refuses until root does as the refusal says.
+`started-on-drained.sh` demanded a start in that case and with a dead agent. It now demands the refusal, that its advice works, and that an uncordon reaches an agent that was down. `unseen-guest.sh agent-down` passes.

@@ -17,3 +17,12 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 
 **Second reader.** Only read the wider search, for false alarms. libvirt's probe has no machine, and the scripts' hosts each have a network namespace. Found none.
 The tests of other network namespaces and of emulated guests each fail without their part of that search.
+
+## Fixed: an agent that cannot see says so
+
+An agent outside the kernel's first PID namespace blocks the drain, and fails the doctor, until it gets that namespace or the operator vouches. Its host is whatever has the boot ID,
+so a system container, which mounts its own, is not confined. Nor is one of several hosts on a kernel, by the rule that `owner.rs` had. A container with the host's PIDs and a network of its own now looks in every network namespace.
+
+Counting the kernel's KVM guests, by the module's references, was weighed. It needs no namespace, but misses an emulated guest, and cannot say whose a guest is.
+
+An emulator that uses neither QEMU nor KVM still cannot be told from any other process. libvirt calls a host empty even with a QEMU that it did not start (`stock-faults.sh other-emulator`), so that is outside the fault model.

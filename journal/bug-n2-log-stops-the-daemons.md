@@ -17,3 +17,7 @@ A request still waits for its line in the audit trail, but not once a write has 
 Refusing would block the cancel, the resolve or the drain that saves a guest, just when its host's disk is failing. A second log would only move the fault.
 
 **Second reader.** Read the queue, and ran `n2-log-full.sh` again, which held.
+
+## What is left is stock libvirt's too
+
+In `stock-faults.sh full-log`, libvirtd's log has its audit records, and is then made `/dev/full`. `virsh destroy` succeeds. A stuck log was not tried there.

@@ -25,3 +25,8 @@ That is now closed, by the check at the commit. `w1_a_memory_error_in_the_pause_
 
 **A tester,** with real agents and a `/proc/meminfo` whose figure rose in the pause: a domain that wrote its disk stayed and ran on each time, also with a page made unreadable there, with postcopy asked for late, or with its agent killed.
 Of 80 moves of one of decant's own QEMUs under a figure that kept rising, 22 were refused, none of them with postcopy forbidden, and one copy ran after each. No real page was poisoned.
+
+## What is left is stock libvirt's too
+
+In `stock-faults.sh unreadable-page`, a page that has yet to be sent is made unreadable in a postcopy of `virsh migrate`. The source's QEMU crashes, with every page that the guest still lacks.
+As in decant's own test, `PROT_NONE` stands for the poison: no real page was poisoned.

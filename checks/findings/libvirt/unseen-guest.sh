@@ -12,7 +12,7 @@ container)
     start_agent() { daemon a agent unshare -pf --mount-proc decant agent --config "$W/a/agent.toml"; }
     fleet a
     timeout 120 decant host drain a 2>&1 | tee "$W/said"
-    grep -q 'cannot move the guest' "$W/said" && fine "the guest blocks the drain"
+    grep -q 'cannot see a guest outside its container' "$W/said" && ! grep -q 'may be rebooted' "$W/said" && fine "the container blocks the drain"
     grep -q 'may be rebooted' "$W/said" && await 60 advances a web || fail "the drain"
     bug "a host is drained, with a guest outside its agent's container" ;;
 agent-down)

@@ -92,7 +92,7 @@ impl Agent {
                 .vmm
                 .libvirt
                 .as_ref()
-                .map(|_| StartLock::unlocked())
+                .map(|_| StartLock::recover())
                 .unwrap_or_default(),
             config,
             host,

@@ -35,6 +35,10 @@ impl Owner {
         }
     }
 
+    pub fn has_kernel_alone(&self) -> bool {
+        self.has_kernel_alone
+    }
+
     /// What this agent writes on its RAM files. The name is only for people, since it can be changed.
     pub fn mark(&self) -> String {
         format!("{} {}", self.name, self.place)

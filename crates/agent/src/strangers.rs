@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,12 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Looking at every process takes too long to be done for each report.
 const PROCESS_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The kernel's own PID namespace, whose inode number is fixed (`PROC_PID_INIT_INO`).
+const INITIAL_PID_NAMESPACE: &str = "pid:[4026531836]";
+
+/// In `ignored_guests`, this stands for whatever runs outside the agent's container.
+const OUTSIDE: &str = "outside-the-container";
+
 /// Why the inventory may not list every guest.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Doubt {
@@ -40,6 +47,8 @@ pub struct Strangers {
     status_dir: PathBuf,
     proc: PathBuf,
     owner: Owner,
+    /// Whether the host has processes that this agent cannot see.
+    is_confined: bool,
     /// Has a directory for each copy of a VM.
     vms_dir: PathBuf,
     /// When the last question was put that libvirtd has answered.
@@ -85,7 +94,18 @@ impl Strangers {
         let (at, (found, names)) = (Instant::now(), Default::default());
         let (answered, processes) =
             (at.into(), Processes { at, found, has_new: false, names }.into());
-        let this = Self { libvirt, ignored, status_dir, proc, owner, vms_dir, answered, processes };
+        let is_confined = owner.has_kernel_alone() && is_in_container(&proc);
+        let this = Self {
+            libvirt,
+            ignored,
+            status_dir,
+            proc,
+            owner,
+            is_confined,
+            vms_dir,
+            answered,
+            processes,
+        };
         // The first report must not miss a guest.
         this.look_at_processes();
         this.look_at_processes();
@@ -130,6 +150,12 @@ impl Strangers {
                  `ignored_guests` if a reboot may",
                 quoted(&processes)
             ))),
+            _ if self.is_confined && !self.ignored.iter().any(|it| it == OUTSIDE) => {
+                Some(Doubt::Lasting(format!(
+                    "its agent cannot see a guest outside its container; give it the host's PID \
+                     namespace, or put `{OUTSIDE}` under `ignored_guests` if a reboot may stop any"
+                )))
+            }
             Some(silence) if silence > ANSWER_LIFETIME || !domains.is_empty() => Some(Doubt::Brief),
             _ => None,
         }
@@ -164,11 +190,17 @@ impl Strangers {
     /// The pid and the name of each process that runs a guest, but for libvirt's and those with a record.
     ///
     /// An agent that is not in the first process's network namespace is one of several hosts on one
-    /// kernel, and looks only in its own.
+    /// kernel, and looks only in its own. But one with the kernel's PID namespace and a root of its own is in
+    /// a container on a real host.
     fn find_processes(&self) -> Vec<(OsString, String)> {
         let network = |process: &Path| fs::read_link(process.join("ns/net")).ok();
         let own = network(&self.proc.join("self"));
-        let has_kernel_alone = own == network(&self.proc.join("1"));
+        let root = |pid| {
+            let root = self.proc.join(pid).join("root").metadata().ok()?;
+            Some((root.dev(), root.ino()))
+        };
+        let has_kernel_alone = own == network(&self.proc.join("1"))
+            || !has_own_pids(&self.proc) && root("self") != root("1");
         let stranger = |process: fs::DirEntry| {
             let (pid, process) = (process.file_name(), process.path());
             if !has_kernel_alone && network(&process) != own || !runs_guest(&process) {
@@ -198,6 +230,18 @@ impl Strangers {
                 .any(|it| !self.vms_dir.join(it.copy_id()).exists() && self.owner.owns(&it.link)),
         }
     }
+}
+
+fn has_own_pids(proc: &Path) -> bool {
+    fs::read_link(proc.join("self/ns/pid")).is_ok_and(|it| it != Path::new(INITIAL_PID_NAMESPACE))
+}
+
+/// Whether this process has a PID namespace of its own, on a host that is the whole machine. A system
+/// container, as of LXC or systemd-nspawn, has its own boot ID mounted, and is a host by itself.
+fn is_in_container(proc: &Path) -> bool {
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    let random = proc.join("sys/kernel/random");
+    has_own_pids(proc) && device(&random.join("boot_id")) == device(&random)
 }
 
 /// Whether a process has a KVM VM open, or is a QEMU that emulates one.
@@ -290,6 +334,39 @@ mod tests {
             }
             assert_eq!(is_seen(&root), wanted, "{agents}");
         }
+    }
+
+    fn link(root: &tempfile::TempDir, path: &str, to: &str) {
+        let path = root.path().join("proc").join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        symlink(to, path).unwrap();
+    }
+
+    #[test]
+    fn a_container_hides_guests_unless_it_has_the_hosts_pids_or_is_a_host_by_itself() {
+        let doubt = |pids, boot_id, ignored: &str| {
+            let root = root_with_guest("");
+            link(&root, "self/ns/pid", pids);
+            link(&root, "sys/kernel/random/boot_id", boot_id);
+            Strangers::under(root.path(), None, vec![ignored.into()])
+                .doubt(|_| false, Instant::now())
+        };
+        let (kernels, mounted) = (".", "/proc/version");
+        assert_lasting(doubt("pid:[7]", kernels, "other"), "outside its container");
+        assert_eq!(doubt("pid:[7]", kernels, OUTSIDE), None);
+        assert_eq!(doubt("pid:[7]", mounted, "other"), None);
+        assert_eq!(doubt(INITIAL_PID_NAMESPACE, kernels, "other"), None);
+    }
+
+    #[test]
+    fn a_container_with_the_hosts_pids_and_its_own_network_sees_the_hosts_guests() {
+        let root = root_with_guest("[heap]");
+        link(&root, "self/ns/pid", INITIAL_PID_NAMESPACE);
+        for (pid, network, top) in [("1", "1", "/"), ("7", "1", "/"), ("self", "2", ".")] {
+            link(&root, &format!("{pid}/ns/net"), network);
+            link(&root, &format!("{pid}/root"), top);
+        }
+        assert!(is_seen(&root));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Keeps `virsh` from starting a domain on a drained host.
 //!
-//! The package gives libvirt a hook, which refuses a start while [`LOCK`] is locked. The lock dies with
-//! the agent, and only a controller has it taken.
+//! The package gives libvirt a hook, which refuses a start while [`LOCK`] exists. The file outlives
+//! the agent, since whoever has heard `drained` may reboot the host while no agent runs.
 
 use std::fs::{self, File};
 use std::io;
@@ -27,9 +27,9 @@ struct State {
 }
 
 impl StartLock {
-    /// An earlier agent's lock is not taken again: if the host has left the fleet since, nobody would lift it.
-    pub fn unlocked() -> Self {
-        let this = Self::default();
+    /// Takes over an earlier agent's lock, so that a controller can lift it.
+    pub fn recover() -> Self {
+        let this = Self(State { is_in_force: true, ..State::default() }.into());
         this.refresh();
         this
     }
@@ -67,13 +67,13 @@ impl StartLock {
 
     pub fn release(&self) {
         let mut state = self.0.lock();
-        state.is_in_force = false;
-        if state.file.take().is_some() {
+        if std::mem::take(&mut state.is_in_force) | state.file.take().is_some() {
             _ = fs::remove_file(LOCK);
         }
     }
 }
 
+/// The hook of 39a7c91, which an operator may have edited and kept, refuses only while the file is locked.
 fn lock() -> io::Result<File> {
     let file = File::options().append(true).create(true).mode(0o600).open(LOCK)?;
     file.lock().map(|()| file)
