@@ -61,10 +61,11 @@ impl Baseline {
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
     let Found { name, memory_mib, settings, activity, networks, .. } = found;
     let spec = settings.clone().into_spec(name, *memory_mib).with_networks(networks);
+    let spec = spec.with_pause(*activity == Activity::Paused);
     let state = match activity {
         Activity::Starting => CopyState::Booting,
         Activity::Incoming => CopyState::Incoming,
-        Activity::Running | Activity::Stopped(_) => CopyState::Running,
+        Activity::Running | Activity::Paused | Activity::Stopped(_) => CopyState::Running,
     };
     let known = host.inventory.entries.get(name).filter(|entry| !entry.has_failed()).cloned();
     let is_same = |entry: &Entry| entry.spec.domain().is_some_and(|it| it.uuid == settings.uuid);

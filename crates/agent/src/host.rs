@@ -254,6 +254,10 @@ impl HostState {
         let vm = self.inventory.entries[name].show(host);
         match (vm.state, self.stop_reason(name)) {
             (VmState::Running, reason @ Some(_)) => Vm { state: VmState::Paused, reason, ..vm },
+            (VmState::Running, None) if vm.spec.is_paused() => {
+                let reason = Some("it is paused in libvirt, and stays so when it moves".into());
+                Vm { state: VmState::Paused, reason, ..vm }
+            }
             (_, reason) => {
                 let unmovable = || self.check_attached(name).err().map(|it| it.to_string());
                 Vm { reason: vm.reason.or(reason).or_else(unmovable), ..vm }

@@ -295,11 +295,27 @@ pub struct Offer {
     // Left out for a stream, so that an agent which knows no `stream` cannot read the offer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<String>,
+    /// Set if someone has paused the guest, which must stay so. It then takes the place of `regions`,
+    /// so that an agent which would resume the guest cannot read the offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paused_regions: Option<Vec<String>>,
     /// The bytes in each of its other blocks, by name: ROMs, flash, video memory and ACPI tables.
     pub small_blocks: BTreeMap<String, u64>,
     /// Set if QEMU's own stream is to carry the domain, which then needs no regions and no blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<crate::stream::Stream>,
+}
+
+impl Offer {
+    /// Whether the guest is paused, and must stay so.
+    pub fn is_paused(&self) -> bool {
+        self.paused_regions.is_some()
+    }
+
+    /// QEMU's names for the blocks of guest RAM, sorted.
+    pub fn region_names(&self) -> &[String] {
+        self.paused_regions.as_ref().unwrap_or(&self.regions)
+    }
 }
 
 /// Asks a destination to prove that it has a VM's [disks](crate::disks).

@@ -5,10 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::VmSpec;
+use crate::{Vm, VmSpec, VmState};
 
 /// The [`VmSpec::vmm`] of every domain.
 pub const LIBVIRT: &str = "libvirt";
+
+/// The key in the [`VmSpec::settings`] of a domain that would move paused.
+const PAUSED: &str = "paused";
 
 /// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
 pub fn prepare_timeout(memory_mib: u64) -> Duration {
@@ -45,7 +48,27 @@ impl DomainSettings {
     }
 }
 
+impl Vm {
+    /// Whether the copy is in a state from which a move can start.
+    pub fn can_leave(&self) -> bool {
+        self.state == VmState::Running || self.state == VmState::Paused && self.spec.is_paused()
+    }
+}
+
 impl VmSpec {
+    /// Whether it is a domain that someone has paused. It moves like any other, and stays paused.
+    pub fn is_paused(&self) -> bool {
+        self.vmm == LIBVIRT && self.settings[PAUSED] == true
+    }
+
+    /// The same domain, marked as paused if it is.
+    pub fn with_pause(mut self, is_paused: bool) -> Self {
+        if is_paused {
+            self.settings[PAUSED] = true.into();
+        }
+        self
+    }
+
     /// Its settings, if it is a domain.
     pub fn domain(&self) -> Option<DomainSettings> {
         (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
@@ -63,7 +86,7 @@ impl VmSpec {
         let domain =
             DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
         let settings = domain.into_spec(&self.name, 0).with_networks(&self.networks()).settings;
-        Some(Self { settings, ..self.clone() })
+        Some(Self { settings, ..self.clone() }.with_pause(self.is_paused()))
     }
 
     /// Why decant's engine would not move it, fit for a terminal.

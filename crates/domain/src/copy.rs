@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Connection, Domain};
+use decant_libvirt::{Connection, Domain, PauseReason, State};
 use parking_lot::Mutex;
 use serde_json::json;
 
@@ -25,6 +25,7 @@ pub struct DomainCopy {
     pub libvirt: Libvirt,
     pub domain: Domain,
     pub autostart: bool,
+    pub stays_paused: bool,
     /// `None` if it had ended before this agent started.
     process: Option<Process>,
     /// Without a process, `/dev/null`, so that every use fails.
@@ -67,6 +68,7 @@ impl DomainCopy {
             libvirt: libvirt.clone(),
             domain: Domain { name: record.name.clone(), uuid },
             autostart: record.autostart,
+            stays_paused: record.stays_paused,
             process,
             userfaultfd,
             regions: record.regions.clone(),
@@ -80,6 +82,11 @@ impl DomainCopy {
     /// Whether QEMU's own stream carries the RAM. The record then lists no region.
     pub fn is_streamed(&self) -> bool {
         self.regions.is_empty()
+    }
+
+    /// Whether a guest in that state is paused as it was before the move.
+    pub fn is_paused_as_before(&self, state: State) -> bool {
+        self.stays_paused && state == State::Paused(PauseReason::User)
     }
 
     pub fn side(&self) -> Side {

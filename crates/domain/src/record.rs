@@ -49,6 +49,9 @@ pub struct Record {
     /// What a destination's QEMU may have open. decant 0.1 recorded none.
     #[serde(default)]
     pub proven: Option<ProvenFiles>,
+    /// Whether the guest was paused before the move, which then resumes it on neither host.
+    #[serde(default)]
+    pub stays_paused: bool,
     pub side: Side,
 }
 

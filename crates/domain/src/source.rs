@@ -23,6 +23,7 @@ use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
+use crate::disks::activation;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::owners::DiskOwner;
 use crate::disks::unlocked::has_reloaded_bitmaps;
@@ -95,13 +96,16 @@ impl Departure {
             let definition = connection.definition(domain)?;
             let layout = stream.is_none().then(|| Layout::query(&mut connection, domain));
             let (regions, sizes) = layout.transpose()?.map(|it| (it.regions, it.sizes)).unzip();
+            let mut regions = Vec::from_iter(regions.into_iter().flatten().map(|it| it.name));
+            let is_paused = connection.state(domain)? == State::Paused(User);
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,
                 cookie: begun.cookie,
                 autostart: definition.is_some() && connection.autostart(domain)?,
                 definition,
                 checkpoints: connection.checkpoints(domain)?,
-                regions: regions.into_iter().flatten().map(|region| region.name).collect(),
+                paused_regions: is_paused.then(|| std::mem::take(&mut regions)),
+                regions,
                 small_blocks: sizes.unwrap_or_default(),
                 stream: stream.clone(),
             })
@@ -122,6 +126,7 @@ impl Departure {
             let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
                 && job.definition(&domain)? == offer.definition
                 && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
+                && (job.state(&domain)? == State::Paused(User)) == offer.is_paused()
                 && job.checkpoints(&domain)? == offer.checkpoints;
             let refusal = match (is_same, &offer.stream) {
                 (true, None) => libvirt.refusal(&mut job, &domain, &process)?,
@@ -137,6 +142,10 @@ impl Departure {
         if let Some(reason) = refusal {
             return Err(failed(&reason));
         }
+        // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
+        if offer.is_paused() {
+            activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
+        }
         let (regions, small_blocks) = layout.map(|it| (it.regions, it.small_blocks)).unzip();
         let record = Record {
             name: domain.name,
@@ -151,6 +160,7 @@ impl Departure {
             is_settled: false,
             replaced_definition: None,
             proven: None,
+            stays_paused: offer.is_paused(),
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
@@ -184,7 +194,9 @@ impl Departure {
         // The engine is about to serve pages, and libvirtd may be away. Its status file can tell.
         let is_still_paused = match read_status(&copy.domain) {
             Ok(status) => {
-                is_paused_for(&status, "migration") || is_paused_for(&status, "api error")
+                is_paused_for(&status, "migration")
+                    || is_paused_for(&status, "api error")
+                    || copy.stays_paused && is_paused_for(&status, "user")
             }
             Err(_) if !copy.is_alive() => true,
             Err(error) => return Err(copy.blame("be found", error)),
@@ -242,6 +254,7 @@ impl Departure {
         self.copy.reload()?;
         let is_as_left = match state {
             State::Paused(Migration | ApiError) => true,
+            _ if self.copy.is_paused_as_before(state) => true,
             State::Paused(_) => self.pause_reached() == Pause::Broken,
             _ => false,
         };
@@ -339,7 +352,9 @@ impl Departure {
         self.copy.watch(job.confirm(domain, JOB, true))?;
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
         // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
-        if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
+        if self.copy.stays_paused {
+            activation::activate(job, domain)?;
+        } else if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
             self.copy.resume(job)?;
         }
         interrupts::repeat(job, domain)?;
@@ -394,7 +409,8 @@ impl Vmm for Departure {
         let domain = &self.copy.domain;
         let stopped = || failed(&"its guest has stopped; `virsh domstate --reason` says why");
         // `virsh suspend` during the job asks for the switchover, as it does in libvirt's own migration.
-        let is_paused_for_us = |state| state == State::Paused(Migration);
+        let is_paused_for_us =
+            |state| state == State::Paused(Migration) || self.copy.is_paused_as_before(state);
         let before = job.state(domain).map_err(|it| failed(&it))?;
         if before != State::Running && !is_paused_for_us(before) {
             return Err(stopped());

@@ -66,7 +66,9 @@ pub enum Activity {
     Incoming,
     /// The domain runs.
     Running,
-    /// The domain does not run, for this reason.
+    /// Someone has paused the domain, which can move all the same.
+    Paused,
+    /// The domain does not run, and cannot move, for this reason.
     Stopped(&'static str),
 }
 
@@ -177,7 +179,10 @@ impl Survey {
             State::Paused(PauseReason::IoError) => Activity::Stopped(
                 "a disk request has failed; mend its storage, then say `virsh resume`",
             ),
-            State::Paused(_) => Activity::Stopped("it is paused in libvirt; see `virsh resume`"),
+            State::Paused(PauseReason::User) => Activity::Paused,
+            State::Paused(_) => Activity::Stopped(
+                "libvirt has paused it; see `virsh domstate --reason`, and `virsh resume`",
+            ),
             State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
             State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
         };
@@ -302,7 +307,8 @@ impl Survey {
         let is_current = |it: &Answer| it.refusal.is_none() || it.at.elapsed() < VERDICT_LIFETIME;
         // Begin would wait for another job.
         let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
-        if last.is_some_and(is_current) || *activity != Activity::Running || !is_idle() {
+        let can_move = matches!(activity, Activity::Running | Activity::Paused);
+        if last.is_some_and(is_current) || !can_move || !is_idle() {
             return last?.refusal.clone();
         }
         if has_hung_image(&mut self.connection, domain) {

@@ -209,14 +209,14 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
             format!("`decant vm destroy {name} --if-failed`, and boot it afresh")
         }
         (VmState::Unknown, _) => "do not destroy it; bring back the hosts that may have it".into(),
-        (VmState::Paused, _) => format!("remove the cause, or `decant vm destroy {name}`"),
+        (VmState::Paused, _) if !vm.can_leave() => {
+            format!("remove the cause, or `decant vm destroy {name}`")
+        }
         (VmState::Held, _) => format!(
             "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm resolve \
              {name}`, with --resume only if it surely never ran there, and otherwise --discard"
         ),
-        _ if vm.host != *source || vm.state != VmState::Running => {
-            "nothing: it has moved on".into()
-        }
+        _ if vm.host != *source || !vm.can_leave() => "nothing: it has moved on".into(),
         (_, FailureKind::Cancelled) => format!("nothing, or {again} to try again"),
         (_, FailureKind::NotConverging) => {
             format!("{again}, with --postcopy auto, or a higher --max-downtime or --max-throttle")

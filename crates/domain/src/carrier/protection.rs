@@ -107,7 +107,8 @@ impl Protection {
         let is_wanted = copy.libvirt.connect().and_then(|mut it| {
             // Begin would only wait for the job that is there.
             let has_job = is_inherited && it.job(&copy.domain, false)?.is_some();
-            Ok(!has_job && it.state(&copy.domain)? == State::Running)
+            let has_arrived = |state| state == State::Running || copy.is_paused_as_before(state);
+            Ok(!has_job && has_arrived(it.state(&copy.domain)?))
         });
         let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();

@@ -24,6 +24,7 @@ use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
+use crate::disks::activation;
 use crate::disks::arriving::ArrivingDisks;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
@@ -135,6 +136,9 @@ impl Arrival {
         }
         let pid = self.copy.process()?.pid();
         proven.iter().try_for_each(|it| it.before_resume(pid))?;
+        if self.copy.stays_paused {
+            activation::activate(&mut connection, domain)?;
+        }
         Ok(connection)
     }
 
@@ -278,6 +282,9 @@ impl Vmm for Arrival {
         let failed = |error| self.copy.blame("resume", error);
         let (domain, was_asked) = (&self.copy.domain, self.may_have_run());
         self.copy.process()?;
+        if was_asked && self.copy.stays_paused {
+            return Ok(());
+        }
         // An earlier agent has resumed it, and a change that waits for that agent's job must not get in.
         if was_asked {
             let mut connection = self.copy.libvirt.connect().map_err(failed)?;
@@ -297,6 +304,9 @@ impl Vmm for Arrival {
             connection
         };
         self.copy.process()?;
+        if self.copy.stays_paused {
+            return Ok(());
+        }
         let Err(error) = self.copy.resume(&mut connection) else {
             return self.on_running(&mut connection);
         };
@@ -399,8 +409,10 @@ impl Mover for Arrival {
         if end == End::Runs && self.copy.is_alive() {
             // QEMU did that at the load, but the guest may have been resumed much later.
             self.copy.announce(&mut connection);
+            tpm_placeholder::finish_arrived(&mut connection, &self.copy.domain);
+        } else {
+            tpm_placeholder::finish(&mut connection, &self.copy.domain);
         }
-        tpm_placeholder::finish(&mut connection, &self.copy.domain);
         Ok(())
     }
 }

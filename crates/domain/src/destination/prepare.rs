@@ -116,7 +116,7 @@ impl Arrival {
                 let head = head.ok_or_else(|| failed("its ROMs are too big"))?;
                 let loader = Loader::open(domain, &socket, &process, &head);
                 let loader = loader.map_err(|it| failed(with_last_words(it, job, domain)))?;
-                (Carrier::Engine(loader), find_regions(&process, &offer.regions)?)
+                (Carrier::Engine(loader), find_regions(&process, offer.region_names())?)
             }
         };
         let record = Record {
@@ -132,6 +132,7 @@ impl Arrival {
             is_settled: false,
             replaced_definition: None,
             proven: prepared.proven.clone(),
+            stays_paused: offer.is_paused(),
             side: Side::Destination { may_have_run: false },
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());

@@ -5,6 +5,7 @@
 //! destination           verify, book ─ Prepare ─ record ─ name ─ Finish ─ check ─ Resume
 //! ```
 
+pub(crate) mod activation;
 pub(crate) mod arriving;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;

@@ -124,12 +124,21 @@ pub fn finish(connection: &mut Connection, domain: &Domain) {
     finish_all(connection, |name| name != domain.name);
 }
 
+/// As [`finish`], for a copy that is now the domain itself, even if it is paused.
+pub fn finish_arrived(connection: &mut Connection, domain: &Domain) {
+    finish_each(connection, |name| name != domain.name, true);
+}
+
 /// As [`finish`], for every domain that is not `skipped` by name.
 pub fn finish_all(connection: &mut Connection, skipped: impl Fn(&str) -> bool) {
+    finish_each(connection, skipped, false);
+}
+
+fn finish_each(connection: &mut Connection, skipped: impl Fn(&str) -> bool, has_arrived: bool) {
     let _lock = LOCK.lock();
     for file in fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path()) {
         if file.extension().is_some_and(|it| it == "json")
-            && let Err(error) = finish_one(connection, &file, &skipped)
+            && let Err(error) = finish_one(connection, &file, &skipped, has_arrived)
         {
             tracing::warn!(?file, %error, "cannot clear up after a copy that was ended");
         }
@@ -140,11 +149,14 @@ fn finish_one(
     connection: &mut Connection,
     file: &Path,
     skipped: impl Fn(&str) -> bool,
+    has_arrived: bool,
 ) -> Result<(), Trouble> {
     let ending: Ending = serde_json::from_slice(&fs::read(file)?)?;
     let domain = Domain { name: ending.name.clone(), uuid: ending.uuid.parse()? };
     let is_active = connection.active_domains()?.contains(&domain);
-    if skipped(&domain.name) || is_active && connection.state(&domain)? != State::Running {
+    if skipped(&domain.name)
+        || is_active && !has_arrived && connection.state(&domain)? != State::Running
+    {
         return Ok(());
     }
     DiskOwner::restore_all(&ending.disk_owners);

@@ -217,11 +217,11 @@ impl HostRecord {
                 _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => {
                     Mobility::Arriving
                 }
-                VmState::Running if vm.spec.engine().is_none() => Mobility::Refused,
-                VmState::Running if !self.departing.contains(&vm.spec.name) => Mobility::Movable,
-                VmState::Running | VmState::Leaving => Mobility::Leaving,
+                _ if vm.can_leave() && vm.spec.engine().is_none() => Mobility::Refused,
+                _ if vm.can_leave() && !self.departing.contains(&vm.spec.name) => Mobility::Movable,
+                VmState::Paused if !vm.can_leave() => Mobility::Paused,
+                VmState::Running | VmState::Paused | VmState::Leaving => Mobility::Leaving,
                 VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
-                VmState::Paused => Mobility::Paused,
                 VmState::Held | VmState::Failed | VmState::Unknown => Mobility::Held,
             };
             (&vm.spec, mobility)

@@ -108,8 +108,7 @@ impl Fleet {
             // But one host could invent a move, so it needs some sign of it from the copy's host.
             let took_part = |copy: &Vm| {
                 record.involves(&copy.host)
-                    && (record.is_confirmed()
-                        || copy.epoch == dead.epoch && copy.state != VmState::Running)
+                    && (record.is_confirmed() || copy.epoch == dead.epoch && !copy.can_leave())
             };
             live.retain(|copy| !(took_part(copy) && is_doomed(copy)));
         }

@@ -360,8 +360,7 @@ impl Fleet {
                     let report = host.report.as_ref()?;
                     (report.boot_id == boots[side] && report.watermark.busy == 0).then_some(host)
                 };
-                let is_unmoved =
-                    |it: &Vm| (it.state, it.epoch) == (VmState::Running, *source_epoch);
+                let is_unmoved = |it: &Vm| it.can_leave() && it.epoch == *source_epoch;
                 idle(1).and(idle(0)).is_some_and(|source| {
                     is_overtaken || source.live_copy(&summary.vm).is_some_and(is_unmoved)
                 })

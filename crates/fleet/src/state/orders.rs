@@ -131,7 +131,7 @@ impl Fleet {
         destination: &str,
     ) -> Option<(VmSpec, bool)> {
         let host = self.hosts.get(source).filter(|_| self.hosts.contains_key(destination))?;
-        let copy = host.live_copy(vm).filter(|copy| copy.state == VmState::Running)?;
+        let copy = host.live_copy(vm).filter(|copy| copy.can_leave())?;
         let spec = self.as_sent(&copy.spec, source, destination);
         Some((spec, host.engines().can_fall_back))
     }

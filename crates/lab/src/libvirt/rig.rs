@@ -203,6 +203,12 @@ impl Rig {
     /// Waits until libvirt, the kernel and the controller agree on where a domain runs, and no other
     /// copy is left. `None` means that it is dead.
     pub fn settle(&self, name: &str) -> Result<Option<&'static str>> {
+        self.settle_as(name, VmState::Running)
+    }
+
+    /// The same, for a domain that must be running or must be paused.
+    pub fn settle_as(&self, name: &str, wanted: VmState) -> Result<Option<&'static str>> {
+        let word = if wanted == VmState::Paused { "paused" } else { "running" };
         self.retry(&format!("{name} to settle"), || {
             let Testbed { api, runtime, .. } = &*self.testbed;
             let hosts = runtime.block_on(api.hosts())?;
@@ -214,9 +220,7 @@ impl Rig {
             let claim = listed.as_ref().map(|vm| (&*vm.host, vm.state));
             match (&self.copies(name)?[..], claim) {
                 ([], None | Some((_, VmState::Failed))) => Ok(None),
-                ([(host, state)], Some((claimed, VmState::Running)))
-                    if state == "running" && *host == claimed =>
-                {
+                ([(host, state)], Some(claim)) if state == word && claim == (*host, wanted) => {
                     Ok(Some(*host))
                 }
                 (copies, _) => bail!("libvirt has {copies:?}, and the controller has {listed:?}"),

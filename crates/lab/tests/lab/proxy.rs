@@ -414,6 +414,7 @@ fn refuses_a_peer_with_only_a_certificate(rig: &Rig) -> Result<()> {
         autostart,
         checkpoints,
         regions,
+        paused_regions: None,
         small_blocks,
         stream: None,
     };

@@ -18,7 +18,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 pub const SOCKET: &str = "/run/relay-sock";
 const LIBVIRTD: &str = "/run/libvirt/libvirt-sock";
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Call {
     Remote(u32),
     Qmp(&'static str),
