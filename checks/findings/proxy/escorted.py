@@ -29,14 +29,14 @@ def test():
         return [] if said and not a.virsh("resume web", check=False) else ["the only copy is gone, or cannot run"]
     if CASE == "paused":
         a.slow(1)
-        said = migrate(a, "--p2p web qemu+tcp://b/system")
+        said = migrate(a, f"--p2p {PASSED_ON} web qemu+tcp://b/system")
         wait(lambda: '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
         a.virsh("domjobabort web", proxied=True)
         a.slow(None)
         say(wait(lambda: said, 60, "the answer")[0], "| on a:", a.state())
         if "kept paused" in said[0]:
             return ["a guest that was never sent is held"]
-        a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True)
+        a.virsh(f"migrate --live --p2p {PASSED_ON} web qemu+tcp://b/system", proxied=True)
         return [] if b.state() == "paused (user)" and not b.virsh("resume web", check=False) else ["it has not arrived paused"]
     a.allow_postcopy(), b.allow_postcopy()
     a.boot_guest(mib=64, disk_more="<shareable/>")
