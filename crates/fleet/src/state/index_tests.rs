@@ -1,6 +1,7 @@
 //! Holds each index, and each view that rests on one, against a pass over the whole fleet.
 //! [`super::random_tests`] does so after every event.
 
+use decant_api::VmState;
 use decant_api::overview::VmSummary;
 
 use super::overview::summarise_vm;

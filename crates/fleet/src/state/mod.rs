@@ -55,7 +55,7 @@ mod vm_list;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report, boot_of};
-use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
+use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
 use rand::rngs::StdRng;
 
 use crate::planner::{self, Mobility, PathRates, Plan, Refusals, Snapshot};
