@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
+- [Network disks and block devices](network-disks.md): the same name on the same machine, and a server that hangs.
 - [Disks by descriptors](disks-by-descriptors.md): deny by default between Finish and Resume, and why a LUN's name is not enough.
 - [Copies overwrite nothing](copies-overwrite-nothing.md): old files are set aside, partial ones have decant's own name, and space is booked.
 - [A domain's RAM after a move](ram-after-a-move.md): files that its XML does not know of, and why not anonymous memory yet.

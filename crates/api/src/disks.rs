@@ -1,6 +1,8 @@
 //! How a destination proves, before anything is started there, that it has the source's disks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ pub const REFUSAL: &str = "its disks cannot go there";
 /// A file or a device that a VM has open: a disk, or one of a disk's backing files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Image {
-    /// The path by which the destination's VMM will open it.
+    /// The path by which the destination's VMM will open it, or the name of an image on the network.
     #[schema(value_type = String)]
     pub path: PathBuf,
     /// Set if that path comes from one of libvirt's storage pools.
@@ -75,7 +77,12 @@ pub enum Expected {
         /// serve it. Both hosts must have one of them.
         #[serde(default)]
         servers: BTreeMap<String, BTreeSet<String>>,
+        /// The machines that the source reaches at those portals.
+        #[serde(default)]
+        peers: Vec<Peer>,
     },
+    /// An image that QEMU itself reaches over the network.
+    Served(ServedImage),
     /// The host's own copy of a file that the VM only reads, with the same contents.
     Identical {
         /// The SHA-256 of the whole file, in hexadecimal.
@@ -94,6 +101,109 @@ pub enum Expected {
         #[serde(default)]
         is_encrypted: bool,
     },
+}
+
+/// An RBD image, an iSCSI LUN or an NBD export, as the source's QEMU has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServedImage {
+    /// Its disk's name in the guest, such as `vda`.
+    pub target: String,
+    /// Whether it is that disk's own image, and not one below that.
+    pub is_top: bool,
+    /// Its protocol and its name on the source, such as `rbd:vms/web`.
+    pub name: String,
+    /// Where the destination's QEMU will look for it.
+    pub there: Location,
+    /// The addresses that the source has for the servers in its own XML.
+    #[schema(value_type = Vec<String>)]
+    pub resolved: Vec<IpAddr>,
+    /// The machines that the source's QEMU is connected to for it. For RBD these are OSDs.
+    pub peers: Vec<Peer>,
+    /// Its size, unless the VM can make it grow.
+    pub bytes: Option<u64>,
+}
+
+/// Where a domain's XML has an image on the network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Location {
+    /// The protocol, such as `rbd`.
+    pub protocol: String,
+    /// The pool and image, the target and LUN, or the export.
+    pub name: String,
+    /// Whom QEMU asks for it.
+    pub servers: Vec<Server>,
+}
+
+impl Location {
+    /// Whether both ask their servers for the same image.
+    pub fn is_same_name(&self, other: &Self) -> bool {
+        self.protocol == other.protocol && self.name == other.name
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.protocol, self.name)
+    }
+}
+
+/// A storage server, as a domain's XML has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Server {
+    /// A name or an address. Or a path: that of a socket, or of the configuration that lists Ceph's monitors.
+    pub host: String,
+    /// The port, if the XML has one.
+    pub port: Option<u16>,
+}
+
+impl Server {
+    /// The server that a socket or a configuration file leads to.
+    pub fn at_path(path: &str) -> Self {
+        Self { host: path.into(), port: None }
+    }
+
+    /// Whether it is known only by a path.
+    pub fn is_path(&self) -> bool {
+        self.host.starts_with('/')
+    }
+
+    /// Whether `list` has it, with its port or without one.
+    pub fn is_among(&self, list: &[String]) -> bool {
+        list.contains(&self.host) || list.contains(&self.to_string())
+    }
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.host)?;
+        self.port.map_or(Ok(()), |port| write!(f, ":{port}"))
+    }
+}
+
+/// The machine that a host reaches at an address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    /// The address and port.
+    #[schema(value_type = String)]
+    pub address: SocketAddr,
+    /// Set if the address is that host's own, or link-local. It tells that host from every other.
+    pub local_to: Option<String>,
+    /// The machine's MAC address, if no router stands before it.
+    pub mac: Option<String>,
+}
+
+impl Peer {
+    /// Why `other`, which another host reaches at the same address, is another machine.
+    pub fn difference(&self, other: &Self) -> Option<String> {
+        let differ = |one: &Option<String>, other: &Option<String>| {
+            one.clone().zip(other.clone()).filter(|(one, other)| one != other)
+        };
+        if differ(&self.local_to, &other.local_to).is_some() {
+            return Some("which is each host's own address".into());
+        }
+        let (own, other) = differ(&self.mac, &other.mac)?;
+        Some(format!("which has the MAC address {own} here, and {other} on the source"))
+    }
 }
 
 /// What a destination has found at an image's path.

@@ -82,6 +82,10 @@ pub struct Libvirt {
     /// Sockets and loopback addresses at which, as the operator knows, every host serves the same
     /// disks. A `*` at the end of one stands for any rest.
     pub vouched_servers: Vec<String>,
+    /// The block devices that a domain may name. A `*` at the end of a path stands for any rest.
+    pub devices: Vec<String>,
+    /// The servers that a domain's network disks may name, as its XML has them.
+    pub storage_servers: Vec<String>,
     /// libvirtd's read-write socket.
     pub socket: PathBuf,
     /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
@@ -125,6 +129,12 @@ impl Default for Libvirt {
             // measured. Empty because the destination's may serve another disk. List only what
             // serves the same disks on every host. See journal/bug-l25-disk-served-by-its-host.md.
             vouched_servers: Vec::new(),
+            // These let domains with block devices or network disks move between hosts that do not
+            // trust each other; the gain was not measured. Empty because a peer could otherwise name
+            // this host's own disks, or have its secrets used against any server. List the guests'
+            // storage. See journal/network-disks.md.
+            devices: Vec::new(),
+            storage_servers: Vec::new(),
             socket: "/run/libvirt/libvirt-sock".into(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
             emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
@@ -253,8 +263,16 @@ impl Libvirt {
 
     /// Whether a domain is safe to start here, and whether the engine can carry it.
     pub fn vet(&self, xml: &DomainXml<'_>) -> Verdict {
-        let Self { directories, emulators, interfaces, .. } = self;
-        Policy { directories, emulators, interfaces, libraries: &LIBRARIES }.vet(xml)
+        let Self { directories, devices, storage_servers, emulators, interfaces, .. } = self;
+        Policy {
+            directories,
+            devices,
+            storage_servers,
+            emulators,
+            interfaces,
+            libraries: &LIBRARIES,
+        }
+        .vet(xml)
     }
 
     /// Whether this host starts XML that is not known to be safe. `fallback_uri` is the operator's

@@ -74,9 +74,9 @@ impl Accepted {
         let definition = offer.definition.as_deref().map(|it| parse(it).map(|it| it.rewritten()));
         let definition = definition.transpose()?;
         let defined = definition.as_deref().map(vet).transpose()?.unwrap_or_default();
-        let defined = Resolved::definition(defined, &libvirt.directories)?;
+        let defined = Resolved::definition(defined, libvirt)?;
 
-        let files = Resolved::live(vet(&offer.xml)?, &libvirt.directories)?;
+        let files = Resolved::live(vet(&offer.xml)?, libvirt)?;
         let offered = parse(&offer.xml)?;
         let mut xml = if is_unchecked { offered.rewritten() } else { files.close_chains(&offered) };
         if is_engine {
@@ -141,7 +141,7 @@ impl Accepted {
     /// Fails unless QEMU has opened the very files that were vetted.
     pub fn check_images(&self, libvirt: &Libvirt, qemu: &Process) -> Result<(), String> {
         let files = self.files.files.iter().map(|it| it.0.clone()).collect();
-        Resolved::live(files, &libvirt.directories)?;
+        Resolved::live(files, libvirt)?;
         match self.files.is_open_in(qemu.pid()).map_err(|error| error.to_string())? {
             true => Ok(()),
             false => Err("one of its images was replaced while libvirt was opening it".into()),
@@ -156,7 +156,7 @@ struct Wanted<'a> {
 }
 
 impl Wanted<'_> {
-    /// A tap or a file that `other` has, unless both only read it. Definitions may share a disk in
+    /// A tap or a file that `other` has, unless both only read it or both share it. Definitions may share a disk in
     /// the shared storage, as one for rescue does.
     fn taken_from(
         &self,
@@ -167,12 +167,15 @@ impl Wanted<'_> {
     ) -> Option<String> {
         let log = Path::new(LOG_DIRECTORY).join(format!("{}.log", other.name));
         let log = NamedFile { is_written: true, ..NamedFile::backing(log, false) };
-        let is_shared = |file: &NamedFile| directories.iter().any(|it| file.path.starts_with(it));
+        let is_shared = |file: &NamedFile| {
+            file.is_device || directories.iter().any(|it| file.path.starts_with(it))
+        };
         let mut theirs =
             xml.files().into_iter().chain([log]).filter(|it| is_active || !is_shared(it));
         let file = theirs.find(|theirs| {
             self.files.iter().flat_map(|it| &it.files).any(|(ours, real)| {
                 (ours.is_written || theirs.is_written)
+                    && !(ours.is_shareable && theirs.is_shareable)
                     && [&ours.path, real].iter().any(|it| is_same_or_rotated(it, &theirs.path))
             })
         });
@@ -196,7 +199,7 @@ pub const HANGS: &str = "its storage does not answer";
 
 /// On a source: why any destination would refuse the domain's files, if it would.
 pub fn check_files(
-    directories: &[PathBuf],
+    host: &Libvirt,
     domain: &Domain,
     [live, defined]: [Vec<NamedFile>; 2],
 ) -> Result<(), String> {
@@ -205,10 +208,10 @@ pub fn check_files(
     if HUNG.lock().contains_key(&domain.uuid) {
         return Err(HANGS.into());
     }
-    let (directories, (sender, outcome)) = (directories.to_vec(), mpsc::channel());
+    let (host, (sender, outcome)) = (host.clone(), mpsc::channel());
     let thread = std::thread::Builder::new().name("check-files".into()).spawn(move || {
-        let live = Resolved::live(live, &directories);
-        _ = sender.send(live.and_then(|_| Resolved::definition(defined, &directories)).map(drop));
+        let live = Resolved::live(live, &host);
+        _ = sender.send(live.and_then(|_| Resolved::definition(defined, &host)).map(drop));
     });
     let thread = thread.map_err(|error| error.to_string())?;
     outcome.recv_timeout(STORAGE_TIMEOUT).unwrap_or_else(|_| {
@@ -280,7 +283,8 @@ mod tests {
         let takes = |ours: &str, theirs: &str, is_active| {
             let (ours, theirs) = (xml(ours), xml(theirs));
             let (ours, theirs) = (parse(&ours).unwrap(), parse(&theirs).unwrap());
-            let files = Resolved::live(ours.files(), &directories).unwrap();
+            let host = Libvirt { directories: directories.to_vec(), ..Libvirt::default() };
+            let files = Resolved::live(ours.files(), &host).unwrap();
             let wanted = Wanted { taps: ours.taps().collect(), files: [&files; 2] };
             let other = Domain { name: "db".into(), uuid: Uuid([0; 16]) };
             wanted.taken_from(&other, is_active, &theirs, &directories).is_some()
@@ -296,6 +300,8 @@ mod tests {
             .map(|name| format!("<log file='/var/log/libvirt/qemu/{name}'/>"));
         assert!(takes(&rotated, &serial, true) && takes(&serial, &rotated, true));
         assert!(takes(&zipped, "", false) && !takes(&another, &rotated, true));
+        let shared = "<disk><source file='@/disk'/><shareable/></disk>";
+        assert!(!takes(shared, shared, true) && takes(shared, written, true));
         assert!(!takes(read, read, true) && !takes(written, written, false));
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use decant_api::agent::Offer;
 use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
+use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, DomainXml, Parameter, State, flags};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -24,6 +25,7 @@ use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
+use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::owners::DiskOwner;
 use crate::disks::unlocked::has_reloaded_bitmaps;
@@ -53,6 +55,8 @@ pub struct Departure {
     /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
     sending: Option<Sending>,
     disks: Disks,
+    /// Empty if QEMU's stream carries the domain, and in a later agent.
+    servers: ServerWatch,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
     /// Is told the stamp of that definition at the pause.
@@ -72,9 +76,6 @@ impl Departure {
         stream: Stream,
     ) -> Result<Offer, Error> {
         let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
-        let mut connection = libvirt.connect().map_err(|it| failed(&it))?;
-        let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
-        unguarded.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
         let offer = Self::offer_by(libvirt, domain, Some(stream))?;
         // One that only the definition has would be left behind.
         for xml in offer.definition.iter().chain([&offer.xml]) {
@@ -89,8 +90,11 @@ impl Departure {
         domain: &Domain,
         stream: Option<Stream>,
     ) -> Result<Offer, Error> {
-        let ask = || {
-            let mut connection = libvirt.connect()?;
+        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
+        let mut connection = libvirt.connect().map_err(|it| failed(&it))?;
+        let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
+        unguarded.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
+        let mut ask = || {
             let (parameters, flags) = arguments_of(stream.as_ref());
             let begun = connection.begin_with(domain, &parameters, flags)?;
             let definition = connection.definition(domain)?;
@@ -110,7 +114,7 @@ impl Departure {
                 stream: stream.clone(),
             })
         };
-        ask().map_err(|error| Error::failed("begin its migration", error))
+        ask().map_err(|error| failed(&error))
     }
 
     /// Opens the job for the domain that was offered, unless it has changed since.
@@ -215,10 +219,24 @@ impl Departure {
         offer: Option<&Offer>,
     ) -> Result<Arc<Self>, Error> {
         let offered_definition = offer.and_then(|offer| offer.definition.clone());
+        let watched = offer.filter(|it| it.stream.is_none()).map(|it| Disk::all_in(&it.xml));
+        let watched = watched.transpose().map_err(|it| Error::failed("be guarded", it))?;
+        let servers =
+            ServerWatch::new(&copy.libvirt, &watched.unwrap_or_default(), copy.attachment().pid);
         let sending = offer.and_then(|offer| offer.stream.clone()).map(Sending::new);
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
         let on_stamp = OnceLock::new();
-        let this = Self { copy, job, monitor, saver, sending, disks, offered_definition, on_stamp };
+        let this = Self {
+            copy,
+            job,
+            monitor,
+            saver,
+            sending,
+            disks,
+            servers,
+            offered_definition,
+            on_stamp,
+        };
         let this = Arc::new(this);
         let guarded = Arc::downgrade(&this);
         let thread = std::thread::Builder::new().name("guard-domain".into());
@@ -531,7 +549,9 @@ impl Vmm for Departure {
         if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
             return Err(Error::failed(ACTION, refusal));
         }
-        if let Disks::Drain = self.disks {
+        self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
+        // `/proc` shows no request to a network disk.
+        if matches!(self.disks, Disks::Drain) || !self.servers.is_empty() {
             await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
         }
         let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);

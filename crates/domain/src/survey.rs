@@ -391,8 +391,11 @@ impl Libvirt {
                 let vetted = defined.iter().try_for_each(vet);
                 vetted.map_err(|reason| format!("in its definition, {reason}"))
             })
-            .and_then(|()| check_files(&self.directories, domain, files));
+            .and_then(|()| check_files(self, domain, files));
         if let Err(refusal) = checked {
+            return Ok(Some(refusal));
+        }
+        if let Some(refusal) = self.engine_refusal_of(&self.plan_disks(connection, domain)?) {
             return Ok(Some(refusal));
         }
         let version = connection.qmp(domain, "query-version", json!({}))?;

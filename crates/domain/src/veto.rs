@@ -58,8 +58,11 @@ impl Libvirt {
         let is_systems = |path: &Path| SYSTEM_DIRECTORIES.iter().any(|it| path.starts_with(it));
         let (sockets, stored): (Vec<_>, Vec<_>) =
             xml.files().into_iter().partition(|it| it.role == Role::Listener);
+        let (devices, stored): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.is_device);
         let stored = stored.into_iter().map(|it| it.path);
         let mut host = Self::default();
+        host.devices.extend(devices.iter().map(|it| it.path.display().to_string()));
+        host.storage_servers.extend(xml.storage_servers().iter().map(ToString::to_string));
         host.directories.extend(stored.filter(|it| it.is_absolute() && !is_systems(it)));
         host.emulators.extend(OTHER_EMULATORS.map(PathBuf::from));
 

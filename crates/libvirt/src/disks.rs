@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use roxmltree::{Document, Node};
 
 use crate::message::Procedure;
+use crate::network_disks::NetworkImage;
 use crate::xdr::{Decoder, Encoder};
 use crate::{Connection, Domain, DomainXml, Error};
 
@@ -40,6 +41,8 @@ pub struct Disk {
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
     pub below: Vec<Source>,
+    /// Its images that QEMU itself reaches over the network, from the top down.
+    pub on_network: Vec<NetworkImage>,
     /// The addresses among its sources that lead to another server on each host, such as a socket's.
     pub local_servers: Vec<String>,
     /// Its sources, by the numbers that libvirt gives them in a running domain, and never gives again.
@@ -78,6 +81,7 @@ impl Disk {
             index.parse().ok().zip(Source::read(source))
         };
         Self {
+            on_network: sources.clone().filter_map(NetworkImage::read).collect(),
             local_servers: sources.clone().filter_map(local_server).collect(),
             numbered: sources.clone().filter_map(numbered).collect(),
             target: attribute("target", "dev").unwrap_or_default().into(),
@@ -116,12 +120,13 @@ impl DomainXml<'_> {
 
 impl Source {
     fn read(source: Node<'_, '_>) -> Option<Self> {
+        let path = |name| source.attribute(name).filter(|it| !it.is_empty()).map(PathBuf::from);
         // With `direct`, QEMU itself speaks iSCSI.
         let volume = (source.attribute("pool").zip(source.attribute("volume")))
             .filter(|_| source.attribute("mode") != Some("direct"));
         (volume.map(|(pool, name)| Self::Volume(pool.into(), name.into())))
-            .or(source.attribute("file").map(|path| Self::File(path.into())))
-            .or(source.attribute("dev").map(|path| Self::Device(path.into())))
+            .or(path("file").map(Self::File))
+            .or(path("dev").map(Self::Device))
     }
 }
 

@@ -28,6 +28,10 @@ pub struct NamedFile {
     pub is_written: bool,
     /// Whether it is a qcow2 image, whose header can name further files.
     pub is_qcow2: bool,
+    /// Whether it is a block device.
+    pub is_device: bool,
+    /// Whether it is the image of a `<shareable/>` disk.
+    pub is_shareable: bool,
     /// Where it may be, if it is not in the shared storage.
     pub on_every_host: &'static [&'static str],
 }
@@ -52,7 +56,8 @@ impl NamedFile {
     /// A backing file that a header names.
     pub fn backing(path: PathBuf, is_qcow2: bool) -> Self {
         let role = Role::Image { is_open_ended: true };
-        Self { path, role, is_written: false, is_qcow2, on_every_host: &[] }
+        let (is_written, is_device, is_shareable) = (false, false, false);
+        Self { path, role, is_written, is_qcow2, is_device, is_shareable, on_every_host: &[] }
     }
 
     /// `attribute` is `None` for the text of `element`.
@@ -63,7 +68,9 @@ impl NamedFile {
         let says_qcow2 = |name| element.attribute(name) == Some("qcow2");
         let is_qcow2 = says_qcow2("format");
         match (element.tag_name().name(), attribute) {
-            ("source", Some("file")) => Self {
+            ("source", Some("file" | "dev")) => Self {
+                is_device: attribute == Some("dev"),
+                is_shareable: child(parent, "shareable").is_some(),
                 role: Role::Image { is_open_ended: child(parent, "backingStore").is_none() },
                 is_written: is_named(parent, "disk")
                     && child(parent, "readonly").is_none()
@@ -117,7 +124,16 @@ impl DomainXml<'_> {
                 let path = Some(text_of(element)).filter(|it| !it.is_empty());
                 files.extend(path.map(|path| NamedFile::new(element, None, path.into())));
             }
-            let paths = element.attributes().filter(|it| PATH_ATTRIBUTES.contains(&it.name()));
+            // A network disk's socket and Ceph's configuration are vetted as servers.
+            if is_named(parent, "source")
+                && ["host", "config"].iter().any(|it| is_named(element, it))
+            {
+                continue;
+            }
+            let is_image = is_named(element, "source")
+                && (is_named(parent, "disk") || is_named(parent, "backingStore"));
+            let is_path = |name| PATH_ATTRIBUTES.contains(&name) || is_image && name == "dev";
+            let paths = element.attributes().filter(|it| is_path(it.name()));
             // libvirt opens a new terminal at each start, whatever the XML says of the last one.
             let is_terminal = |attribute| match (element.tag_name().name(), attribute) {
                 ("console", "tty") => true,
@@ -206,21 +222,24 @@ impl DomainXml<'_> {
     }
 
     /// The XML with each disk's backing chain written out to its end, so that libvirt reads no
-    /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended.
+    /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended. A chain that
+    /// ends on the network or in a pool stays as it is, since nothing has read that header.
     pub fn with_closed_chains<'a>(&self, backing_of: impl Fn(&Path) -> &'a [NamedFile]) -> String {
         let mut edits = Edits::default();
         for disk in self.all("devices/disk") {
             let chain = std::iter::successors(Some(disk), |it| child(*it, "backingStore"));
             let last = chain.last().unwrap_or(disk);
-            let file = child(last, "source").and_then(|it| it.attribute("file"));
-            let Some(file) = file.filter(|it| !it.is_empty()) else { continue };
+            let path = |name| child(last, "source")?.attribute(name).filter(|it| !it.is_empty());
+            let Some(file) = path("file").or(path("dev")) else { continue };
             let is_qcow2 = format_of(last) == Some("qcow2");
             let backing = if is_qcow2 { backing_of(Path::new(file)) } else { &[] };
             for image in backing {
                 let format = if image.is_qcow2 { "qcow2" } else { "raw" };
                 let file = escaped(&image.path.to_string_lossy());
+                let (kind, attribute) =
+                    if image.is_device { ("block", "dev") } else { ("file", "file") };
                 let start = format!(
-                    "<backingStore type='file'><format type='{format}'/><source file='{file}'/>"
+                    "<backingStore type='{kind}'><format type='{format}'/><source {attribute}='{file}'/>"
                 );
                 edits.append(last, &start);
             }

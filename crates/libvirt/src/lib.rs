@@ -15,6 +15,7 @@ mod cookie;
 pub mod disks;
 pub mod files;
 pub mod message;
+pub mod network_disks;
 mod networks;
 mod stream;
 mod types;

@@ -64,10 +64,14 @@ impl<'a> DomainXml<'a> {
         self.all("cpu/numa/cell").next().is_some()
     }
 
-    /// Whether QEMU reads every disk on a thread, as it does by default, and not by Linux AIO or io_uring.
+    /// Whether QEMU reads every disk by `pread` on a thread, as it does by default. The other ways are
+    /// Linux AIO, io_uring, and for a device that the guest has as a LUN, `SG_IO`.
     pub fn reads_disks_by_threads(&self) -> bool {
         self.all("devices/disk/driver")
             .all(|it| it.attribute("io").is_none_or(|io| io == "threads"))
+            && self.all("devices/disk").all(|it| {
+                it.attribute("device") != Some("lun") || it.attribute("type") == Some("network")
+            })
     }
 
     /// Whether its `<metadata>` has the operator's word that QEMU's own stream is to carry it.

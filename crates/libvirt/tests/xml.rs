@@ -18,6 +18,13 @@ fn verdict(xml: &str) -> Result<Verdict, String> {
     let policy = Policy {
         directories: &directories,
         emulators: &emulators,
+        devices: &["/dev/vg0/*".into()],
+        storage_servers: &[
+            "mon1".into(),
+            "mon2".into(),
+            "san:3260".into(),
+            "/etc/ceph/ceph.conf".into(),
+        ],
         interfaces,
         libraries: &[LIBRARY],
     };
@@ -99,7 +106,7 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
     let device = |xml| edited("</devices>", &format!("{xml}</devices>"));
     let setting = |xml| edited("</domain>", &format!("{xml}</domain>"));
     let command = |xml| setting(format!("<q:commandline xmlns:q='{QEMU}'>{xml}</q:commandline>"));
-    let backing = "<backingStore type='file'><backingStore type='block'><source dev='/dev/sda'/>\
+    let backing = "<backingStore type='file'><backingStore type='nvme'><source type='pci'/>\
                    </backingStore></backingStore><target dev='vda'";
     assert_eq!(vet(WEB), Ok(()));
     for (xml, named) in [
@@ -148,7 +155,7 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
         (edited("/srv/vms/web.qcow2", "/srv/vms-local/web.qcow2"), "`directories`"),
         (edited("linux.kernel", "<!-- -->../../boot/vmlinuz"), "`directories`"),
         (edited("/srv/vms/console.log", "/etc/cron.d/x"), "`directories`"),
-        (edited("<target dev='vda'", backing), "type='block'"),
+        (edited("<target dev='vda'", backing), "type='nvme'"),
         (edited(" type='qcow2'", ""), "format"),
         (edited("x86_64</emulator>", "x86_64<!-- -->.sh</emulator>"), "`emulators`"),
         (format!("<!DOCTYPE d [<!ENTITY e 'x'>]>{WEB}"), "malformed"),
@@ -234,6 +241,7 @@ fn l4_what_libvirt_would_read_otherwise_is_refused() {
     let device = |xml| edited("</devices>", &format!("{xml}</devices>"));
     let backed = |xml| edited("<target dev='vda'", &format!("{xml}<target dev='vda'"));
     let base = "<backingStore type='file'><format type='raw'/><source file='/srv/vms/base'/>";
+    let volume = "<backingStore type='volume'><format type='raw'/><source pool='a' volume='b'/></backingStore>";
     for (xml, named) in [
         (edited("<name>", "<x:name xmlns:x='urn:x'>db</x:name><name>"), "namespace"),
         (edited("<name>", "<name>db</name><name>"), "second <name>"),
@@ -242,7 +250,7 @@ fn l4_what_libvirt_would_read_otherwise_is_refused() {
         (device("<interface type='ethernet'><target dev='vnet1'/></interface>"), "`interfaces`"),
         (device("<channel type='unix'><target type='virtio' name='../../x'/></channel>"), "`/`"),
         (device("<channel type='unix'><target type='guestfwd'/></channel>"), "guestfwd"),
-        (backed(format!("{base}<backingStore type='volume'/></backingStore>")), "volume"),
+        (backed(format!("{base}{volume}</backingStore>")), "volume"),
         (backed(base.replace("<format type='raw'/>", "") + "</backingStore>"), "format"),
         (backed(base.replace(" type='file'", "") + "</backingStore>"), "lacks its type"),
         (edited("web.qcow2'", "web.qcow2' fdgroup='x'"), "fdgroup"),
@@ -282,4 +290,95 @@ fn the_usual_settings_of_real_domains_pass() {
         .replace("io='native'", "discard='unmap' error_policy='stop'")
         .replace("autoport='yes'", "autoport='yes' passwd='a/b' keymap='en-us'");
     assert_eq!(vet(&xml), Ok(()));
+}
+
+fn with_disk(attributes: &str, children: &str) -> String {
+    let driver = if children.contains("<driver") { "" } else { "<driver type='raw'/>" };
+    let disk =
+        format!("<disk {attributes}>{driver}{children}<target dev='sda' bus='scsi'/></disk>");
+    edited("</devices>", &format!("{disk}</devices>"))
+}
+
+const BLOCK: &str = "type='block'";
+const NETWORK: &str = "type='network'";
+const AUTH: &str = "<auth username='cinder'><secret type='ceph' usage='client.cinder/key'/></auth>";
+
+#[test]
+fn a_disk_is_safe_only_on_the_hosts_listed_devices_and_servers() {
+    let rbd = |more: &str| format!("<source protocol='rbd' name='vms/web'>{more}</source>");
+    let iscsi =
+        |host: &str| format!("<source protocol='iscsi' name='iqn.a:b/1'><host {host}/></source>");
+    let monitors = "<host name='mon1' port='6789'/><host name='mon2'/>";
+    let below = |kind: &str, source: &str| {
+        format!(
+            "<driver type='qcow2'/><source dev='/dev/vg0/top'/>\
+             <backingStore {kind}><format type='raw'/>{source}<backingStore/></backingStore>"
+        )
+    };
+    let luks = "<encryption format='luks'><secret type='passphrase' uuid='1'/></encryption>";
+    for (attributes, children, risk) in [
+        (NETWORK, rbd(monitors) + AUTH, ""),
+        (NETWORK, rbd(&format!("{monitors}{AUTH}<config file='/etc/ceph/ceph.conf'/>")), ""),
+        (NETWORK, rbd("<snapshot name='gold'/>") + "<readonly/>", ""),
+        ("type='network' device='lun'", iscsi("name='san' port='3260'"), ""),
+        (
+            "type='block' device='lun' sgio='filtered'",
+            "<source dev='/dev/vg0/a' name='pvc'/>".into(),
+            "",
+        ),
+        (BLOCK, below(BLOCK, "<source dev='/dev/vg0/base'/>"), ""),
+        (BLOCK, below(NETWORK, &rbd(monitors)), ""),
+        (NETWORK, rbd("<host name='mon1'/><host name='mon1.evil'/>") + AUTH, "`mon1.evil`"),
+        (NETWORK, rbd("<host name='mon1'/><config file='/srv/vms/x'/>"), "`/srv/vms/x`"),
+        (NETWORK, iscsi("name='san' port='22'"), "`san:22`"),
+        (NETWORK, iscsi("transport='unix' socket='/run/x'"), "`/run/x`"),
+        (BLOCK, below(NETWORK, &iscsi("name='evil'")), "`evil`"),
+        (NETWORK, "<driver type='qcow2'/>".to_owned() + &rbd(monitors), "header"),
+        (BLOCK, "<source dev='/dev/sda'/>".into(), "`devices`"),
+        (BLOCK, "<source dev='/dev/vg0/../sda'/>".into(), "`devices`"),
+        (BLOCK, "<source dev='/srv/vms/node'/>".into(), "`devices`"),
+        (BLOCK, below(BLOCK, "<source dev='/dev/sda'/>"), "`devices`"),
+        (BLOCK, format!("<source dev='/dev/vg0/a'>{luks}</source>"), "encryption"),
+        (NETWORK, rbd(monitors) + luks, "encryption"),
+        ("type='volume'", "<source pool='default' volume='web'/>".into(), "volume"),
+    ] {
+        let Verdict { risks, blockers } = verdict(&with_disk(attributes, &children)).unwrap();
+        assert_eq!(blockers, [""; 0], "{children}");
+        assert!(risks.is_empty() == risk.is_empty() && risks.concat().contains(risk), "{risks:?}");
+    }
+}
+
+#[test]
+fn a_disk_that_the_engine_cannot_carry_is_named() {
+    let lun = "type='block' device='lun'";
+    let shared =
+        "<source protocol='iscsi' name='a/1'><host name='san' port='3260'/></source><shareable/>";
+    for (attributes, children, named) in [
+        (
+            lun,
+            "<source dev='/dev/vg0/a'><reservations managed='yes'/></source>",
+            "SCSI reservations",
+        ),
+        (&format!("{lun} sgio='unfiltered'"), "<source dev='/dev/vg0/a'/>", "SCSI reservations"),
+        ("type='network' device='lun'", shared, "SCSI reservations"),
+        (NETWORK, "<source protocol='gluster' name='a/b'><host name='mon1'/></source>", "gluster"),
+        (NETWORK, "<source protocol='nbd'/>", "names no server"),
+        ("type='volume'", "<source pool='san' volume='unit:0:0:1' mode='direct'/>", "direct"),
+        (BLOCK, "<source file='/srv/vms/a' dev='/dev/vg0/a'/>", "does not fit"),
+        ("", "<source dev='/dev/vg0/a'/>", "does not fit"),
+        (BLOCK, "<driver/><source dev='/dev/vg0/a'/>", "format"),
+    ] {
+        let blockers = verdict(&with_disk(attributes, children)).unwrap().blockers;
+        assert!(blockers.concat().contains(named), "{named}: {blockers:?}");
+    }
+}
+
+/// `SG_IO` pins the guest's pages as `O_DIRECT` does, and `/proc` shows it as no read.
+#[test]
+fn a_device_that_the_guest_has_as_a_lun_is_not_read_by_threads() {
+    let is_by_threads = |attributes| {
+        let xml = with_disk(attributes, "").replace(" io='native'", "");
+        DomainXml::parse(&xml).unwrap().reads_disks_by_threads()
+    };
+    assert!(is_by_threads(BLOCK) && !is_by_threads("type='block' device='lun'"));
 }

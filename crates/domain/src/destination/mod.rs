@@ -136,6 +136,7 @@ impl Arrival {
         }
         let pid = self.copy.process()?.pid();
         proven.iter().try_for_each(|it| it.before_resume(pid))?;
+        proven.iter().try_for_each(|it| it.check_network_disks(&mut connection, domain, pid))?;
         if self.copy.stays_paused {
             activation::activate(&mut connection, domain)?;
         }

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use decant_api::disks::{Expected, Image, Volume};
+use decant_api::disks::{Expected, Image, ServedImage, Volume};
 use decant_libvirt::disks::Source;
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::Process;
@@ -38,6 +38,9 @@ pub struct ArrivingDisks {
     proven: Proven,
     /// What the source said of each of the proven images.
     expected: Vec<Expected>,
+    /// The proven images that are on the network.
+    served: Vec<ServedImage>,
+    chooser: Chooser,
     targets: Vec<Target>,
     booking: Arc<Booking>,
     /// Keeps other arrivals off this domain's UEFI variables and logs.
@@ -59,6 +62,11 @@ impl Libvirt {
         chooser: Chooser,
     ) -> Result<ArrivingDisks, DiskError> {
         let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
+        let served = images.iter().filter_map(|it| match &it.expected {
+            Expected::Served(served) => Some(served.clone()),
+            _ => None,
+        });
+        let served = served.collect();
         let Checked { images, targets } =
             self.check_images(&storage, (&mut connection, domain), images, chooser)?;
         let (images, expected) = images.into_iter().unzip();
@@ -67,6 +75,8 @@ impl Libvirt {
             domain: domain.clone(),
             proven: Proven::hold(images)?,
             expected,
+            served,
+            chooser,
             booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
             targets,
             reservation: None,
@@ -106,6 +116,10 @@ impl Libvirt {
     ) -> Result<Checked, DiskError> {
         let (mut proven, mut copied) = (Vec::new(), Vec::new());
         for image @ Image { expected, .. } in images {
+            if let Expected::Served(served) = expected {
+                self.verify_served(served)?;
+                continue;
+            }
             let path = locate(connection, image)?;
             if chooser == Chooser::Decant {
                 self.check_listed(&path, expected)?;
@@ -272,7 +286,11 @@ impl ArrivingDisks {
         }
         // Any other image, as one that a wrapper adds, may be written.
         let (mut read, mut written) = (Vec::new(), Vec::new());
-        for disk in connection.disks(&self.domain, false)? {
+        let disks = connection.disks(&self.domain, false)?;
+        let may_copy = self.chooser == Chooser::Caller;
+        let nodes =
+            self.libvirt.account_for_network_disks((&disks, pid), &self.served, may_copy)?;
+        for disk in disks {
             for source in disk.sources() {
                 let paths = if disk.writes_to(source) { &mut written } else { &mut read };
                 paths.extend(connection.path_of(source).ok().flatten());
@@ -288,7 +306,14 @@ impl ArrivingDisks {
         };
         let images = images.into_iter().map(record).collect::<Result<_, DiskError>>()?;
         let state = GuestState::expect(storage, &xml, &self.libvirt.directories)?;
-        Ok(ProvenFiles { uuid: self.domain.uuid.0, images, others, copies: Vec::new(), state })
+        Ok(ProvenFiles {
+            uuid: self.domain.uuid.0,
+            images,
+            nodes,
+            others,
+            copies: Vec::new(),
+            state,
+        })
     }
 
     /// Whether an open file passes the proof of an image, by its own path.

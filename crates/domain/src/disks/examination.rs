@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use decant_api::disks::{Expected, Finding, Image};
+use decant_api::disks::{Expected, Finding, Image, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
@@ -12,6 +12,7 @@ use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
 use crate::disks::left_behind::note_departure;
 use crate::disks::marking::{Marked, Purpose, check_fit_to_leave};
+use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Order};
 use crate::disks::text;
 use crate::disks::users::check_no_writer;
@@ -39,7 +40,7 @@ impl Libvirt {
         let mut libvirt = self.connect().map_err(text)?;
         let mut plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         plan.images.retain(|it| !it.is_copied());
-        let examined = self.have_examined(&mut libvirt, domain, (&plan, order.2), examine)?;
+        let examined = self.have_examined(&mut libvirt, domain, (&plan, order), examine)?;
         Ok((examined.may_miss_growth, examined.unlocked))
     }
 
@@ -54,7 +55,7 @@ impl Libvirt {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         let Examined { marks, images, .. } =
-            self.have_examined(&mut libvirt, domain, (&plan, order.2), examine)?;
+            self.have_examined(&mut libvirt, domain, (&plan, order), examine)?;
         check_fit_to_leave(marks.pid(), Purpose::Move).map_err(text)?;
         Ok((marks, images))
     }
@@ -63,12 +64,14 @@ impl Libvirt {
         &self,
         libvirt: &mut Connection,
         domain: &Domain,
-        (plan, definition): (&DiskPlan, Definition),
+        (plan, (_, destination_xml, definition)): (&DiskPlan, Order<'_>),
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
         // What the caller's migration leaves on this host is the caller's to clear up.
         note_departure(domain, &[]);
         let (marks, mut marked) = self.mark(libvirt, domain, plan)?;
+        let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
+        redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
         if definition == Definition::GoesUnproven {
             let defined = Vec::from_iter(marked.extract_if(.., |it| it.image.only_defined));
             if let Some(Marked { path, .. }) =
@@ -112,6 +115,21 @@ impl Libvirt {
             allowed.extend(open.into_iter().map(|it| it.path));
         }
         let mut examine = |image @ Image { expected, .. }: &Image| {
+            if let Expected::Served(served) = expected {
+                let mut own = disks.iter().flatten().flat_map(|it| &it.on_network);
+                // A QEMU that waits here already shows where it has looked.
+                let there = match own.find(|it| it.location.is_same_name(&served.there)) {
+                    Some(own) => own.location.clone(),
+                    None if arriving.is_none() => served.there.clone(),
+                    None => return Err(format!("{} is no image of the domain here", served.there)),
+                };
+                self.verify_served(&ServedImage { there, ..served.clone() })?;
+                return Ok(Finding {
+                    difference: None,
+                    may_miss_growth: false,
+                    is_unlocked: false,
+                });
+            }
             let path = locate(&mut libvirt, image)?;
             if arriving.is_some() && !allowed.contains(&path) {
                 return Err(format!("{} is no image of the domain here", path.display()));

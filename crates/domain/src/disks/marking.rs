@@ -116,6 +116,10 @@ impl Libvirt {
                 )
             })?;
         }
+        let copied = Vec::from_iter(plan.copied());
+        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied)? {
+            marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
+        }
         for defined in &plan.defined {
             marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
         }

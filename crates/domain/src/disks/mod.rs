@@ -16,6 +16,7 @@ pub(crate) mod flush;
 pub(crate) mod guest_state;
 pub(crate) mod left_behind;
 pub(crate) mod marking;
+pub(crate) mod network;
 pub(crate) mod open_images;
 pub(crate) mod own_files;
 pub(crate) mod owners;

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decant_libvirt::Uuid;
+use decant_libvirt::{Connection, Domain, Uuid};
 use decant_vmm::disks::changed;
 use decant_vmm::storage::Storage;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use crate::Libvirt;
 use crate::disks::descriptors::{FileId, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::guest_state::GuestState;
+use crate::disks::network::destination::{ProvenNode, check_nodes};
 use crate::disks::own_files::{OwnFiles, rename};
 use crate::disks::space::Booking;
 
@@ -25,6 +26,9 @@ pub struct ProvenFiles {
     pub(crate) uuid: [u8; 16],
     /// The proven images, and the targets of copies.
     pub(crate) images: Vec<ProvenImage>,
+    /// The proven images that are on the network.
+    #[serde(default)]
+    pub(crate) nodes: Vec<ProvenNode>,
     /// Firmware, UEFI variables, and storage that an operator has vouched for.
     pub(crate) others: Vec<FileId>,
     pub(crate) copies: Vec<PartialCopy>,
@@ -100,6 +104,16 @@ impl ProvenFiles {
         }
     }
 
+    /// As [`Self::before_resume`], for the disks that are on the network.
+    pub fn check_network_disks(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        pid: i32,
+    ) -> Result<(), DiskError> {
+        check_nodes(&self.nodes, libvirt, (domain, pid))
+    }
+
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
     /// Unless the guest `may_have_run` here, it removes the copies.
     pub fn conclude(&self, libvirt: &Libvirt, may_have_run: bool) {
@@ -162,6 +176,7 @@ mod tests {
         let proven = ProvenFiles {
             uuid: [0; 16],
             images: images.into(),
+            nodes: vec![],
             others: vec![],
             copies: vec![],
             state: GuestState::default(),

@@ -8,8 +8,10 @@ use std::path::{Component, Path, PathBuf};
 
 use decant_libvirt::DomainXml;
 use decant_libvirt::files::{NamedFile, Role};
+use decant_libvirt::vetting::lists_device;
 use rustix::fs::{FileType, OFlags};
 
+use crate::Libvirt;
 use decant_vmm::storage::{Handle, Stat, Storage, open_files};
 
 /// Backing files count, and a header can name itself as one.
@@ -30,22 +32,22 @@ pub struct Resolved {
 
 impl Resolved {
     /// Of a domain that is to run now, so all its images must be there.
-    pub fn live(files: Vec<NamedFile>, directories: &[PathBuf]) -> Result<Self, String> {
-        Self::new(files, directories, true)
+    pub fn live(files: Vec<NamedFile>, host: &Libvirt) -> Result<Self, String> {
+        Self::new(files, host, true)
     }
 
     /// Of a definition, which may name images that are yet to be made.
-    pub fn definition(files: Vec<NamedFile>, directories: &[PathBuf]) -> Result<Self, String> {
-        Self::new(files, directories, false)
+    pub fn definition(files: Vec<NamedFile>, host: &Libvirt) -> Result<Self, String> {
+        Self::new(files, host, false)
     }
 
-    fn new(files: Vec<NamedFile>, directories: &[PathBuf], is_live: bool) -> Result<Self, String> {
+    fn new(files: Vec<NamedFile>, host: &Libvirt, is_live: bool) -> Result<Self, String> {
         let (mut this, storage) = (Self::default(), Storage::spawn().map_err(|it| it.to_string())?);
         for file in files {
             let (top, mut chain) = (file.path.clone(), Vec::new());
-            let mut next = this.add(&storage, file, directories, is_live)?;
+            let mut next = this.add(&storage, file, host, is_live)?;
             while let Some(backing) = next {
-                next = this.add(&storage, backing, directories, is_live)?;
+                next = this.add(&storage, backing, host, is_live)?;
                 chain.extend(this.files.last().map(|it| it.0.clone()));
             }
             if !chain.is_empty() {
@@ -60,7 +62,7 @@ impl Resolved {
         &mut self,
         storage: &Storage,
         mut file: NamedFile,
-        directories: &[PathBuf],
+        host: &Libvirt,
         is_live: bool,
     ) -> Result<Option<NamedFile>, String> {
         let shown = file.path.display().to_string();
@@ -69,13 +71,18 @@ impl Resolved {
             return Err(format!("it has too many files, such as {shown}"));
         }
         let (real, handle) = follow(storage, &file.path).map_err(unusable)?;
+        let directories = &host.directories;
+        if file.is_device && !host.trusts_sources() && !lists_device(&host.devices, &file.path) {
+            return Err(format!("its block device {shown} is not among `devices`"));
+        }
         let below =
             |root: &Path| Some(root.join(real.strip_prefix(follow(storage, root).ok()?.0).ok()?));
         let is_in = |path: &Path| file.roots(directories).any(|root| path.starts_with(root));
         // Vetting has judged where such a socket is, and no other host can put a link there.
         let is_local_socket = file.role == Role::Listener && !is_in(&file.path);
         // As they are written first, so that storage that hangs holds up only its own domains.
-        let inside = match is_in(&real) || is_local_socket {
+        // A device's links are this host's own, such as udev's.
+        let inside = match is_in(&real) || is_local_socket || file.is_device {
             true => Some(real.clone()),
             false => file.roots(directories).find_map(below),
         };
@@ -104,7 +111,10 @@ impl Resolved {
                 _ => Err(format!("{shown} is no socket, and libvirt would replace it with one")),
             };
         }
-        if found.kind != FileType::RegularFile && !is_hosts_own {
+        if file.is_device && !found.is_device() {
+            return Err(format!("{shown} is not a block device"));
+        }
+        if found.kind != FileType::RegularFile && !is_hosts_own && !file.is_device {
             return Err(format!("{shown} is not a regular file"));
         }
         self.images.extend(is_image.then_some(found));
@@ -116,7 +126,10 @@ impl Resolved {
         match (backing, file.role) {
             (None, _) | (_, Role::Image { is_open_ended: false }) => Ok(None),
             (Some((name, is_qcow2)), Role::Image { .. }) => {
-                Ok(Some(NamedFile::backing(file.path.with_file_name(name), is_qcow2)))
+                let path = file.path.with_file_name(name);
+                let below = storage.find(&path).and_then(|it| storage.cached_stat(it));
+                let is_device = below.is_ok_and(|it| it.is_device());
+                Ok(Some(NamedFile { is_device, ..NamedFile::backing(path, is_qcow2) }))
             }
             _ => Err(format!("{shown} has a backing file")),
         }
@@ -252,7 +265,10 @@ mod tests {
 
         fn resolve(&self, device: &str) -> Result<Resolved, String> {
             let files = DomainXml::parse(&self.xml(device)).unwrap().files();
-            Resolved::live(files, &[self.path("shared")])
+            Resolved::live(
+                files,
+                &Libvirt { directories: vec![self.path("shared")], ..Libvirt::default() },
+            )
         }
     }
 

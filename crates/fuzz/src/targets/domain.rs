@@ -21,8 +21,14 @@ pub fn feed(input: &[u8]) -> Option<()> {
     assert_eq!(parse(&plain).rewritten(), plain);
 
     let (directories, emulators) = (&["/srv/vms".into()], &["/usr/bin/qemu-system-x86_64".into()]);
-    let policy =
-        Policy { directories, emulators, interfaces: &["br*".into()], libraries: &[LIBRARY] };
+    let policy = Policy {
+        directories,
+        emulators,
+        devices: &["/dev/vg0/*".into()],
+        storage_servers: &["san".into()],
+        interfaces: &["br*".into()],
+        libraries: &[LIBRARY],
+    };
     let verdict = policy.vet(&offered);
     assert_eq!(verdict, policy.vet(&parse(&plain)));
     verdict.for_engine(false).ok()?;

@@ -4,81 +4,36 @@
 //! that it names, as root. So whatever carries the domain, XML that is not known to be safe is
 //! taken only from a host that is trusted.
 
+mod disks;
 mod immovable;
 mod list;
+mod verdict;
 
 use std::path::{Component, Path, PathBuf};
 
 use roxmltree::Node;
 
+pub use self::disks::lists_device;
+pub use self::verdict::Verdict;
 use crate::DomainXml;
-use crate::files::{NamedFile, PATH_ATTRIBUTES, Role, format_of};
-use crate::xml::{QEMU_NAMESPACE, child, text_of};
+use crate::files::{NamedFile, PATH_ATTRIBUTES, Role};
+use crate::xml::{QEMU_NAMESPACE, text_of};
 
 /// What a host lets a domain use.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Policy<'a> {
     /// Storage that every host sees.
     pub directories: &'a [PathBuf],
+    /// The block devices. A path that ends in `*` stands for all that begin so.
+    pub devices: &'a [String],
+    /// The servers of network disks, each as a host, a `host:port` or a path.
+    pub storage_servers: &'a [String],
     /// The QEMU binaries.
     pub emulators: &'a [PathBuf],
     /// The networks, bridges and taps. A name that ends in `*` stands for all that begin so.
     pub interfaces: &'a [String],
     /// The paths of the one library that may be preloaded: see [`DomainXml::with_preload`].
     pub libraries: &'a [&'a str],
-}
-
-/// What vetting has against a domain. Each list is in the order of the XML, with no repeats.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Verdict {
-    /// Why it is not known to be safe to start.
-    pub risks: Vec<String>,
-    /// Why the engine cannot carry it.
-    pub blockers: Vec<String>,
-}
-
-impl Verdict {
-    /// Whether a destination may give the XML to its libvirt, for either carrier. A source `is_trusted`
-    /// by the proxy's grant or by the operator's consent.
-    pub fn may_start(&self, is_trusted: bool) -> Result<(), String> {
-        self.risks.first().filter(|_| !is_trusted).cloned().map_or(Ok(()), Err)
-    }
-
-    /// Whether the engine can carry the domain, and it [may start](Self::may_start).
-    pub fn for_engine(&self, is_trusted: bool) -> Result<(), String> {
-        self.blockers.first().cloned().map_or_else(|| self.may_start(is_trusted), Err)
-    }
-
-    fn risk(&mut self, reason: String) {
-        add_once(&mut self.risks, reason);
-    }
-
-    fn block(&mut self, reason: String) {
-        add_once(&mut self.blockers, reason);
-    }
-
-    fn refuse(&mut self, reason: String) {
-        self.risk(reason.clone());
-        self.block(reason);
-    }
-
-    /// Notes what the list's mark for `<what>` says, if the list has it at all.
-    fn judge(&mut self, word: Option<&str>, what: impl Fn() -> String) {
-        if word.is_none_or(|it| it.starts_with('^')) {
-            self.risk(format!("<{}> is not known to be safe to start", what()));
-        }
-        if word.is_none_or(|it| it.starts_with('~')) {
-            self.block(format!("<{}> is untested with decant's engine", what()));
-        }
-    }
-}
-
-/// Hostile XML must not make the lists long, or this slow.
-fn add_once(reasons: &mut Vec<String>, reason: String) {
-    const MAX_REASONS: usize = 32;
-    if reasons.len() < MAX_REASONS && !reasons.contains(&reason) {
-        reasons.push(reason);
-    }
 }
 
 impl Policy<'_> {
@@ -89,8 +44,7 @@ impl Policy<'_> {
             verdict.block("its metadata asks for libvirt's own migration".into());
         }
         vet_element(xml.root(), "", &mut verdict);
-        let chains = xml.all("devices/disk").filter_map(|it| vet_chain(it).err());
-        chains.for_each(|it| verdict.refuse(it.into()));
+        xml.all("devices/disk").for_each(|it| disks::vet(it, self.storage_servers, &mut verdict));
         vet_labels(xml, &mut verdict);
         self.vet_programs(xml, &mut verdict);
         self.vet_interfaces(xml, &mut verdict);
@@ -143,6 +97,12 @@ impl Policy<'_> {
 
     fn vet_file(&self, file: &NamedFile, verdict: &mut Verdict) {
         let (path, shown) = (&file.path, file.path.display());
+        if file.is_device {
+            if !lists_device(self.devices, path) {
+                verdict.risk(format!("its block device {shown} is not among `devices`"));
+            }
+            return;
+        }
         let climbs = path.components().any(|it| it == Component::ParentDir);
         if !climbs && file.roots(self.directories).any(|root| path.starts_with(root)) {
             return;
@@ -153,6 +113,7 @@ impl Policy<'_> {
             Role::Listener => verdict.risk(format!(
                 "its socket {shown} is neither among libvirt's channels nor in `directories`"
             )),
+            _ if path.is_relative() => verdict.refuse(format!("{shown} is no absolute path")),
             _ => verdict
                 .refuse(format!("{shown} is not in the shared storage that `directories` lists")),
         }
@@ -191,8 +152,11 @@ fn vet_element(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
     let is_known = vet_values(element, path, verdict);
     vet_attributes(element, attributes, verdict);
     // libvirt makes paths of some names, such as a channel's, and replaces what it finds there.
-    let may_have_slash =
-        |name| PATH_ATTRIBUTES.contains(&name) || ["passwd", "value"].contains(&name);
+    let may_have_slash = |name| {
+        PATH_ATTRIBUTES.contains(&name)
+            || ["passwd", "value", "usage"].contains(&name)
+            || path == "devices/disk/source" && ["dev", "name"].contains(&name)
+    };
     for odd in
         element.attributes().filter(|it| it.value().contains('/') && !may_have_slash(it.name()))
     {
@@ -207,6 +171,7 @@ fn vet_element(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
         let path = match (path, name) {
             ("", _) => name.into(),
             ("devices/disk/backingStore", "backingStore") => path.into(),
+            ("devices/disk/backingStore", "source") => "devices/disk/source".into(),
             _ => format!("{path}/{name}"),
         };
         let word = find(children, name);
@@ -264,22 +229,4 @@ fn vet_labels(xml: &DomainXml<'_>, verdict: &mut Verdict) {
             verdict.risk("<seclabel type='none'> asks for no confinement".into());
         }
     }
-}
-
-/// libvirt would guess a format that is not named, and takes a `<backingStore>` with no type for
-/// the end of the chain, whatever is in it.
-fn vet_chain(disk: Node<'_, '_>) -> Result<(), &'static str> {
-    for image in std::iter::successors(Some(disk), |it| child(*it, "backingStore")) {
-        let file = child(image, "source").and_then(|it| it.attribute("file"));
-        let has_file = file.is_some_and(|it| !it.is_empty());
-        if has_file && format_of(image).is_none() {
-            return Err("a disk does not name its format");
-        }
-        let is_typed = image.has_attribute("type");
-        let is_whole = if is_typed { has_file } else { image.first_element_child().is_none() };
-        if image != disk && !is_whole {
-            return Err("a <backingStore> lacks its type or its file");
-        }
-    }
-    Ok(())
 }

@@ -9,9 +9,13 @@
 //! registered vendor has made unique does not count at all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::{fs, io};
+
+use decant_api::disks::Peer;
+
+use super::peers::{canonical, describe};
 
 /// Where a driver shows the name that its device has everywhere: SCSI, NVMe, virtio and RBD.
 const NAMES: [&[&str]; 4] = [
@@ -24,12 +28,30 @@ const NAMES: [&[&str]; 4] = [
 /// For each name that does not tell a device from all others: the iSCSI targets and portals that serve it.
 pub type Servers = BTreeMap<String, BTreeSet<String>>;
 
-/// The name of the device with that number, and who serves the doubtful names in it.
-pub fn id(rdev: u64) -> io::Result<(String, Servers)> {
+/// The sessions by which a host reaches a device.
+#[derive(Default)]
+struct Sessions {
+    servers: Servers,
+    addresses: BTreeSet<SocketAddr>,
+}
+
+/// The name of the device with that number, who serves the doubtful names in it, and the machines that
+/// this host reaches at their addresses.
+pub fn id(rdev: u64) -> io::Result<(String, Servers, Vec<Peer>)> {
     let (major, minor) = (rustix::fs::major(rdev), rustix::fs::minor(rdev));
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let (device, mut servers) = (format!("/sys/dev/block/{major}:{minor}"), Servers::new());
-    Ok((id_in(device.as_ref(), boot.trim(), &mut servers), servers))
+    let (device, mut sessions) = (format!("/sys/dev/block/{major}:{minor}"), Sessions::default());
+    let name = id_in(device.as_ref(), boot.trim(), &mut sessions);
+    let peers = sessions.addresses.into_iter().map(describe).collect::<io::Result<_>>()?;
+    Ok((name, sessions.servers, peers))
+}
+
+/// Why a portal that both hosts have leads to another machine on each.
+pub fn split_portal(ours: &[Peer], theirs: &[Peer]) -> Option<String> {
+    ours.iter().find_map(|own| {
+        let difference = own.difference(theirs.iter().find(|it| it.address == own.address)?)?;
+        Some(format!("is served from {}, {difference}", own.address))
+    })
 }
 
 /// A name that two hosts both have, and that may stand for another device on each.
@@ -41,15 +63,15 @@ pub fn doubtful_name<'a>(ours: &'a Servers, theirs: &'a Servers) -> Option<&'a s
 }
 
 /// `device` is its directory in sysfs.
-fn id_in(device: &Path, boot: &str, servers: &mut Servers) -> String {
+fn id_in(device: &Path, boot: &str, sessions: &mut Sessions) -> String {
     let read = |name: &str| read(&device.join(name));
     if let Some(start) = read("start") {
-        return format!("{start} of {}", id_in(&device.join(".."), boot, servers));
+        return format!("{start} of {}", id_in(&device.join(".."), boot, sessions));
     }
     if let Some(name) = read("dm/uuid").or_else(|| read("md/uuid")) {
         let below = fs::read_dir(device.join("slaves")).into_iter().flatten().flatten();
         // A set, since hosts have different numbers of paths to one LUN.
-        let below = BTreeSet::from_iter(below.map(|it| id_in(&it.path(), boot, servers)));
+        let below = BTreeSet::from_iter(below.map(|it| id_in(&it.path(), boot, sessions)));
         if !below.is_empty() {
             return format!("{name} on ({})", Vec::from_iter(below).join(", "));
         }
@@ -63,8 +85,15 @@ fn id_in(device: &Path, boot: &str, servers: &mut Servers) -> String {
         return format!("{number} of kernel {boot}");
     };
     let portals = iscsi_portals(device, boot);
-    if portals.is_some() || name.starts_with("t10.") {
-        servers.entry(name.clone()).or_default().extend(portals.into_iter().flatten());
+    // Whoever runs a VM gives its virtio disks their serials, and the kernel makes up `nvme.` names.
+    let is_made_up = ["t10.", "nvme."].iter().any(|it| name.starts_with(it))
+        || read("serial").is_some_and(|it| it == name);
+    if portals.is_some() || is_made_up {
+        let servers = sessions.servers.entry(name.clone()).or_default();
+        for (portal, address) in portals.into_iter().flatten() {
+            servers.insert(portal);
+            sessions.addresses.insert(address);
+        }
     }
     name
 }
@@ -73,19 +102,22 @@ fn id_in(device: &Path, boot: &str, servers: &mut Servers) -> String {
 ///
 /// The disk is `sessionN/targetH:B:T/H:B:T:L`, and the session has `iscsi_session/sessionN` and
 /// `connectionN:0/iscsi_connection/connectionN:0`.
-fn iscsi_portals(device: &Path, boot: &str) -> Option<Vec<String>> {
+fn iscsi_portals(device: &Path, boot: &str) -> Option<Vec<(String, SocketAddr)>> {
     let session = device.join("device").canonicalize().ok()?.parent()?.parent()?.to_owned();
     let class = session.join("iscsi_session").join(session.file_name()?);
     let target = class.exists().then(|| read(&class.join("targetname")))?;
     let portal = |entry: fs::DirEntry| {
         let connection = entry.path().join("iscsi_connection").join(entry.file_name());
-        let [address, port] =
-            ["persistent_address", "persistent_port"].map(|it| read(&connection.join(it)));
-        let (target, address, port) = (target.as_ref()?, address?, port?);
-        Some(match address.parse::<IpAddr>().is_ok_and(|it| it.is_loopback()) {
+        // A portal that was given by name counts by the address that this host has found for it.
+        let ip = |name| read(&connection.join(name))?.parse::<IpAddr>().ok();
+        let address = ip("persistent_address").or_else(|| ip("address"))?;
+        let port = read(&connection.join("persistent_port"))?.parse().ok()?;
+        let target = target.as_ref()?;
+        let portal = match address.is_loopback() {
             true => format!("{target} at port {port} of kernel {boot}"),
             false => format!("{target} at {address}:{port}"),
-        })
+        };
+        Some((portal, canonical(SocketAddr::new(address, port))))
     };
     Some(fs::read_dir(&session).into_iter().flatten().flatten().filter_map(portal).collect())
 }
@@ -106,7 +138,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, format!("{text}\n")).unwrap();
         }
-        id_in(device.path(), boot, &mut Servers::new())
+        id_in(device.path(), boot, &mut Sessions::default())
     }
 
     /// The servers of a multipath device over one LUN, with a session to each of these portals.
@@ -128,12 +160,14 @@ mod tests {
             let Some(address) = portal else { continue };
             write(format!("{session}/iscsi_session/{session}/targetname"), "iqn.2000-01.example:a");
             let connection = format!("{session}/connection{n}:0/iscsi_connection/connection{n}:0");
-            write(format!("{connection}/persistent_address"), address);
+            let (given, found) = address.split_once('=').unwrap_or((address, address));
+            write(format!("{connection}/persistent_address"), given);
+            write(format!("{connection}/address"), found);
             write(format!("{connection}/persistent_port"), "3260");
         }
-        let mut servers = Servers::new();
-        id_in(&home.path().join("map"), boot, &mut servers);
-        servers
+        let mut sessions = Sessions::default();
+        id_in(&home.path().join("map"), boot, &mut sessions);
+        sessions.servers
     }
 
     #[test]
@@ -148,6 +182,10 @@ mod tests {
         );
         assert!(!is_proven(tgt, &[one], &[two]), "two servers give their disks one name");
         assert!(!is_proven(tgt, &[own], &[own]), "each host serves its own");
+        let [named, renamed] = ["san=10.0.0.1", "san=10.0.0.2"].map(Some);
+        assert!(!is_proven(tgt, &[named], &[renamed]), "a name leads to two servers");
+        assert!(is_proven(tgt, &[named], &[one]));
+        assert!(!is_proven("nvme.1b36-31-51454d55-00000001", &[None], &[None]));
         assert!(!is_proven(tgt, &[one], &[None]) && !is_proven(tgt, &[None], &[one]));
         assert!(is_proven("naa.600a0980", &[None], &[None]) && !is_proven(qemu, &[None], &[None]));
     }

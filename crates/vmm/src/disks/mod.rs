@@ -2,6 +2,7 @@
 
 mod device;
 pub mod handover;
+pub mod peers;
 mod proof;
 
 pub use self::proof::{Marks, Proven, check_descriptors};

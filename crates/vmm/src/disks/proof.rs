@@ -81,8 +81,8 @@ impl Marks {
         if stat.is_device() {
             let bytes = storage.size(storage.open(file, OFlags::RDONLY)?)?;
             check_open(&real, &stat)?;
-            let (id, servers) = device::id(stat.rdev)?;
-            return Ok(Expected::Device { id, bytes, servers });
+            let (id, servers, peers) = device::id(stat.rdev)?;
+            return Ok(Expected::Device { id, bytes, servers, peers });
         }
         let marker = self.put_marker(file, &real, &stat);
         // Only now: making the marker has made an NFS client check the names that it has cached.
@@ -267,8 +267,8 @@ fn compare(
 ) -> io::Result<Option<String>> {
     let (mut file, mut stat) = *image;
     let is_proven = match expected {
-        Expected::Device { id, bytes, servers } if stat.is_device() => {
-            let ((own_id, own_servers), size) =
+        Expected::Device { id, bytes, servers, peers } if stat.is_device() => {
+            let ((own_id, own_servers, own_peers), size) =
                 (device::id(stat.rdev)?, storage.open(file, OFlags::RDONLY)?);
             let doubtful = device::doubtful_name(&own_servers, servers).filter(|_| !is_vouched);
             let difference = match storage.size(size)? {
@@ -285,12 +285,17 @@ fn compare(
                          no iSCSI target and portal is known to serve both; log in to the same \
                          portal, or if it is one disk, list it in this host's `vouched_directories`"
                     ),
-                    None => return Ok(None),
+                    None => match device::split_portal(&own_peers, peers).filter(|_| !is_vouched) {
+                        Some(split) => format!(
+                            "{split}; if it is one disk, list it in this host's `vouched_directories`"
+                        ),
+                        None => return Ok(None),
+                    },
                 },
             };
             return Ok(Some(difference));
         }
-        Expected::Device { .. } | Expected::Vacant { .. } => false,
+        Expected::Device { .. } | Expected::Vacant { .. } | Expected::Served(_) => false,
         _ if stat.is_device() => false,
         Expected::Identical { sha256: theirs } => {
             let other = "has other contents here than on the source; give both the same file";

@@ -13,21 +13,26 @@ const POLL: (Duration, Duration) = (Duration::from_micros(200), Duration::from_m
 
 /// Returns once each queue of each disk has been idle, or has completed as many requests as it had.
 pub fn await_completions(
-    qmp: impl Fn(&str, Value) -> Result<Value, Error>,
+    mut qmp: impl FnMut(&str, Value) -> Result<Value, Error>,
     timeout: Duration,
 ) -> Result<(), Error> {
     let (began, devices) = (Instant::now(), qmp("x-query-virtio", json!({}))?);
     for device in devices.as_array().into_iter().flatten() {
+        if device["name"] != "virtio-blk" && device["name"] != "virtio-scsi" {
+            continue;
+        }
+        // A vhost device has the same name, and asking for a queue's status would stop that queue.
+        let path = &device["path"];
+        let kind = qmp("qom-get", json!({ "path": path, "property": "type" }))?;
         // `x-query-virtio-status` has the count too, but aborts QEMU 11.1.2.
-        let (property, control_queues) = match device["name"].as_str() {
-            Some("virtio-blk") => ("num-queues", 0),
-            Some("virtio-scsi") => ("num_queues", 2),
+        let (property, control_queues) = match kind.as_str() {
+            Some("virtio-blk-device") => ("num-queues", 0),
+            Some("virtio-scsi-device") => ("num_queues", 2),
             _ => continue,
         };
-        let path = &device["path"];
         let queues = qmp("qom-get", json!({ "path": path, "property": property }))?.as_u64();
         for queue in 0..control_queues + queues.unwrap_or(0) {
-            let look = || {
+            let mut look = || {
                 let status =
                     qmp("x-query-virtio-queue-status", json!({ "path": path, "queue": queue }))?;
                 Ok(["inuse", "used-idx"].map(|key| status[key].as_u64().unwrap_or(0) as u16))
@@ -56,9 +61,10 @@ mod tests {
     /// Checks one queue, on which a request hangs and so many others complete between two looks.
     fn check_hung_request(others: u64, timeout: Duration) -> Result<(), Error> {
         let used = Cell::new(0);
-        let qmp = |command: &str, _| {
+        let qmp = |command: &str, with: Value| {
             Ok(match command {
                 "x-query-virtio" => json!([{ "name": "virtio-blk", "path": "/disk" }]),
+                "qom-get" if with["property"] == "type" => json!("virtio-blk-device"),
                 "qom-get" => json!(1),
                 _ => json!({ "inuse": 1, "used-idx": used.replace(used.get() + others) }),
             })
@@ -70,6 +76,17 @@ mod tests {
     fn a_hung_request_on_a_quiet_queue_is_seen() {
         let error = check_hung_request(0, Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("does not finish"), "{error}");
+    }
+
+    #[test]
+    fn a_vhost_user_disk_is_not_asked_for_its_queues() {
+        let qmp = |command: &str, with: Value| match command {
+            "x-query-virtio" => Ok(json!([{ "name": "virtio-blk", "path": "/disk" }])),
+            "qom-get" if with["property"] == "type" => Ok(json!("vhost-user-blk")),
+            "qom-get" => Ok(json!(1)),
+            _ => Err(Error::failed("go on", "its queue has been stopped")),
+        };
+        await_completions(qmp, Duration::ZERO).unwrap();
     }
 
     /// The counters do not say which request has completed.

@@ -182,6 +182,20 @@ impl Libvirt {
         Ok(DiskPlan { chooser, images, defined, sizes, refusal })
     }
 
+    /// What the XML does not show: that a device or a volume is local, or where a volume is.
+    pub(crate) fn engine_refusal_of(&self, plan: &DiskPlan) -> Option<String> {
+        if let Some(disk) = plan.copied().next() {
+            return Some(format!(
+                "its disk {disk} is local, and only QEMU's own stream copies one"
+            ));
+        }
+        let mut volumes = plan
+            .images
+            .iter()
+            .filter(|it| matches!(it.there, Source::Volume(..)) && it.handling == Handling::Shared);
+        volumes.find_map(|it| self.check_shared(&it.path, is_device(&it.there, &it.path)).err())
+    }
+
     /// For an image that is not copied. One that is to be shared must pass [`Self::check_shared`].
     pub(crate) fn handling(&self, source: &Source, path: &Path, is_written: bool) -> Handling {
         match is_within(path, &self.local_directories) && !is_written && !is_device(source, path) {
@@ -240,8 +254,10 @@ impl Libvirt {
             Ok(())
         } else {
             Err(format!(
-                "{shown} is in neither `directories` nor `local_directories`, so another host \
-                 could have another file there; list its directory in the one that is true of it"
+                "{shown} is in neither `local_directories` nor `directories`, so another host \
+                 could have another file there; if it is on this host's own disk, list its directory \
+                 in `local_directories` to have it copied. `directories` is only for what every host \
+                 mounts from one server"
             ))
         }
     }

@@ -137,7 +137,9 @@ impl DiskPlan {
 
     /// Gives the marked `images` the paths that a caller's XML for the destination has for them.
     pub fn redirect(&self, images: &mut [Image], xml: &str) -> Result<(), Error> {
-        for disk in Disk::all_in(xml)? {
+        let disks = Disk::all_in(xml)?;
+        crate::disks::network::source::redirect(images.iter_mut(), &disks);
+        for disk in disks {
             let own = self.images.iter().zip(&mut *images).filter(|it| it.0.target == disk.target);
             for ((_, image), source) in own.zip(disk.sources()) {
                 if let Source::File(path) | Source::Device(path) = source {

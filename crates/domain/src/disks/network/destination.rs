@@ -1,0 +1,215 @@
+//! The destination's part: that it reaches the source's servers, and that its QEMU has.
+
+use std::net::SocketAddr;
+
+use decant_api::disks::{Location, Peer, ServedImage};
+use decant_libvirt::disks::Disk;
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::peers::{connections, reach};
+use serde::{Deserialize, Serialize};
+
+use super::servers::{VOUCH, carrying, is_ceph, node_sizes, provable, resolve};
+use crate::Libvirt;
+use crate::disks::error::DiskError;
+
+/// How many of a disk's addresses are tried, one after the other.
+const MAX_TRIED: usize = 4;
+
+/// A network disk that an arriving QEMU must have when its guest first runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProvenNode {
+    name: String,
+    node: Option<String>,
+    bytes: Option<u64>,
+    /// The source's servers that this QEMU was connected to. None, if the operator vouches for them.
+    addresses: Vec<SocketAddr>,
+}
+
+impl Libvirt {
+    /// Fails unless this host would ask the source's server for the source's image.
+    pub(crate) fn verify_served(&self, image: &ServedImage) -> Result<(), String> {
+        let ServedImage { name, there, peers, .. } = image;
+        // Before anything is looked up or dialled for another host.
+        let unlisted = there.servers.iter().find(|it| !it.is_among(&self.storage_servers));
+        if let Some(server) = unlisted.filter(|_| !self.trusts_sources()) {
+            return Err(format!("its storage at `{server}` is not among `storage_servers` here"));
+        }
+        if self.vouches_for(there) {
+            return Ok(());
+        }
+        let remedy = format!("if every host has the same disk there, {VOUCH}");
+        if there.to_string() != *name {
+            return Err(format!("{name} on the source would be {there} here; {remedy}"));
+        }
+        let mut addresses = resolve(there);
+        if is_ceph(there) {
+            let has_monitor = addresses.iter().any(|it| image.resolved.contains(&it.ip()));
+            if !has_monitor && !there.servers.iter().all(|it| it.is_path()) {
+                return Err(format!("{name} has other monitors here than on the source; {remedy}"));
+            }
+            let osds = peers.iter().map(|it| it.address).collect();
+            addresses = carrying(there, &[], &osds);
+        }
+        match difference(&reach_first(there, &addresses)?, peers) {
+            Some(difference) => Err(format!("{name} {difference}; {remedy}")),
+            None => Ok(()),
+        }
+    }
+
+    /// After Prepare: fails unless each network image among a QEMU's `disks` is `proven`, and the process
+    /// `pid` is connected to its server. With `may_copy`, a disk's own image may be a copy's target.
+    pub(crate) fn account_for_network_disks(
+        &self,
+        (disks, pid): (&[Disk], i32),
+        proven: &[ServedImage],
+        may_copy: bool,
+    ) -> Result<Vec<ProvenNode>, DiskError> {
+        let mut nodes = Vec::new();
+        for (disk, image) in disks.iter().flat_map(|disk| provable(disk).map(move |it| (disk, it)))
+        {
+            let (location, is_vouched) = (&image.location, self.vouches_for(&image.location));
+            let own =
+                proven.iter().filter(|it| it.target == disk.target && it.is_top == image.is_top);
+            let Some(served) = own.clone().find(|it| it.there.is_same_name(location)) else {
+                if is_vouched || may_copy && image.is_top && own.count() == 0 {
+                    continue;
+                } else if proven.is_empty() {
+                    return Err(DiskError::Unproven);
+                }
+                let remedy = "see whether a hook changes that disk";
+                return Err(format!(
+                    "QEMU has opened {location} here, which is no proven image; {remedy}"
+                )
+                .into());
+            };
+            let mut addresses = Vec::new();
+            if !is_vouched {
+                let open = connections(pid)?;
+                addresses.extend(
+                    served.peers.iter().map(|it| it.address).filter(|it| open.contains(it)),
+                );
+                if addresses.is_empty() {
+                    return Err(not_connected(&served.name));
+                }
+            }
+            let (name, node) = (served.name.clone(), image.node_name());
+            nodes.push(ProvenNode { name, node, bytes: served.bytes, addresses });
+        }
+        Ok(nodes)
+    }
+}
+
+/// Between Finish and Resume: fails unless the QEMU with that `pid` has these disks as the source had them.
+/// Until Finish, libvirt lets nobody ask for their sizes.
+pub(crate) fn check_nodes(
+    nodes: &[ProvenNode],
+    libvirt: &mut Connection,
+    (domain, pid): (&Domain, i32),
+) -> Result<(), DiskError> {
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let (open, sizes) = (connections(pid)?, node_sizes(libvirt, domain)?);
+    for ProvenNode { name, node, bytes, addresses } in nodes {
+        if !addresses.is_empty() && !addresses.iter().any(|it| open.contains(it)) {
+            return Err(not_connected(name));
+        }
+        match (node.as_ref().and_then(|it| sizes.get(it)), bytes) {
+            (None, _) => return Err(format!("QEMU does not have {name} open here").into()),
+            (Some(own), Some(bytes)) if own != bytes => {
+                return Err(DiskError::Refused(format!(
+                    "{name} has {own} bytes here, and {bytes} on the source; if it has been \
+                     resized, tell the guest with `virsh blockresize`"
+                )));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn not_connected(name: &str) -> DiskError {
+    DiskError::Refused(format!(
+        "QEMU here is not connected to the server from which the source has {name}; check that \
+         server, and whether a hook or this host's configuration names another"
+    ))
+}
+
+/// The first of the addresses that takes a connection, as QEMU would choose it.
+fn reach_first(location: &Location, addresses: &[SocketAddr]) -> Result<Peer, String> {
+    let mut cause = "its server's name has no address".to_owned();
+    for address in addresses.iter().take(MAX_TRIED) {
+        match reach(*address) {
+            Ok(peer) => return Ok(peer),
+            Err(error) => cause = format!("{address}: {error}"),
+        }
+    }
+    Err(format!("{location} cannot be reached from here ({cause})"))
+}
+
+/// Why the machine that this host has reached is none of the source's `peers`.
+fn difference(own: &Peer, peers: &[Peer]) -> Option<String> {
+    let address = own.address;
+    match (peers.iter().find(|it| it.address == address), peers.first()) {
+        (Some(same), _) => own.difference(same).map(|it| format!("is served from {address}, {it}")),
+        (None, Some(other)) => {
+            Some(format!("is served from {address} here, and from {} on the source", other.address))
+        }
+        (None, None) => Some("is vouched for on the source, but not here".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use decant_api::disks::Server;
+    use decant_vmm::disks::peers::describe;
+
+    use super::*;
+
+    /// An export as a source in this very network namespace would describe it.
+    fn export(server: &TcpListener) -> ServedImage {
+        let address = server.local_addr().unwrap();
+        let servers = vec![Server { host: "127.0.0.1".into(), port: Some(address.port()) }];
+        let there = Location { protocol: "nbd".into(), name: "web".into(), servers };
+        ServedImage {
+            target: "vda".into(),
+            is_top: true,
+            name: there.to_string(),
+            there,
+            resolved: vec![address.ip()],
+            peers: vec![describe(address).unwrap()],
+            bytes: None,
+        }
+    }
+
+    #[test]
+    fn only_the_same_name_on_the_same_machine_is_the_same_disk() {
+        let host = Libvirt { storage_servers: vec!["127.0.0.1".into()], ..Libvirt::default() };
+        let servers = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (one, two) = (export(&servers[0]), export(&servers[1]));
+        assert_eq!(host.verify_served(&one), Ok(()));
+        let elsewhere = Peer { local_to: Some("another host".into()), ..one.peers[0].clone() };
+        let vouching = Libvirt { vouched_servers: vec!["127.0.0.1:*".into()], ..host.clone() };
+        for (image, named) in [
+            (ServedImage { there: two.there, ..one.clone() }, "here, and from"),
+            (ServedImage { name: "nbd:db".into(), ..one.clone() }, "would be nbd:web"),
+            (ServedImage { peers: vec![elsewhere], ..one.clone() }, "each host's own"),
+            (ServedImage { peers: vec![], ..one.clone() }, "but not here"),
+        ] {
+            let reason = host.verify_served(&image).expect_err(named);
+            assert!(reason.contains(named), "{reason}");
+            assert_eq!(vouching.verify_served(&image), Ok(()));
+        }
+    }
+
+    #[test]
+    fn a_server_that_is_not_listed_is_not_dialled() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let reason = Libvirt::default().verify_served(&export(&server)).unwrap_err();
+        assert!(reason.contains("`storage_servers`"), "{reason}");
+        server.set_nonblocking(true).unwrap();
+        server.accept().unwrap_err();
+    }
+}

@@ -1,0 +1,16 @@
+//! The disks that QEMU itself reaches over the network: RBD, iSCSI and NBD.
+//!
+//! No marker fits on such a disk, and what its server calls it proves nothing: every `tgt` gives its first
+//! LUN the same identifier. So two hosts have one disk if they ask the same machine for the same name.
+//!
+//! | when | the destination must |
+//! | --- | --- |
+//! | before Prepare, and in a dry run | reach, by the XML's servers, a machine that the source's QEMU is connected to |
+//! | after Prepare | have a QEMU that names only proven images, and is connected to those machines |
+//! | between Finish and Resume | still be connected, and have each image at the source's size |
+//!
+//! See `journal/network-disks.md`.
+
+pub(crate) mod destination;
+mod servers;
+pub(crate) mod source;

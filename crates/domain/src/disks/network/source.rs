@@ -1,0 +1,155 @@
+//! The source's part: where its QEMU is connected, and whether those servers answer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use decant_api::disks::{Expected, Image, Location, ServedImage};
+use decant_libvirt::disks::Disk;
+use decant_libvirt::network_disks::NetworkImage;
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::peers::{await_answer, connections, describe, has_room_for_two};
+use decant_vmm::qemu::await_completions;
+
+use super::servers::{VOUCH, carrying, node_sizes, provable, resolve};
+use crate::Libvirt;
+use crate::disks::text;
+
+/// Less than the engine waits for a disk, so that the failure names the server.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What it costs to find that an NBD server is full.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A network disk that a QEMU of this host has open.
+struct Attached {
+    location: Location,
+    resolved: Vec<SocketAddr>,
+    is_vouched: bool,
+    /// Whether its server would leave a further client waiting.
+    is_full: bool,
+}
+
+impl Attached {
+    fn new(libvirt: &Libvirt, image: &NetworkImage) -> Self {
+        let location = image.location.clone();
+        let (resolved, is_vouched) = (resolve(&location), libvirt.vouches_for(&location));
+        Self { location, resolved, is_vouched, is_full: false }
+    }
+
+    /// Where the QEMU with that `pid` is connected for it. Fails unless each of those servers answers.
+    fn answering(&self, pid: i32) -> Result<Vec<SocketAddr>, String> {
+        let Self { location, resolved, .. } = self;
+        let addresses = carrying(location, resolved, &connections(pid).map_err(text)?);
+        if addresses.is_empty() && !self.is_vouched {
+            return Err(format!(
+                "its QEMU is connected to no server of {location}; check that server, and that its \
+                 name has kept its address, or if it redirects its clients, {VOUCH}"
+            ));
+        }
+        for address in addresses.iter().filter(|_| !self.is_full) {
+            await_answer(*address, ANSWER_TIMEOUT).map_err(|error| {
+                format!("{address}, which serves {location}, does not answer ({error}); check the storage")
+            })?;
+        }
+        Ok(addresses)
+    }
+}
+
+/// The servers of a leaving domain's disks. QEMU's pause would wait for one that hangs, with the guest
+/// frozen, and neither `/proc` nor QEMU shows that of a disk which is idle.
+#[derive(Default)]
+pub(crate) struct ServerWatch(Vec<Attached>);
+
+impl ServerWatch {
+    pub fn new(libvirt: &Libvirt, disks: &[Disk], pid: i32) -> Self {
+        let watch = |image| {
+            let it = Attached::new(libvirt, image);
+            // With `qemu-nbd --shared 2` the destination's QEMU takes the last place.
+            let is_full = it.location.protocol == "nbd"
+                && carrying(&it.location, &it.resolved, &connections(pid).unwrap_or_default())
+                    .iter()
+                    .any(|address| !has_room_for_two(*address, ROOM_TIMEOUT));
+            Attached { is_full, ..it }
+        };
+        Self(disks.iter().flat_map(provable).map(watch).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Fails unless the QEMU with that `pid` is connected to each, and each answers.
+    pub fn check(&self, pid: i32) -> Result<(), String> {
+        self.0.iter().try_for_each(|it| it.answering(pid).map(drop))
+    }
+}
+
+impl Libvirt {
+    /// Says what the destination must find for each network disk of the QEMU with that `pid`, other than
+    /// the disks that are `copied`.
+    pub(crate) fn describe_network_disks(
+        &self,
+        libvirt: &mut Connection,
+        (domain, pid): (&Domain, i32),
+        copied: &[&str],
+    ) -> Result<Vec<Image>, String> {
+        let (disks, mut found) = (libvirt.disks(domain, false).map_err(text)?, Vec::new());
+        for disk in &disks {
+            let is_copied = copied.contains(&disk.target.as_str());
+            // A whole copy does without the base that only this host serves.
+            let is_left =
+                |it: &NetworkImage| is_copied && (it.is_top || !disk.local_servers.is_empty());
+            for image in provable(disk).filter(|it| !is_left(it)) {
+                let attached = Attached::new(self, image);
+                found.push((disk, image, attached.answering(pid)?, attached.resolved));
+            }
+        }
+        if found.is_empty() {
+            return Ok(Vec::new());
+        }
+        let qmp = |command: &str, with| {
+            let reply = libvirt.qmp(domain, command, with);
+            reply.map_err(|error| decant_vmm::Error::failed("wait for its disks", error))
+        };
+        await_completions(qmp, ANSWER_TIMEOUT).map_err(text)?;
+        let sizes = node_sizes(libvirt, domain).map_err(text)?;
+        let mut images = Vec::new();
+        for (disk, image, addresses, resolved) in found {
+            let can_grow = disk.is_writable && image.is_top && !image.is_raw;
+            let served = ServedImage {
+                target: disk.target.clone(),
+                is_top: image.is_top,
+                name: image.location.to_string(),
+                there: image.location.clone(),
+                resolved: resolved.iter().map(SocketAddr::ip).collect(),
+                peers: addresses
+                    .into_iter()
+                    .map(describe)
+                    .collect::<Result<_, _>>()
+                    .map_err(text)?,
+                bytes: image
+                    .node_name()
+                    .and_then(|it| sizes.get(&it).copied())
+                    .filter(|_| !can_grow),
+            };
+            let (path, expected) = (served.name.clone().into(), Expected::Served(served));
+            images.push(Image { path, volume: None, only_defined: false, expected });
+        }
+        Ok(images)
+    }
+}
+
+/// Gives the network disks among `images` the places that they have in a caller's XML for the
+/// destination, which has these `disks`.
+pub(crate) fn redirect<'a>(images: impl Iterator<Item = &'a mut Image>, disks: &[Disk]) {
+    let theirs = disks.iter().flat_map(|disk| disk.on_network.iter().map(|it| (&disk.target, it)));
+    let mut theirs = Vec::from_iter(theirs);
+    for image in images {
+        let Expected::Served(served) = &mut image.expected else { continue };
+        let is_it =
+            |it: &(&String, &NetworkImage)| *it.0 == served.target && it.1.is_top == served.is_top;
+        if let Some(at) = theirs.iter().position(is_it) {
+            served.there = theirs.remove(at).1.location.clone();
+        }
+    }
+}
