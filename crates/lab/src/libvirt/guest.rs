@@ -42,6 +42,7 @@ impl<'a> Guest<'a> {
             let [raw, overlay] = ["raw", "overlay"].map(|it| domain.file(it).display().to_string());
             rig.run(host, &format!("qemu-img create -f qcow2 -F raw -b {raw} {overlay}"))?;
         }
+        Devices::backend_of(domain.kind).map_or(Ok(()), |it| it.create(rig, host, &domain))?;
         rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
         if let Some(script) = devices.and_then(|it| it.virt_install(&domain)) {
             rig.script(host, &script)?;

@@ -34,7 +34,9 @@ impl Invariants {
         let virsh = |command| rig.virsh(host, &format!("{command} {name}"));
         let bridge = Devices::of(domain.kind).map_or(Some(BRIDGE), |it| it.bridge());
         bridge.map_or(Ok(()), |bridge| check_network(rig, host, name, bridge))?;
-        check_disk_locks(rig, host, domain)?;
+        if Devices::backend_of(domain.kind).is_none() {
+            check_disk_locks(rig, host, domain)?;
+        }
         ensure!(virsh("dommemstat")?.contains("actual"), "its balloon gives no statistics");
 
         let mut opened = fs::read_dir(format!("/proc/{pid}/fd"))?

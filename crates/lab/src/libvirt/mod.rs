@@ -11,6 +11,7 @@ mod inspection;
 pub mod kinds;
 mod moves;
 mod rig;
+mod storage_server;
 pub mod strikes;
 mod up;
 
@@ -19,4 +20,5 @@ pub use drain::drain_and_patch;
 pub use guest::{Guest, prepare_host, side_by_side};
 pub use moves::to_and_fro;
 pub use rig::Rig;
+pub use storage_server::{Protocol, StorageServer};
 pub use up::up;

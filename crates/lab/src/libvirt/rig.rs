@@ -10,7 +10,8 @@ use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, VmState};
 use decant_domain::Libvirt;
 
-use super::domain::{Devices, Domain, LOCAL_DIRECTORY};
+use super::domain::{DEVICE_DIRECTORY, Devices, Domain, LOCAL_DIRECTORY};
+use super::storage_server::StorageServer;
 use crate::clock::{self, Seconds};
 use crate::qemu::{build_images, lay_network};
 use crate::testbed::{Libvirtd, Options, Testbed};
@@ -31,6 +32,8 @@ pub struct Rig {
     pub testbed: Arc<Testbed>,
     /// Where the guests are.
     pub images: PathBuf,
+    /// It has one if its hosts have the packages for that.
+    storage: Option<StorageServer>,
 }
 
 impl Rig {
@@ -48,6 +51,7 @@ impl Rig {
         mut options: Options,
     ) -> Result<Self> {
         let has_devices = domains.iter().any(|it| Devices::of(it.kind).is_some());
+        let backends = Vec::from_iter(domains.iter().filter_map(|it| Devices::backend_of(it.kind)));
         if has_devices {
             let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../guests");
             let mut make = Command::new("flock");
@@ -57,12 +61,13 @@ impl Rig {
             if options.debian.is_empty() {
                 options.debian.push(STABLE.into());
             }
-            options.debian.iter_mut().for_each(|suite| suite.push_str("+devices"));
+            let set = if backends.is_empty() { "+devices" } else { "+storage" };
+            options.debian.iter_mut().for_each(|suite| suite.push_str(set));
         }
         let needs_fallback = domains.iter().any(|it| it.kind.engine() == MigrationEngine::Libvirt);
         Self::start_with(hosts, gbit, options, |table| {
             table.extend(toml::toml!(interfaces = ["*", "card"]));
-            if !needs_fallback {
+            if !needs_fallback && !backends.iter().any(|it| it.needs_trust()) {
                 table.remove("fallback_uri");
             }
         })
@@ -95,6 +100,8 @@ impl Rig {
             local_directories = [LOCAL_DIRECTORY]
             // Each host's daemon serves the same file of the shared storage.
             vouched_servers = ["/run/*"]
+            devices = [(format!("{DEVICE_DIRECTORY}/*"))]
+            storage_servers = (StorageServer::ADDRESSES.to_vec())
             fallback_uri = "qemu+tcp://{host}/system"
             fallback_plaintext = true
         };
@@ -104,7 +111,11 @@ impl Rig {
         lay_network(&testbed)?;
         let names = testbed.hosts.iter().map(|it| format!("{} {}\n", it.address.ip(), it.name));
         let names = format!("127.0.0.1 localhost\n{}", String::from_iter(names));
-        let rig = Self { testbed, images };
+        let has_storage = testbed.options.debian.iter().any(|it| it.ends_with("+storage"));
+        let start =
+            || StorageServer::start(&testbed, ("storage", StorageServer::ADDRESSES[0]), None);
+        let storage = has_storage.then(start).transpose()?;
+        let rig = Self { testbed, images, storage };
         for host in &rig.testbed.hosts {
             host.enter(|| Ok(fs::write("/etc/hosts", &names)?))?;
             rig.await_libvirtd(&host.name)?;
@@ -117,6 +128,17 @@ impl Rig {
     /// The hosts' names.
     pub fn hosts(&self) -> &'static [&'static str] {
         &HOSTS[..self.testbed.hosts.len()]
+    }
+
+    /// The server of its network disks.
+    pub fn storage(&self) -> Result<&StorageServer> {
+        self.storage.as_ref().context("only hosts of a suite with `+storage` have a storage server")
+    }
+
+    /// Lets a host reach that server, and gives its libvirt the secrets.
+    pub fn connect_to_storage(&self, host: &str) -> Result<()> {
+        let number = self.hosts().iter().take_while(|it| **it != host).count();
+        self.script(host, &self.storage()?.client_script(number)?).map(drop)
     }
 
     /// Runs `virsh` on a host, and returns what it printed.

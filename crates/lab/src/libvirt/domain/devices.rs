@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
+use super::backend::Backend;
 use super::{Domain, Kind};
 use crate::libvirt::rig::Rig;
+use crate::libvirt::storage_server::Protocol;
 use crate::qemu::BRIDGE;
 
 /// The bridge of libvirt's network `default`.
@@ -28,6 +30,9 @@ pub struct Devices {
     pub port: Port,
     /// The system that `virt-install` is told of, if that chooses the devices.
     pub osinfo: Option<&'static str>,
+    /// What holds that disk, unless a qcow2 file does.
+    pub backend: Option<Backend>,
+    cache: &'static str,
     machine: &'static str,
     settings: &'static str,
     /// The attributes of its disk's `<driver>`, and the disk's other children.
@@ -53,6 +58,8 @@ impl Devices {
             bus: "virtio",
             port: Port::Bridge,
             osinfo: None,
+            backend: None,
+            cache: "none",
             machine: "pc-q35-10.0",
             settings: "",
             disk: ["", ""],
@@ -66,6 +73,7 @@ impl Devices {
             uses,
             ..plain.clone()
         };
+        let on = |backend| Self { backend: Some(backend), ..plain.clone() };
         Some(match kind {
             Kind::Desktop => Self {
                 uses: &["sata", "e1000e", "qxl", "hda"],
@@ -127,6 +135,32 @@ impl Devices {
                 disk: ["io='native' iothread='1'", ""],
                 ..plain
             },
+            Kind::Iothreads => Self {
+                uses: &["scsi"],
+                bus: "scsi",
+                settings: "<iothreads>2</iothreads>",
+                disk: ["io='native'", ""],
+                others: "<controller type='scsi' model='virtio-scsi'>
+                      <driver queues='2'><iothreads><iothread id='1'/><iothread id='2'/></iothreads></driver>
+                    </controller>",
+                ..on(Backend::Device)
+            },
+            Kind::Rbd => Self {
+                cache: "writeback",
+                disk: ["discard='unmap'", "<serial>7</serial>"],
+                ..on(Backend::Network(Protocol::Rbd))
+            },
+            Kind::Iscsi => on(Backend::Network(Protocol::Iscsi)),
+            Kind::IscsiLun => Self { uses: &["scsi"], bus: "scsi", others: "<controller type='scsi' model='virtio-scsi'/>", ..on(Backend::Network(Protocol::Iscsi)) },
+            Kind::Nbd => on(Backend::Network(Protocol::Nbd)),
+            Kind::Block => Self {
+                cache: "writeback",
+                disk: ["", "<blockio logical_block_size='512' physical_block_size='4096'/>"],
+                ..on(Backend::Device)
+            },
+            Kind::BlockChain => Self { disk: ["io='native'", ""], ..on(Backend::DeviceChain) },
+            Kind::Luks => on(Backend::Luks),
+            Kind::Volume => on(Backend::Volume),
             Kind::OpenVswitch => Self {
                 port: Port::OpenVswitch,
                 card: "<model type='virtio'/><virtualport type='openvswitch'/>",
@@ -142,6 +176,11 @@ impl Devices {
             Kind::VirtInstallWindows => installed("win11", "sata", &["sata", "e1000e", "hda", "tpm"]),
             _ => return None,
         })
+    }
+
+    /// What holds the disk of a domain of that kind, unless a qcow2 file does.
+    pub fn backend_of(kind: Kind) -> Option<Backend> {
+        Self::of(kind)?.backend
     }
 
     /// The bridge that the kernel shows its tap on.
@@ -176,6 +215,10 @@ impl Devices {
             "ide" => "hda",
             _ => "sda",
         };
+        let file = ("file", "qcow2", format!("<source file='{image}'/>"));
+        let (storage, format, image) = self.backend.map_or(file, |it| it.disk(domain));
+        let (cache, device) =
+            (self.cache, if domain.kind == Kind::IscsiLun { "lun" } else { "disk" });
         let (interface, source) = match self.port {
             Port::Bridge => ("bridge", format!("bridge='{BRIDGE}'")),
             Port::Network => ("network", "network='default'".into()),
@@ -194,8 +237,8 @@ impl Devices {
                <features><acpi/><apic/></features>
                <on_reboot>destroy</on_reboot>
                <devices>
-                 <disk type='file'>
-                   <driver type='qcow2' cache='none' {driver}/><source file='{image}'/>
+                 <disk type='{storage}' device='{device}'>
+                   <driver type='{format}' cache='{cache}' {driver}/>{image}
                    <target dev='{target}' bus='{bus}'/>{disk}
                  </disk>
                  <interface type='{interface}'><source {source}/><mac address='{mac}'/>{card}</interface>
@@ -228,6 +271,7 @@ impl Devices {
 
     /// Gives a host what the domain needs, unless it has that since its boot.
     pub fn prepare_host(&self, rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
+        self.backend.iter().try_for_each(|it| it.prepare_host(rig, host, domain))?;
         // A cable from the guests' network to `$1`.
         let cable = format!(
             "cable() {{ ip link add $1 type veth peer $1-up; ip link set $1-up master {BRIDGE} up; ip link set $1 up; }}"

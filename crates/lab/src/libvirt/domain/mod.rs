@@ -1,5 +1,6 @@
 //! The lab's domains, as libvirt's XML. All are like a cloud's, and each kind differs in one way.
 
+mod backend;
 mod devices;
 
 use std::fs;
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
 
+pub use self::backend::DEVICE_DIRECTORY;
 pub use self::devices::Devices;
 use crate::progress::progress;
 use crate::qemu::{BRIDGE, linux};
@@ -67,6 +69,24 @@ pub enum Kind {
     Tuned,
     /// A disk that an I/O thread serves
     IoThread,
+    /// Two I/O threads, each with a queue of a disk that is a block device
+    Iothreads,
+    /// Ceph's RBD, with cephx and a write-back cache
+    Rbd,
+    /// An iSCSI disk, with CHAP
+    Iscsi,
+    /// An iSCSI LUN that takes the guest's own SCSI commands
+    IscsiLun,
+    /// An NBD export
+    Nbd,
+    /// A block device, behind the host's page cache
+    Block,
+    /// qcow2 on a block device, over another
+    BlockChain,
+    /// LUKS on a block device
+    Luks,
+    /// A volume in one of libvirt's pools
+    Volume,
     /// A port of Open vSwitch
     OpenVswitch,
     /// A network filter
