@@ -38,6 +38,7 @@ demo: build
 	$(SUDO) target/release/decant-lab run workloads/demo.toml --show-cli
 
 package: build
+	@scripts/install-packages rpm
 	packaging/build
 
 # Follows docs/install.md and docs/runbook.md on three fresh Debian machines, in containers.
@@ -85,6 +86,7 @@ doc-tests:
 
 test-package:
 	packaging/build target/debug/decant
+	$(SUDO) packaging/rpm/check
 
 # The last release, from git's history, for the test that upgrades from it.
 released:
@@ -183,7 +185,7 @@ test-packages: installed-packages $(SUITES)
 
 installed-packages: corpus-packages
 	@scripts/install-packages chromium chromium-driver debian-archive-keyring git jq kmod libnss3-tools \
-		nodejs openssl procps python3 python3-venv shellcheck
+		nodejs openssl procps python3 python3-venv rpm shellcheck systemd
 	@$(SUDO) scripts/install-servers
 
 $(SUITES): installed-packages
