@@ -36,7 +36,7 @@ page by page, so no race can lose a write. Punching pages that were seen to be z
 | later | before | now |
 | --- | --- | --- |
 | `virsh migrate`: the destination | 2,069 MiB, on a disk if the host is not set up | As if decant had never moved it |
-| `virsh migrate` or `dump`: the source | Its full size, for good | Rises while QEMU reads faster than the thread trims, and falls back |
+| `virsh migrate` or `dump`: the source | Its full size, for good | Rises by about 200 MiB, and falls back |
 | A managed save, and a start from it | Files again | Anonymous RAM. A snapshot's revert starts QEMU in the same way; that was not run |
 | A DIMM that is plugged in | A file, on any host | Anonymous RAM |
 | A vhost-user device that is plugged in | Allowed, though the domain was not made for it | As the domain was defined |
@@ -45,7 +45,11 @@ page by page, so no race can lose a write. Punching pages that were seen to be z
 | The domain's memory cgroup | The agent's cgroup is charged for the pages that it wrote | The same |
 
 A guest of 2 GiB that took 242 MiB peaked at 528 during a dump, and at 1,632 during `virsh migrate`, once each, at loads of 80 to 100 on 32 cores. Nothing slows QEMU's reader for the trimmer, so
-the peak has no bound but the RAM's size. That is L40.
+the peak had no bound but the RAM's size. That was L40.
+
+**The reader now waits for the trimmer** (`pace.c`). Every reader in QEMU writes, or wakes a writer, after a few MiB. There it naps while the trimmer is giving chunks back, or is
+late with the file 64 MiB larger, and only if that very thread has had page faults. The same guest then peaked at 398 and 409 MiB in two kinds of dump, and at 475 in `virsh migrate`, at a load
+of 35 to 40. What is left is the 20 ms that the trimmer sleeps before it notices. Having the reader trim for itself was rejected: it would take a lock in `write`, which signal handlers and forked children call.
 
 The last two rows, and the rise during a read, end only with anonymous RAM. So `UFFDIO_MOVE` is the next step.
 

@@ -74,14 +74,20 @@ fn reading_all_its_ram_does_not_swell_it_and_needs_no_agent() {
         let (name, core) = (guest.domain.name.clone(), guest.domain.file("core"));
         let before = used_mib(&rig, "b", &name)?;
         let agent = rig.testbed.host("b").kill_agent()?;
-        let dump = format!("dump --memory-only --format kdump-zlib {name} {}", core.display());
-        let peak = peak_mib(&rig, "b", &name, || rig.virsh("b", &dump).map(drop))?;
-        println!("it took {before} MiB, and at most {peak} in the dump");
-        rig.retry("its memory to be given back", || {
-            let used = used_mib(&rig, "b", &name)?;
-            ensure!(used < before + SLACK_MIB, "it took {before} MiB, and takes {used}");
-            Ok(())
-        })?;
+        let core = core.display();
+        for command in [
+            format!("dump --memory-only --format kdump-zlib {name} {core}"),
+            format!("dump {name} {core}"),
+        ] {
+            let peak = peak_mib(&rig, "b", &name, || rig.virsh("b", &command).map(drop))?;
+            println!("it took {before} MiB, and at most {peak} in `{command}`");
+            assert!(peak < before + 3 * SLACK_MIB);
+            rig.retry("its memory to be given back", || {
+                let used = used_mib(&rig, "b", &name)?;
+                ensure!(used < before + SLACK_MIB, "it took {before} MiB, and takes {used}");
+                Ok(())
+            })?;
+        }
         (agent.heal)()?;
         guest.expect_on("b")?;
         assert_eq!(guest.finish()?.failures, [""; 0]);
@@ -106,6 +112,7 @@ fn libvirt_gives_it_ordinary_ram_on_a_host_without_decant_and_after_a_save() {
         rig.run("c", &format!("test ! -e {}", decant_domain::ALIGN_LIBRARY))?;
         let peak = peak_mib(&rig, "b", &name, || rig.migrate_natively(&name, "b", "c"))?;
         println!("it took {before} MiB, and at most {peak} as it left");
+        assert!(peak < before + 3 * SLACK_MIB);
         guest.expect_on("c")?;
         is_ordinary("c")?;
 

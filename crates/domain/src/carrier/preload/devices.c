@@ -1,6 +1,7 @@
 /* Keeps the RAM's files from devices until the last page has come. */
 
-#define _GNU_SOURCE
+#include "ram.h"
+
 #include <errno.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -65,6 +66,7 @@ ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
             if (is_in_postcopy(((int *)CMSG_DATA(it))[i]))
                 return refuse();
     }
+    keep_pace();
     return syscall(SYS_sendmsg, (long)socket, message, (long)flags);
 }
 

@@ -28,6 +28,8 @@ struct region {
     int fd;
     /* The file's `st_blocks` when it last had nothing to trim. */
     int64_t settled_blocks;
+    /* The same, when the trimmer last ended a pass. */
+    _Atomic int64_t seen_blocks;
     struct chunk chunks[];
 };
 
@@ -35,6 +37,17 @@ extern struct region *_Atomic regions;
 
 /* Guards each region's `fd` and `chunks`. */
 extern pthread_mutex_t regions_lock;
+
+/* Set while the trimmer finds one chunk after another that was only read. */
+extern _Atomic int is_trimmer_busy;
+
+/* When the trimmer should wake, by CLOCK_MONOTONIC_COARSE. On a busy host it may be late. */
+extern _Atomic int64_t trimmer_due_ns;
+
+int64_t time_ns(clockid_t clock);
+
+/* Waits for the trimmer, if it is behind and the calling thread may be the cause. */
+void keep_pace(void);
 
 /* Starts the thread that trims all regions. Returns an `errno`. */
 int start_trimmer(void);

@@ -23,6 +23,12 @@
 /* A page that is pinned or still being added is given up at a later try. One that was written never is. */
 #define MAX_FAILURES 4
 
+/* The trimmer counts as late after this long. The coarse clock's tick is at most that. */
+#define LATE_NS 10000000
+
+/* Readers wait once a pass has given this many chunks back. */
+#define MAX_LEAD 8
+
 enum outcome { SETTLED, UNSETTLED, TRIMMED };
 
 static int is_kept(const struct chunk *chunk, size_t page)
@@ -110,7 +116,7 @@ static enum outcome trim_region(struct region *region)
     if (fstat(region->fd, &file) || file.st_blocks == region->settled_blocks)
         return SETTLED;
     enum outcome outcome = SETTLED;
-    for (size_t offset = 0; offset < region->length; offset += HUGE_PAGE) {
+    for (size_t offset = 0, trimmed = 0; offset < region->length; offset += HUGE_PAGE) {
         if (is_all_kept(&region->chunks[offset / HUGE_PAGE]))
             continue;
         pthread_mutex_lock(&regions_lock);
@@ -119,30 +125,28 @@ static enum outcome trim_region(struct region *region)
         enum outcome found = data < 0 ? SETTLED : trim_chunk(region, offset);
         pthread_mutex_unlock(&regions_lock);
         outcome = found > outcome ? found : outcome;
+        trimmer_due_ns = time_ns(CLOCK_MONOTONIC_COARSE) + LATE_NS;
+        trimmed += found == TRIMMED;
+        is_trimmer_busy = trimmed > MAX_LEAD;
     }
     region->settled_blocks = outcome == SETTLED ? file.st_blocks : -1;
+    region->seen_blocks = fstat(region->fd, &file) ? 0 : file.st_blocks;
+    is_trimmer_busy = 0;
     return outcome;
-}
-
-static int64_t own_time_ns(void)
-{
-    struct timespec time;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1000000000 + time.tv_nsec;
 }
 
 static void *run(void *unused)
 {
     pthread_setname_np(pthread_self(), "decant-trim");
     for (;;) {
-        int64_t began = own_time_ns();
+        int64_t began = time_ns(CLOCK_THREAD_CPUTIME_ID);
         int has_trimmed = 0;
         for (struct region *it = regions; it; it = it->next)
             has_trimmed |= trim_region(it) == TRIMMED;
         /* It keeps up with a reader, and otherwise takes at most a tenth of a core. */
-        int64_t rest = 10 * (own_time_ns() - began) + INTERVAL_NS;
-        if (!has_trimmed)
-            nanosleep(&(struct timespec){ rest / 1000000000, rest % 1000000000 }, NULL);
+        int64_t rest = has_trimmed ? 0 : 10 * (time_ns(CLOCK_THREAD_CPUTIME_ID) - began) + INTERVAL_NS;
+        trimmer_due_ns = time_ns(CLOCK_MONOTONIC_COARSE) + rest + LATE_NS;
+        nanosleep(&(struct timespec){ rest / 1000000000, rest % 1000000000 }, NULL);
     }
     return unused;
 }
