@@ -12,7 +12,7 @@ storage) boot a db "$(disk /var/lib/libvirt/images/db.qcow2)"; on b umount -n /s
     why='web.qcow2' ;;
 qemu) sed 's/QEMU emulator version 10\./QEMU emulator version 19./' "$ROOT/usr/bin/qemu-system-x86_64" >"$W/qemu"; chmod 755 "$W/qemu"
     on b mount -n --bind "$W/qemu" /usr/bin/qemu-system-x86_64 || fail mount
-    why='QEMU 19.0 is untested' ;;
+    why="QEMU 19's disks are untested" ;;
 *) fail "which?" ;;
 esac
 fleet a b c

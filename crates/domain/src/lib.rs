@@ -59,7 +59,7 @@ use crate::record::{Record, Side};
 pub use crate::source::Departure;
 pub use crate::survey::{Activity, Found, Survey};
 use decant_vmm::storage::Storage;
-use decant_vmm::{Error, Process, Vmm, is_tested_qemu};
+use decant_vmm::{Error, Process, Vmm};
 
 /// libvirt's `NAME.pid` and `NAME.xml` of each running domain.
 pub const STATUS_DIR: &str = "/run/libvirt/qemu";
@@ -86,7 +86,7 @@ pub struct Libvirt {
     pub devices: Vec<String>,
     /// The servers that a domain's network disks may name, as its XML has them.
     pub storage_servers: Vec<String>,
-    /// libvirtd's read-write socket.
+    /// The read-write socket of libvirtd, or of virtqemud.
     pub socket: PathBuf,
     /// As in libvirt's `qemu.conf`. It must be a huge-page tmpfs.
     pub memory_backing_dir: PathBuf,
@@ -135,9 +135,11 @@ impl Default for Libvirt {
             // storage. See journal/network-disks.md.
             devices: Vec::new(),
             storage_servers: Vec::new(),
-            socket: "/run/libvirt/libvirt-sock".into(),
+            socket: default_socket(),
             memory_backing_dir: Path::new(QEMU_DIR).join("ram"),
-            emulators: vec!["/usr/bin/qemu-system-x86_64".into(), "/usr/bin/kvm".into()],
+            emulators: ["/usr/bin/qemu-system-x86_64", "/usr/bin/kvm", "/usr/libexec/qemu-kvm"]
+                .map(PathBuf::from)
+                .into(),
             // A narrower list keeps a hostile source's domain off other networks; the gain was not
             // measured. Off because no default can tell the guests' bridges from others. Set it if
             // the host has a bridge that guests must not join. See
@@ -377,11 +379,13 @@ fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     }
 }
 
-fn check_qemu_version((major, minor): (u64, u64)) -> Result<(), String> {
-    match is_tested_qemu((major, minor)) {
-        true => Ok(()),
-        false => Err(format!("QEMU {major}.{minor} is untested with decant's engine")),
-    }
+/// virtqemud's socket on a host with libvirt's modular daemons, and otherwise libvirtd's.
+///
+/// virtqemud passes calls about networks, secrets and storage on to their own daemons. On such a host
+/// `libvirt-sock` is virtproxyd's, if it is there at all, and a job would end whenever that does.
+fn default_socket() -> PathBuf {
+    let modular = Path::new("/run/libvirt/virtqemud-sock");
+    if modular.exists() { modular.into() } else { "/run/libvirt/libvirt-sock".into() }
 }
 
 /// Whether an incoming migration has yet to be sent its Finish, in which libvirt defines the domain.

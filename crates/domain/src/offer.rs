@@ -17,9 +17,10 @@ use decant_libvirt::files::{LOG_DIRECTORY, NamedFile};
 use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cookie};
 use parking_lot::Mutex;
 
+use crate::Libvirt;
+use crate::carrier::abilities::check_disk_reads;
 use crate::carrier::confinement::Confinement;
 use crate::disks::real_paths::Resolved;
-use crate::{Libvirt, check_qemu_version};
 use decant_vmm::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
@@ -114,16 +115,18 @@ impl Accepted {
     ) -> Result<(), Error> {
         let failed = |reason| Error::failed("be prepared", reason);
         let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
-        let version = version_of(qemu).map_err(failed)?;
+        let major = major_version(qemu).map_err(failed)?;
         // The loader only warns of a library that it may not map.
         let maps = std::fs::read(format!("/proc/{}/maps", qemu.pid())).unwrap_or_default();
         if !String::from_utf8_lossy(&maps).contains("/align.so") {
             let library = self.confinement.library();
             return Err(failed(format!("its QEMU has not loaded {library}; see the domain's log")));
         }
-        let tested = (libvirt.vet(&parse(&xml).map_err(failed)?))
+        let xml = parse(&xml).map_err(failed)?;
+        let tested = libvirt
+            .vet(&xml)
             .for_engine(libvirt.trusts_sources())
-            .and_then(|()| check_qemu_version(version));
+            .and_then(|()| check_disk_reads(major, &xml));
         self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
     }
 
@@ -135,7 +138,7 @@ impl Accepted {
         }
         // Vetting has found it among `emulators`.
         let emulator = xml.emulator().map_err(|error| error.to_string())?;
-        probe(&emulator, |qemu| Ok(check_qemu_version(version_of(qemu)?).err()))
+        probe(&emulator, |qemu| Ok(check_disk_reads(major_version(qemu)?, &xml).err()))
     }
 
     /// Fails unless QEMU has opened the very files that were vetted.
@@ -245,13 +248,13 @@ fn probe<T>(emulator: &str, look: impl FnOnce(&Process) -> Result<T, String>) ->
 }
 
 /// libvirt keeps the monitor of an arriving domain to itself, so this asks its program.
-fn version_of(qemu: &Process) -> Result<(u64, u64), String> {
+fn major_version(qemu: &Process) -> Result<u64, String> {
     let program = Command::new(format!("/proc/{}/exe", qemu.pid())).arg("-version").output();
     let words = program.map_err(|error| format!("QEMU's version cannot be told: {error}"))?.stdout;
     let words = String::from_utf8_lossy(&words);
     let version = words.split_once("version ").map_or("", |it| it.1);
-    let mut numbers = version.split('.').map(|it| it.parse().unwrap_or(0));
-    Ok((numbers.next().unwrap_or(0), numbers.next().unwrap_or(0)))
+    let major = version.split('.').next().and_then(|it| it.parse().ok());
+    major.ok_or_else(|| "QEMU does not tell its version".into())
 }
 
 #[cfg(test)]

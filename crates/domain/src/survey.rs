@@ -8,16 +8,15 @@ use decant_api::{DomainSettings, MigrationEngine, Network};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
 };
-use serde_json::json;
 
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
-use crate::carrier::nesting;
+use crate::carrier::{abilities, nesting};
 use crate::disks::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
 use crate::workarounds::interrupts;
 use crate::workarounds::stuck_prepare;
-use crate::{Libvirt, STATUS_DIR, check_qemu_version, find_qemu, read_status, veto};
+use crate::{Libvirt, STATUS_DIR, find_qemu, read_status, veto};
 use decant_vmm::Process;
 
 /// One QEMU that does not answer must not hide the other domains for long.
@@ -398,9 +397,7 @@ impl Libvirt {
         if let Some(refusal) = self.engine_refusal_of(&self.plan_disks(connection, domain)?) {
             return Ok(Some(refusal));
         }
-        let version = connection.qmp(domain, "query-version", json!({}))?;
-        let version = ["major", "minor"].map(|it| version["qemu"][it].as_u64().unwrap_or(0));
-        if let Err(refusal) = check_qemu_version(version.into()) {
+        if let Some(refusal) = abilities::refusal(connection, domain, &live)? {
             return Ok(Some(refusal));
         }
         if live.uses_kvm()

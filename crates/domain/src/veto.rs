@@ -33,12 +33,8 @@ pub fn of_domain(
 }
 
 /// Where distributions put QEMU, besides the default `emulators`.
-const OTHER_EMULATORS: [&str; 4] = [
-    "/usr/libexec/qemu-kvm",
-    "/usr/bin/qemu-kvm",
-    "/usr/bin/kvm-spice",
-    "/usr/local/bin/qemu-system-x86_64",
-];
+const OTHER_EMULATORS: [&str; 3] =
+    ["/usr/bin/qemu-kvm", "/usr/bin/kvm-spice", "/usr/local/bin/qemu-system-x86_64"];
 
 /// These are each host's own, whatever storage the hosts share.
 const SYSTEM_DIRECTORIES: [&str; 5] = ["/boot", "/etc", "/proc", "/sys", "/dev"];

@@ -1,11 +1,14 @@
 //! Where a domain's QEMU keeps its RAM blocks.
 
+use std::io;
 use std::path::Path;
 
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::json;
 
+use crate::carrier::block_search::{self, Wanted};
 use crate::carrier::device_stream::Sizes;
+use crate::find_qemu;
 use decant_vmm::Region;
 
 /// The agent keeps a copy of the small blocks, and their sizes are QEMU's word. This is room for
@@ -15,8 +18,10 @@ const MAX_SMALL_BYTES: u64 = 320 << 20;
 /// One of QEMU's RAM blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Block {
-    /// With the most bytes that it may grow to.
+    /// With the most bytes that it may grow to. Its address is 0 if the monitor does not tell.
     region: Region,
+    /// Among all of QEMU's blocks.
+    offset: u64,
     /// ACPI tables are rebuilt when the guest is reset, and may then change in size.
     used_bytes: u64,
 }
@@ -33,22 +38,56 @@ pub struct Layout {
 
 impl Layout {
     pub fn query(connection: &mut Connection, domain: &Domain) -> Result<Self, Error> {
-        let backends = connection.qmp(domain, "query-memdev", json!({}))?;
-        let backends = backends.as_array().map_or(&[][..], Vec::as_slice);
-        let reply = connection.qmp(domain, "x-query-ramblock", json!({}))?;
-        let blocks = reply["human-readable-text"].as_str().and_then(parse_table);
-        let blocks =
-            blocks.ok_or_else(|| Error::Monitor("its RAM blocks cannot be told".into()))?;
-        let (regions, small): (Vec<_>, Vec<_>) = (blocks.into_iter())
-            .partition(|block| backends.iter().any(|it| it["id"] == *block.region.name));
-        if regions.is_empty() || regions.len() != backends.len() {
-            return Err(Error::Monitor("its RAM blocks do not match its memory backends".into()));
-        }
-        let sizes = small.iter().map(|it| (it.region.name.clone(), it.used_bytes)).collect();
+        let [mut regions, mut small] = query_blocks(connection, domain)?;
+        fill_in_addresses(domain, regions.iter_mut().chain(&mut small))
+            .map_err(|error| Error::Monitor(format!("its RAM blocks cannot be found: {error}")))?;
+        let sizes = sizes_of(&small);
         let [regions, small_blocks] =
             [regions, small].map(|blocks| blocks.into_iter().map(|it| it.region).collect());
         Ok(Self { regions, small_blocks, sizes })
     }
+}
+
+/// [`Layout::sizes`] alone, which needs no search and so is quick enough for the pause.
+pub fn query_sizes(connection: &mut Connection, domain: &Domain) -> Result<Sizes, Error> {
+    query_blocks(connection, domain).map(|[_, small]| sizes_of(&small))
+}
+
+fn sizes_of(blocks: &[Block]) -> Sizes {
+    blocks.iter().map(|it| (it.region.name.clone(), it.used_bytes)).collect()
+}
+
+/// The blocks of guest RAM, and the small ones.
+fn query_blocks(connection: &mut Connection, domain: &Domain) -> Result<[Vec<Block>; 2], Error> {
+    let backends = connection.qmp(domain, "query-memdev", json!({}))?;
+    let backends = backends.as_array().map_or(&[][..], Vec::as_slice);
+    let reply = connection.qmp(domain, "x-query-ramblock", json!({}))?;
+    let blocks = reply["human-readable-text"].as_str().and_then(parse_table);
+    let blocks = blocks.ok_or_else(|| Error::Monitor("its RAM blocks cannot be told".into()))?;
+    let (regions, small): (Vec<_>, Vec<_>) = (blocks.into_iter())
+        .partition(|block| backends.iter().any(|it| it["id"] == *block.region.name));
+    if regions.is_empty() || regions.len() != backends.len() {
+        return Err(Error::Monitor("its RAM blocks do not match its memory backends".into()));
+    }
+    Ok([regions, small])
+}
+
+fn fill_in_addresses<'a>(
+    domain: &Domain,
+    blocks: impl Iterator<Item = &'a mut Block>,
+) -> io::Result<()> {
+    let untold = Vec::from_iter(blocks.filter(|it| it.region.address == 0));
+    if untold.is_empty() {
+        return Ok(());
+    }
+    let wanted = untold.iter().map(|it| Wanted {
+        name: &it.region.name,
+        numbers: [it.offset, it.used_bytes, it.region.bytes],
+    });
+    let qemu = find_qemu(domain)?.ok_or(io::ErrorKind::NotFound)?;
+    let addresses = block_search::find_addresses(qemu.pid(), &Vec::from_iter(wanted))?;
+    untold.into_iter().zip(addresses).for_each(|(block, address)| block.region.address = address);
+    Ok(())
 }
 
 /// Refuses small blocks that are not small.
@@ -59,20 +98,24 @@ pub fn check_small(blocks: &[Region]) -> Result<(), String> {
     }
 }
 
-/// After a heading, each line is `NAME 4 KiB OFFSET USED TOTAL ADDRESS rw`. A block with no name
-/// does not migrate.
+/// After a heading, each line is `NAME 4 KiB OFFSET USED TOTAL`, and from QEMU 8.0 on `ADDRESS rw`
+/// too. A block with no name does not migrate.
 fn parse_table(table: &str) -> Option<Vec<Block>> {
-    let mut blocks = Vec::new();
-    for line in table.lines().skip(1).filter(|line| !line.trim().is_empty()) {
-        let words: Vec<_> = line.split_whitespace().collect();
-        let (name, [_, _, _, used, total, address, _]) = words.split_last_chunk()?;
+    let (mut blocks, mut lines) = (Vec::new(), table.lines());
+    let has_addresses = lines.next()?.contains("HVA");
+    for line in lines.filter(|line| !line.trim().is_empty()) {
+        let mut words: Vec<_> = line.split_whitespace().collect();
+        if !has_addresses {
+            words.extend(["0x0", "rw"]);
+        }
+        let (name, [_, _, offset, used, total, address, _]) = words.split_last_chunk()?;
         let number = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
-        let (name, used_bytes) = (name.join(" "), number(used)?);
+        let (name, offset, used_bytes) = (name.join(" "), number(offset)?, number(used)?);
         let region = Region { name, address: number(address)?, bytes: number(total)? };
         if region.name.len() > u8::MAX.into() || used_bytes > region.bytes {
             return None;
         }
-        blocks.extend((!region.name.is_empty()).then_some(Block { region, used_bytes }));
+        blocks.extend((!region.name.is_empty()).then_some(Block { region, offset, used_bytes }));
     }
     blocks.sort_by(|a, b| a.region.name.cmp(&b.region.name));
     Some(blocks)
@@ -117,10 +160,14 @@ mod tests {
         let blocks = parse_table(table).unwrap();
         let shown = blocks.iter().map(|it| (&*it.region.name, it.used_bytes, it.region.bytes));
         assert!(shown.eq([("/rom@etc/acpi/tables", 0x1000, 0x2000), ("pc.ram", 0x4000, 0x4000)]));
-        assert_eq!(
-            parse_table("Block Name PSize Offset Used Total\npc.ram 4 KiB 0x0 0x1 0x1"),
-            None
-        );
+        assert_eq!(parse_table("Block Name HVA RO\npc.ram 4 KiB 0x0 0x1 0x1"), None);
+    }
+
+    #[test]
+    fn a_table_may_lack_the_addresses() {
+        let blocks = parse_table("Block Name PSize Offset Used Total\npc.ram 4 KiB 0x3 0x1 0x2");
+        let region = Region { name: "pc.ram".into(), address: 0, bytes: 2 };
+        assert_eq!(blocks, Some(vec![Block { region, offset: 3, used_bytes: 1 }]));
     }
 
     #[test]

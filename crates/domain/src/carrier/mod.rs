@@ -1,5 +1,7 @@
 //! What carries a domain's RAM and device state to the other host.
 
+pub(crate) mod abilities;
+mod block_search;
 pub(crate) mod confinement;
 pub(crate) mod device_stream;
 pub(crate) mod layout;

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::QEMU_DIR;
 use crate::carrier::device_stream::{self, Sizes, SmallPages};
-use crate::carrier::layout::{Layout, check_small};
+use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
 use crate::copy::DomainCopy;
 use crate::disks::flush::WritableDisks;
@@ -44,7 +44,7 @@ impl Saver {
         let mut pages = SmallPages::default();
         pages.update(tracker.take_dirty().map_err(io::Error::other)?);
         // Only now, so that any later change of size comes with a write that is tracked.
-        let sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+        let sizes = query_sizes(job, &copy.domain).map_err(io::Error::other)?;
         let disks = WritableDisks::query(job, &copy.domain).map_err(io::Error::other)?;
         let uses_kvm = DomainXml::parse(&offer.xml).map_err(io::Error::other)?.uses_kvm();
         Ok(Self {
@@ -80,7 +80,7 @@ impl Saver {
         let dirty = self.tracker.take_dirty().map_err(io::Error::other)?;
         // The blocks that can change in size are the firmware's files.
         if dirty.iter().any(|run| self.blocks[run.block].name.starts_with("/rom@")) {
-            self.sizes = Layout::query(job, &copy.domain).map_err(io::Error::other)?.sizes;
+            self.sizes = query_sizes(job, &copy.domain).map_err(io::Error::other)?;
         }
         if !self.sizes.keys().eq(self.blocks.iter().map(|block| &block.name)) {
             return Err(io::Error::other("its RAM blocks changed during the move"));

@@ -66,6 +66,11 @@ impl Invariants {
             Some(_) => virsh("dumpxml --inactive --migratable")?,
             None => virsh("dumpxml --inactive")?,
         };
+        // Every q35 has this watchdog, which libvirt 9.0 does not show.
+        let definition = match rig.has_debian_12() {
+            true => definition.replace("    <watchdog model='itco' action='reset'/>\n", ""),
+            false => definition,
+        };
         Ok(Self { definition, hardware, confinement, cgroups })
     }
 }

@@ -141,6 +141,11 @@ impl Rig {
         self.script(host, &self.storage()?.client_script(number)?).map(drop)
     }
 
+    /// Whether a host runs libvirt 9.0 and QEMU 7.2.
+    pub fn has_debian_12(&self) -> bool {
+        self.testbed.options.debian.iter().any(|it| it == "bookworm")
+    }
+
     /// Runs `virsh` on a host, and returns what it printed.
     pub fn virsh(&self, host: &str, arguments: &str) -> Result<String> {
         self.run(host, &format!("virsh --quiet {arguments}"))

@@ -30,3 +30,4 @@ mod support;
 mod swap;
 mod throttle;
 mod upgrade;
+mod versions;

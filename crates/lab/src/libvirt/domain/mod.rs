@@ -223,7 +223,7 @@ impl Domain {
             ["kernel", "initrd", "qcow2", "console"].map(|it| self.file(it).display().to_string());
         let (general, firmware, cells, devices) =
             (self.general(), self.firmware(), self.cells(), self.devices());
-        let machine = if *kind == Kind::I440fx { "pc-i440fx-10.0" } else { "pc-q35-10.0" };
+        let machine = if *kind == Kind::I440fx { "pc" } else { "q35" };
         // libvirt gives vhost-net to every domain under KVM, and to no other.
         let accelerator = if *kind == Kind::VhostNet { "kvm" } else { "qemu" };
         let io = match kind {

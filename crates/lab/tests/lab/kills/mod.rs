@@ -5,6 +5,7 @@
 
 mod paused;
 mod relay;
+mod versions;
 
 use std::fs;
 use std::path::{Path, PathBuf};
