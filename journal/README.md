@@ -18,7 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
 - [An agent on a host that swaps](locked-memory.md), and an allocator option that lengthened the downtime.
-- QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md).
+- QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md); [older ones](older-qemus.md).
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
 - [One move, two carriers](one-move.md): QEMU's stream under the same handover as the engine.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.

@@ -91,8 +91,18 @@ pub(crate) fn anchor(connection: &mut Connection, domain: &Domain) -> Result<(),
 
 /// Removes whatever is there of the blocker and the anchor. It does not resume the guest.
 pub fn lower(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    remove_nodes(connection, domain, &[ANCHOR, BLOCKER, FORMER_PARTNER])
+}
+
+/// Removes the blocker alone. The anchor must stay until the disks are active again, since a QEMU
+/// before 10.0 aborts if a migration or a save finds them inactive.
+pub(crate) fn allow_resume(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    remove_nodes(connection, domain, &[BLOCKER, FORMER_PARTNER])
+}
+
+fn remove_nodes(connection: &mut Connection, domain: &Domain, names: &[&str]) -> Result<(), Error> {
     let present = node_names(connection, domain)?;
-    for name in [ANCHOR, BLOCKER, FORMER_PARTNER] {
+    for name in names {
         if present.contains(&json!(name)) {
             connection.qmp(domain, "blockdev-del", json!({ "node-name": name }))?;
         }

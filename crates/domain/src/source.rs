@@ -357,7 +357,8 @@ impl Departure {
                 .map_err(failed),
             Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
             Step::AbortStream => self.abort_stream(job),
-            Step::LowerBar => resume_blocker::lower(job, domain).map_err(failed),
+            Step::LowerBar => resume_blocker::allow_resume(job, domain).map_err(failed),
+            Step::RemoveAnchor => resume_blocker::lower(job, domain).map_err(failed),
             Step::Resume => self.cancel_and_resume(job).map_err(failed),
             Step::RestoreAutostart => definition::put_back_autostart_once(domain)
                 .and_then(|()| self.copy.set_autostart(true)),

@@ -21,6 +21,8 @@ pub enum Step {
     LowerBar,
     /// Ends the job too.
     Resume,
+    /// Lets others save or migrate the guest again.
+    RemoveAnchor,
     RestoreAutostart,
 }
 
@@ -36,11 +38,12 @@ pub const SEND: [Step; 2] = [Step::Record(Pause::Asked), Step::RaiseBar];
 pub const SENT: [Step; 1] = [Step::RemoveAutostart];
 
 /// Undoes any part of those, or of itself.
-pub const RUN_AGAIN: [Step; 6] = [
+pub const RUN_AGAIN: [Step; 7] = [
     Step::Record(Pause::Asked),
     Step::AbortStream,
     Step::LowerBar,
     Step::Resume,
+    Step::RemoveAnchor,
     Step::RestoreAutostart,
     Step::Record(Pause::None),
 ];

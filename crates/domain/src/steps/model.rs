@@ -32,6 +32,9 @@ struct Source {
     record: Pause,
     /// How many of the bar's two nodes QEMU has.
     nodes: u8,
+    is_anchored: bool,
+    /// Whether its disks are active.
+    has_disks: bool,
     is_running: bool,
     autostarts: bool,
     has_job: bool,
@@ -55,10 +58,14 @@ impl Source {
         let mut next = self.clone();
         let step = self.to_do[0];
         match step {
-            Step::Record(pause) => next.record = pause,
+            Step::Record(pause) => {
+                next.record = pause;
+                next.has_disks &= pause != Pause::Saved || self.is_running;
+            }
             Step::RemoveAutostart => next.autostarts = false,
             Step::RestoreAutostart => next.autostarts = true,
-            Step::RaiseBar => next.nodes = (self.nodes + 1).min(2),
+            Step::RaiseBar => (next.nodes, next.is_anchored) = ((self.nodes + 1).min(2), true),
+            Step::RemoveAnchor => next.is_anchored = false,
             Step::LowerBar => next.nodes = self.nodes.saturating_sub(1),
             Step::Suspend => next.is_running = false,
             Step::AbortStream => next.stream = Stream::Over,
@@ -71,7 +78,8 @@ impl Source {
     }
 
     fn cont(&self) -> Self {
-        Self { is_running: self.is_running || self.nodes < 2, ..self.clone() }
+        let is_running = self.is_running || self.nodes < 2;
+        Self { is_running, has_disks: self.has_disks || is_running, ..self.clone() }
     }
 
     fn successors(&self, plan: Plan<'_>) -> Vec<Self> {
@@ -108,7 +116,8 @@ impl Source {
             (has_left && self.is_running, "a second copy runs"),
             (has_left && self.autostarts, "a reboot would start a second copy"),
             (has_stayed && !self.is_running, "the guest is left paused"),
-            (has_stayed && self.nodes > 0, "the bar is left up"),
+            (has_stayed && (self.nodes > 0 || self.is_anchored), "the bar is left up"),
+            (!self.has_disks && !self.is_anchored, "a migration would abort an old QEMU"),
             (has_stayed && !self.autostarts, "autostart is lost"),
         ]
         .into_iter()
@@ -122,6 +131,8 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
         handover: Handover::Precopy,
         record: Pause::None,
         nodes: 0,
+        is_anchored: false,
+        has_disks: true,
         is_running: true,
         autostarts: true,
         has_job: true,
@@ -145,11 +156,11 @@ fn no_death_lets_a_second_copy_run_or_leaves_the_guest_paused() {
 
 #[test]
 fn the_model_catches_a_stream_that_is_unrecorded_unbarred_or_left_running() {
-    let ([record, bar], [asked, _, lower, resume, restore, done]) = (SEND, RUN_AGAIN);
+    let ([record, bar], [asked, _, lower, resume, anchor, restore, done]) = (SEND, RUN_AGAIN);
     let faulty: [(&[Step], &[Step], _); 3] = [
         (&[bar], &RUN_AGAIN, "the guest is left paused"),
         (&[record], &RUN_AGAIN, "a second copy runs"),
-        (&SEND, &[asked, lower, resume, restore, done], "the guest is left paused"),
+        (&SEND, &[asked, lower, resume, anchor, restore, done], "the guest is left paused"),
     ];
     for (send, run_again, promise) in faulty {
         let broken = check(Plan { send: Some(send), stop: &SENT, run_again });
@@ -160,14 +171,19 @@ fn the_model_catches_a_stream_that_is_unrecorded_unbarred_or_left_running() {
 #[test]
 fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
     let [record, autostart, bar, suspend] = STOP;
-    let [asked, _, lower, resume, restore, done] = RUN_AGAIN;
-    let faulty: [(&[Step], &[Step], _); 6] = [
+    let [asked, _, lower, resume, anchor, restore, done] = RUN_AGAIN;
+    let faulty: [(&[Step], &[Step], _); 7] = [
+        (
+            &STOP,
+            &[asked, lower, anchor, resume, restore, done],
+            "a migration would abort an old QEMU",
+        ),
         (&[record, autostart, suspend], &RUN_AGAIN, "a second copy runs"),
         (&[record, bar, suspend], &RUN_AGAIN, "a reboot would start a second copy"),
         (&[bar, record, autostart, suspend], &RUN_AGAIN, "the bar is left up"),
         (&[autostart, record, bar, suspend], &RUN_AGAIN, "autostart is lost"),
-        (&STOP, &[asked, resume, lower, restore, done], "the guest is left paused"),
-        (&STOP, &[asked, lower, resume, done, restore], "autostart is lost"),
+        (&STOP, &[asked, resume, lower, anchor, restore, done], "the guest is left paused"),
+        (&STOP, &[asked, lower, resume, anchor, done, restore], "autostart is lost"),
     ];
     for (stop, run_again, promise) in faulty {
         assert!(

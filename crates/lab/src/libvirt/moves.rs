@@ -43,7 +43,8 @@ fn move_and_check(rig: &Rig, domains: Vec<Domain>, moves: u64, report: &mut Repo
 
     // An older QEMU need not take a guest back. libvirt 9.0 cannot be told that the lab's storage is
     // shared, so its own migration gives the disks to root.
-    if !rig.has_debian_12() && rig.testbed.options.debian.windows(2).all(|pair| pair[0] == pair[1]) {
+    if !rig.has_debian_12() && rig.testbed.options.debian.windows(2).all(|pair| pair[0] == pair[1])
+    {
         progress(format_args!("moving each once more, by libvirt's own migration"));
         for guest in &mut guests {
             let to = other_than(guest.host);

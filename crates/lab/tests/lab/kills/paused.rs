@@ -47,7 +47,7 @@ impl Paused {
     }
 }
 
-fn moves_there_and_back(carrier: MigrationEngine, options: Options) -> Result<()> {
+pub(super) fn moves_there_and_back(carrier: MigrationEngine, options: Options) -> Result<()> {
     let table = Table::start(carrier, Victim::Controller, options)?;
     let mut paused = Paused::boot(&table)?;
     for to in ["b", "a"] {
@@ -63,7 +63,7 @@ fn moves_there_and_back(carrier: MigrationEngine, options: Options) -> Result<()
     paused.resume(&table.rig)
 }
 
-fn outlives(victim: Victim, options: Options) -> Result<()> {
+pub(super) fn outlives(victim: Victim, options: Options) -> Result<()> {
     let table = Table::start(MigrationEngine::Decant, victim, options)?;
     let mut paused = Paused::boot(&table)?;
     let steps = steps(table.carrier).into_iter().filter(|it| !matches!(it.1, After(RESUME)));

@@ -36,6 +36,22 @@ macro_rules! rows {
                 run_under($suite, is_saved_again_and_again);
             }
 
+            #[test]
+            fn a_paused_domain_moves_twice_by_the_engine() {
+                run_under($suite, |it| paused::moves_there_and_back(MigrationEngine::Decant, it));
+            }
+
+            #[test]
+            fn a_paused_domain_moves_twice_by_qemus_stream() {
+                run_under($suite, |it| paused::moves_there_and_back(MigrationEngine::Libvirt, it));
+            }
+
+            #[test]
+            #[ignore = "`make libvirt-soak` runs it"]
+            fn a_paused_domain_outlives_its_sources_agent() {
+                run_under($suite, |it| paused::outlives(Victim::Agent(Source), it));
+            }
+
             $(#[test]
             $(#[$attribute])?
             fn $name() {
