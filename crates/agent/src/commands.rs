@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report};
 use decant_api::{Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
+use decant_domain::HostFacts;
 use decant_engine::{Engine, Guest};
 use decant_http::FenceGate;
 use decant_threads::BACKGROUND;
@@ -56,8 +57,7 @@ pub struct Agent {
     scanned_us: Mutex<Option<u64>>,
     /// See [`Report::cloud`].
     cloud: Mutex<Option<String>>,
-    /// See [`Report::networks`].
-    networks: Mutex<Option<Vec<decant_api::Network>>>,
+    facts: Mutex<HostFacts>,
     /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
@@ -85,7 +85,9 @@ impl Agent {
         let cloud = config.vmm.libvirt.as_ref().and_then(|it| crate::cloud::of_host(it, &[]));
         let totals = Totals::new(&config.name, all_moves(&engine, &former_moves)).into();
         let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
+        let facts = config.vmm.libvirt.as_ref().map(HostFacts::without_libvirt);
         Self {
+            facts: facts.unwrap_or_default().into(),
             strangers: Strangers::new(&config),
             is_stopping: false.into(),
             start_lock: config
@@ -104,7 +106,6 @@ impl Agent {
             engines,
             scanned_us: Default::default(),
             cloud: cloud.into(),
-            networks: crate::networks::of_host().into(),
             is_primed: false.into(),
             vm_locks,
             memory_stats,
@@ -179,6 +180,7 @@ impl Agent {
             let engines = self.engines.lock();
             (engines.can_fall_back, engines.refusals())
         };
+        let facts = self.facts.lock().clone();
         Report {
             host: self.config.name.clone(),
             version: Some(env!("CARGO_PKG_VERSION").into()),
@@ -195,7 +197,10 @@ impl Agent {
             refuses_starts,
             is_shutdown_scheduled: crate::shutdown::is_scheduled(),
             cloud: self.cloud.lock().clone(),
-            networks: self.networks.lock().clone(),
+            traits: Some(facts.traits),
+            needs: facts.needs,
+            qemu_version: facts.qemu_version,
+            free_disk: facts.free_disk,
             vmms: self.config.vmm.names(),
             vms: host.vms(&self.config.name),
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -14,7 +14,7 @@ use crate::inventory::{CopyState, Entry};
 pub struct Baseline {
     entries: BTreeMap<String, Entry>,
     /// The domains that a move has in hand.
-    moving: Vec<String>,
+    pub moving: Vec<String>,
 }
 
 impl Baseline {
@@ -59,8 +59,8 @@ impl Baseline {
 }
 
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
-    let Found { name, memory_mib, settings, activity, networks, .. } = found;
-    let spec = settings.clone().into_spec(name, *memory_mib).with_networks(networks);
+    let Found { name, memory_mib, settings, activity, .. } = found;
+    let spec = settings.clone().into_spec(name, *memory_mib);
     let spec = spec.with_pause(*activity == Activity::Paused);
     let state = match activity {
         Activity::Starting => CopyState::Booting,

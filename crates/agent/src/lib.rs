@@ -18,7 +18,6 @@ mod host;
 mod inventory;
 mod metrics;
 mod moving;
-mod networks;
 mod owner;
 mod peers;
 mod processes;

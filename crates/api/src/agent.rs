@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::disks::Image;
+use crate::traits::{DomainNeeds, FreeDisk, Traits};
 use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
 
 /// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
@@ -79,9 +80,18 @@ pub struct Report {
     /// The cloud that places VMs on this host, and how that is known. A controller puts none here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
-    /// What the host has for domains' NICs, sorted. Absent if the agent cannot tell.
+    /// What the host has for domains. Absent from 39a7c91, and from a delta if it has not changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub networks: Option<Vec<crate::Network>>,
+    pub traits: Option<Traits>,
+    /// What the host's domains need. Absent in the same cases, and until the agent has scanned them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs: Option<DomainNeeds>,
+    /// The major, minor and micro version of the QEMU that libvirt would start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub qemu_version: Option<[u16; 3]>,
+    /// The space for copied disks, where the agent can tell.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub free_disk: Vec<FreeDisk>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -140,7 +150,9 @@ impl Delta {
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),
             cloud: new.cloud.clone(),
-            networks: new.networks.clone(),
+            traits: new.traits.as_ref().filter(|_| new.traits != old.traits).cloned(),
+            needs: new.needs.as_ref().filter(|_| new.needs != old.needs).cloned(),
+            free_disk: new.free_disk.clone(),
             vmms: new.vmms.clone(),
             vms,
             unlisted: new.unlisted.clone(),

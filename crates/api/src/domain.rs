@@ -85,7 +85,7 @@ impl VmSpec {
         let domain = self.domain().filter(|it| it.engine == Some(MigrationEngine::Decant))?;
         let domain =
             DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
-        let settings = domain.into_spec(&self.name, 0).with_networks(&self.networks()).settings;
+        let settings = domain.into_spec(&self.name, 0).settings;
         Some(Self { settings, ..self.clone() }.with_pause(self.is_paused()))
     }
 

@@ -7,14 +7,15 @@ pub mod disks;
 mod domain;
 pub mod events;
 mod migration;
-mod network;
 pub mod overview;
 mod problem;
 pub mod proxy;
 mod revocation;
 pub mod rollout;
+pub mod rules;
 pub mod stored;
 pub mod stream;
+pub mod traits;
 pub mod v1;
 mod vm;
 
@@ -25,7 +26,6 @@ pub use migration::{
     WarningKind,
 };
 pub use migration::{Mark, Migration, MigrationId, Milestone, Parameters, Phase, Postcopy, Stats};
-pub use network::Network;
 pub use problem::{Problem, ProblemKind};
 pub use revocation::RevocationList;
 pub use vm::{Console, Vm, VmSpec, VmState};

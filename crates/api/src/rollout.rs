@@ -46,6 +46,13 @@ pub struct Policy {
     /// Replaces each moving VM's own goal for its brownout; 0 is no limit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_brownout_ms: Option<u64>,
+    /// How many hosts' links the part of a rack's uplink that is for moves can carry. No more hosts
+    /// send out of a rack at once, and about as many into one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub links_per_uplink: Option<usize>,
+    /// Memory to leave free for the VMs that are created meanwhile, in pieces that fit the biggest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub headroom_mib: Option<u64>,
 }
 
 impl Default for Policy {
@@ -72,6 +79,14 @@ impl Default for Policy {
             window_ms: None,
             // For 0, which is off by default, see `Parameters` in crates/api/src/migration.rs.
             max_brownout_ms: None,
+            // Keeps moves from filling an uplink, where hot guests stop converging. Off because
+            // only the operator knows the uplinks. Set it if racks are oversubscribed. See
+            // journal/a-zone-in-a-night.md, which has its gain.
+            links_per_uplink: None,
+            // Keeps new VMs from being refused. Off because it lengthens the night, and only the
+            // operator knows how many come. Set it to a few minutes' worth of them. See
+            // journal/a-zone-in-a-night.md, which has its gain and its cost.
+            headroom_mib: None,
         }
     }
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::agent::Attempt;
 use crate::migration::{is_default_brownout, is_default_throttle};
 use crate::rollout::{Policy, State};
+use crate::rules::{Labels, VmRules};
 use crate::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
     MigrationId, Milestone, Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome,
@@ -105,6 +106,7 @@ storable! {
     BrownoutMiss => StoredBrownoutMiss,
     Policy => StoredPolicy,
     State => StoredState,
+    VmRules => StoredVmRules,
 }
 
 /// The goals that the first release does not know.
@@ -115,6 +117,10 @@ struct LaterGoals {
     /// A VM's postcopy timeout of 30 s was chosen, and is not the default of 39a7c91.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_timeout_chosen: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    links_per_uplink: Option<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    headroom_mib: Option<u64>,
 }
 
 trait HasGoals {
@@ -132,7 +138,7 @@ impl HasGoals for Parameters {
             max_throttle_percent: Some(all.max_throttle_percent)
                 .filter(|it| !is_default_throttle(it)),
             max_brownout_ms: Some(all.max_brownout_ms).filter(|it| !is_default_brownout(it)),
-            is_timeout_chosen: false,
+            ..LaterGoals::default()
         }
     }
 
@@ -159,11 +165,17 @@ impl HasGoals for VmSpec {
 
 impl HasGoals for Policy {
     fn take_later_goals(&mut self) -> LaterGoals {
-        LaterGoals { max_brownout_ms: self.max_brownout_ms.take(), ..LaterGoals::default() }
+        LaterGoals {
+            max_brownout_ms: self.max_brownout_ms.take(),
+            links_per_uplink: self.links_per_uplink.take(),
+            headroom_mib: self.headroom_mib.take(),
+            ..LaterGoals::default()
+        }
     }
 
     fn put_later_goals(&mut self, later: LaterGoals) {
         self.max_brownout_ms = later.max_brownout_ms.or(self.max_brownout_ms);
+        (self.links_per_uplink, self.headroom_mib) = (later.links_per_uplink, later.headroom_mib);
     }
 }
 
@@ -512,6 +524,23 @@ struct StoredPolicy {
     window_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     max_brownout_ms: Option<u64>,
+    // These two are only in `LaterGoals`.
+    #[serde(skip)]
+    links_per_uplink: Option<usize>,
+    #[serde(skip)]
+    headroom_mib: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "VmRules")]
+struct StoredVmRules {
+    vm: String,
+    uuid: Option<String>,
+    pinned: bool,
+    anti_affinity_group: Option<String>,
+    host_selector: Labels,
+    #[serde(with = "self")]
+    parameters: Option<Parameters>,
 }
 
 #[derive(Serialize, Deserialize)]

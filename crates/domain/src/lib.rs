@@ -27,6 +27,7 @@ mod shutdown;
 mod source;
 mod steps;
 mod survey;
+mod traits;
 mod veto;
 pub mod workarounds;
 
@@ -58,6 +59,7 @@ pub use crate::metadata::BELONGINGS_EXTENSION;
 use crate::record::{Record, Side};
 pub use crate::source::Departure;
 pub use crate::survey::{Activity, Found, Survey};
+pub use crate::traits::{Demands, HostFacts};
 use decant_vmm::storage::Storage;
 use decant_vmm::{Error, Process, Vmm};
 

@@ -1,10 +1,10 @@
 //! Finds the host's domains, and works out how each would be moved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use decant_api::{DomainSettings, MigrationEngine, Network};
+use decant_api::{DomainSettings, MigrationEngine};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
 };
@@ -14,6 +14,7 @@ use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::{abilities, nesting};
 use crate::disks::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
+use crate::traits::{Demands, FactFinder, HostFacts};
 use crate::workarounds::interrupts;
 use crate::workarounds::stuck_prepare;
 use crate::{Libvirt, STATUS_DIR, find_qemu, read_status, veto};
@@ -52,8 +53,8 @@ pub struct Found {
     pub activity: Activity,
     /// The cloud that runs the domain.
     pub cloud: Option<&'static str>,
-    /// What the domain's NICs are plugged into.
-    pub networks: Vec<Network>,
+    /// What the domain asks of a host.
+    pub demands: Demands,
 }
 
 /// What a domain is doing.
@@ -79,6 +80,7 @@ pub struct Survey {
     /// Whether libvirt would migrate each domain that is left to it.
     answers: BTreeMap<Uuid, Answer>,
     recorder: Recorder,
+    fact_finder: FactFinder,
     /// See [`Self::for_callers`].
     is_for_callers: bool,
     /// When a guest may last have been resumed, until a scan has begun [`RESUME_TIME`] after that.
@@ -113,6 +115,7 @@ impl Survey {
             verdicts: BTreeMap::new(),
             answers: BTreeMap::new(),
             recorder: Recorder::default(),
+            fact_finder: FactFinder::default(),
             is_for_callers: false,
             last_event: Some(Instant::now()),
         })
@@ -159,6 +162,13 @@ impl Survey {
         }
         self.last_event.take_if(|at| began > *at + RESUME_TIME);
         Ok(found)
+    }
+
+    /// What the host has, and what the domains need that a scan has `found` or skipped as `moving`.
+    pub fn facts(&mut self, found: &[Found], moving: &[String]) -> HostFacts {
+        // libvirt lists domains in no fixed order, and another order would pass for a change.
+        let domains = BTreeMap::from_iter(found.iter().map(|it| (&*it.name, &it.demands)));
+        self.fact_finder.look(&self.libvirt, &mut self.connection, domains.into_iter(), moving)
     }
 
     fn look_at(&mut self, domain: &Domain) -> Result<Option<Found>, Error> {
@@ -213,7 +223,7 @@ impl Survey {
                 settings,
                 activity,
                 cloud: None,
-                networks: vec![],
+                demands: Demands::default(),
             }));
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
@@ -229,8 +239,8 @@ impl Survey {
             tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
         }
         let facts = DomainXml::parse(&xml)
-            .and_then(|it| Ok((it.memory_mib()?, it.cloud(), networks_of(&it))));
-        let (memory_mib, cloud, networks) = match facts {
+            .and_then(|it| Ok((it.memory_mib()?, it.cloud(), Demands::of(&it))));
+        let (memory_mib, cloud, demands) = match facts {
             Ok(facts) if is_printable => facts,
             facts => {
                 let why = match facts {
@@ -246,7 +256,7 @@ impl Survey {
                     settings,
                     activity,
                     cloud: None,
-                    networks: vec![],
+                    demands: Demands::default(),
                 }));
             }
         };
@@ -260,7 +270,7 @@ impl Survey {
         };
         let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
-        Ok(Some(Found { name, memory_mib, settings, activity, cloud, networks }))
+        Ok(Some(Found { name, memory_mib, settings, activity, cloud, demands }))
     }
 
     /// Also says why, unless it is decant's.
@@ -420,12 +430,6 @@ impl Libvirt {
         }
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
     }
-}
-
-fn networks_of(xml: &DomainXml) -> Vec<Network> {
-    let devices = xml.network_devices().map(|it| Network::Device(it.into()));
-    let all = devices.chain(xml.libvirt_networks().map(|it| Network::Libvirt(it.into())));
-    Vec::from_iter(BTreeSet::from_iter(all.filter(|it| !it.is_guest_port())))
 }
 
 /// Whether the status shows a migration, a save, a backup or the like.

@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod calls;
+pub mod capabilities;
 mod checkpoint;
 mod cloud;
 mod connection;

@@ -81,9 +81,10 @@ impl Agent {
         let baseline = Baseline::take(&self.fresh_host());
         survey.clear_up(|name| baseline.is_moving(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
+        let facts = survey.facts(&found, &baseline.moving);
+        *self.facts.lock() = facts;
         *kept = Some(survey);
         *self.cloud.lock() = crate::cloud::of_host(libvirt, &found);
-        *self.networks.lock() = crate::networks::of_host();
         if is_new {
             self.prime(libvirt);
         }

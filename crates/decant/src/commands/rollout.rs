@@ -35,6 +35,7 @@ Example:
 }
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("uses_link").multiple(true)))]
 pub struct Start {
     /// The hosts to patch; by default all
     hosts: Vec<String>,
@@ -49,6 +50,14 @@ pub struct Start {
     /// Moves that leave one host at once [default: 4, or up to 12 on slow paths]
     #[arg(long, value_name = "N")]
     moves_per_host: Option<usize>,
+    /// What a rack's uplink gives to migrations, such as 125gbit; hosts' links are taken to be `--link`
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "RATE", value_parser = units::parse_rate, group = "uses_link")]
+    rack_uplink: Option<u64>,
+    /// Memory to leave free for the VMs that are created meanwhile, such as 2TiB
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_mib)]
+    headroom: Option<u64>,
     /// Pause at more failed hosts and lost VMs than this; by default one for every 20 hosts
     #[arg(long, value_name = "N")]
     max_failures: Option<usize>,
@@ -71,10 +80,10 @@ pub struct Start {
     // Forecasts the night; the gain was not measured. Off because it patches nothing. Use it to
     // choose the limits beforehand. No journal entry is about the flag;
     // journal/planning-the-night.md has the planner that it runs.
-    #[arg(long)]
+    #[arg(long, group = "uses_link")]
     dry_run: bool,
-    /// For a dry run: what a host's link gives to migrations
-    #[arg(long, value_name = "RATE", default_value = "25gbit", value_parser = units::parse_rate, requires = "dry_run")]
+    /// For a dry run or `--rack-uplink`: what a host's link gives to migrations
+    #[arg(long, value_name = "RATE", default_value = "25gbit", value_parser = units::parse_rate, requires = "uses_link")]
     link: u64,
     /// For a dry run: how long a host takes to patch and reboot
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::parse_ms, requires = "dry_run")]
@@ -142,6 +151,8 @@ impl Start {
             reboot: !self.no_reboot,
             window_ms: self.window,
             max_brownout_ms: self.max_brownout,
+            links_per_uplink: self.rack_uplink.map(|it| (it / self.link.max(1)).max(1) as usize),
+            headroom_mib: self.headroom,
         }
     }
 }

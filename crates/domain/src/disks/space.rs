@@ -15,7 +15,7 @@ use std::time::Duration;
 use decant_libvirt::Uuid;
 use decant_vmm::Process;
 use parking_lot::Mutex;
-use rustix::fs::fstatvfs;
+use rustix::fs::{Mode, OFlags, fstatvfs};
 
 use crate::disks::own_files::set_aside_files;
 
@@ -77,6 +77,14 @@ impl Room {
              of which {booked} is booked for other disks and {margin} is kept as a margin"
         ))
     }
+}
+
+/// A directory's file system, and what copies may take of that.
+pub(crate) fn spare_bytes(directory: &Path) -> io::Result<(u64, u64)> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(directory, flags, Mode::empty())?);
+    let Room { free, margin } = Room::of(&file)?;
+    Ok((file.metadata()?.dev(), free.saturating_sub(margin)))
 }
 
 impl Copy {

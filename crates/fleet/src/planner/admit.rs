@@ -1,19 +1,19 @@
 //! Chooses the hosts that a rollout takes out next.
 //!
 //! A host is taken only together with a reservation for each of its VMs, so one that is out never
-//! waits for capacity.
+//! waits for capacity. Racks take turns, so that the drains share out the uplinks.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use decant_api::controller::Blocker;
+use super::capacity::{CapacityTable, Fit, VmToPlace};
+use super::generations::Reach;
+use super::snapshot::{Limits, Patch};
+use super::suitability::Strictness;
 
-use super::capacity::{CapacityTable, Fit, Strictness, VmToPlace};
-use super::snapshot::{Limits, Mobility, Patch};
-
-/// How many moves it may take to empty a host. Every host is tried at one cost before any at the
-/// next.
-#[derive(Clone, Copy, Debug)]
+/// What it may take to empty a host. Every host is tried at one cost before any at the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Cost {
     /// The host's VMs go to patched hosts, and stay there.
     OneMove,
@@ -21,85 +21,185 @@ enum Cost {
     TwoMoves,
     /// Other VMs move too, to make room.
     Evictions,
+    /// The VMs take room that a newer generation needs. Only a generation with no host out does so.
+    Borrowing,
 }
 
-/// While other hosts are out, one plan gives up on evictions after failing for this many hosts,
-/// since that search is costly.
-const EVICTION_TRIES: usize = 32;
+/// After failing for this many hosts of a class at one cost, a plan tries as many at random, and
+/// gives up. The bound keeps a plan quick, and the draw lets later plans get past any number of
+/// hosts that cannot be emptied.
+const TRIES: usize = 8;
+/// The same when no host is out, and the rollout may be about to be called blocked.
+const TRIES_WHEN_STALLED: usize = 64;
+
+/// The hosts that are out, as a plan adds to them.
+#[derive(Debug)]
+struct Admission<'a> {
+    limits: Limits,
+    reaches: HashMap<usize, Reach>,
+    /// The hosts that may be taken out.
+    ready: Vec<usize>,
+    admitted: Vec<usize>,
+    out: usize,
+    racks: Vec<RackUse>,
+    generations_out: HashSet<(Option<&'a str>, usize)>,
+}
+
+/// The rack that is least in use has the next turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RackUse {
+    draining: usize,
+    out: usize,
+}
+
+impl<'a> Admission<'a> {
+    fn note_out(&mut self, table: &CapacityTable<'a>, host: usize) {
+        self.out += 1;
+        self.generations_out.insert(table.generation(table.capacity(host).class));
+        if let Some(rack) = table.capacity(host).rack {
+            self.racks[rack].out += 1;
+            self.racks[rack].draining += usize::from(!table.snapshot.hosts[host].vms().is_empty());
+        }
+    }
+
+    fn rack_use(&self, table: &CapacityTable, host: usize) -> RackUse {
+        table.capacity(host).rack.map(|rack| self.racks[rack]).unwrap_or_default()
+    }
+
+    /// The free memory that the VMs of a class may take at this cost. No host with more can be
+    /// emptied, which spares trying nearly all of them.
+    fn room_mib(&self, table: &CapacityTable, class: usize, cost: Cost) -> i64 {
+        let Some(Reach { own, withheld }) = self.reaches.get(&class) else { return 0 };
+        let may_borrow =
+            || !withheld.is_empty() && !self.generations_out.contains(&table.generation(class));
+        let borrowed = match cost {
+            Cost::Borrowing if may_borrow() => &withheld[..],
+            Cost::Borrowing => return 0,
+            _ => &[],
+        };
+        let classes = own.iter().chain(borrowed).map(|&class| &table.classes[class]);
+        let allowed = classes.filter(|it| cost != Cost::OneMove || it.example.patch != Patch::Due);
+        allowed.map(|class| class.free_mib).sum()
+    }
+}
 
 impl<'a> CapacityTable<'a> {
     pub(super) fn admit(&mut self, limits: Limits) -> Vec<usize> {
+        if limits.max_unavailable == 0 {
+            return Vec::new();
+        }
         let hosts = &self.snapshot.hosts;
-        let mut out: HashMap<Option<&str>, usize> = HashMap::new();
-        for host in hosts.iter().filter(|host| host.patch == Patch::Out) {
-            *out.entry(host.rack).or_default() += 1;
+        let is_backing_off = self.backoff_test();
+        let is_ready = |&host: &usize| self.is_ready(host) && !is_backing_off(&hosts[host]);
+        let mut admission = Admission {
+            limits,
+            reaches: self.reaches(),
+            ready: (0..hosts.len()).filter(is_ready).collect(),
+            admitted: Vec::new(),
+            out: 0,
+            racks: vec![RackUse::default(); self.racks],
+            generations_out: HashSet::new(),
+        };
+        for host in (0..hosts.len()).filter(|&host| hosts[host].patch == Patch::Out) {
+            admission.note_out(self, host);
         }
-        let mut total: usize = out.values().sum();
-        let mut queue: Vec<_> = (0..hosts.len()).filter(|&host| self.is_ready(host)).collect();
-        let mut admitted = Vec::new();
-        for cost in [Cost::OneMove, Cost::TwoMoves, Cost::Evictions] {
-            self.rank(&mut queue, cost);
-            let mut failed_tries = 0;
-            queue.retain(|&host| {
-                let in_rack = out.entry(hosts[host].rack).or_default();
-                let rack_full =
-                    hosts[host].rack.is_some() && *in_rack >= limits.max_unavailable_per_rack;
-                let out_of_tries =
-                    matches!(cost, Cost::Evictions) && total > 0 && failed_tries >= EVICTION_TRIES;
-                if total >= limits.max_unavailable
-                    || rack_full
-                    || out_of_tries
-                    || !self.is_ready(host)
-                {
-                    return true;
-                }
-                let taken = self.take_out(host, cost);
-                if taken {
-                    (total, *in_rack) = (total + 1, *in_rack + 1);
-                    admitted.push(host);
-                } else {
-                    failed_tries += 1;
-                }
-                !taken
-            });
+        self.leaving_headroom(|table| table.admit_at_any_cost(&mut admission));
+        // Headroom slows a rollout, and never stops it.
+        if admission.out == 0 && limits.headroom_mib > 0 {
+            admission.limits.max_unavailable = 1;
+            self.admit_at_any_cost(&mut admission);
         }
-        admitted
+        admission.admitted
+    }
+
+    fn admit_at_any_cost(&mut self, admission: &mut Admission<'a>) {
+        use Cost::*;
+        let snapshot = self.snapshot;
+        for cost in [OneMove, TwoMoves, Evictions, Borrowing] {
+            let by_merit = |host: usize| match cost {
+                // Hosts with the biggest VMs first: those fit only on hosts that are empty from
+                // patching.
+                OneMove => -i128::from(snapshot.hosts[host].occupancy.biggest_mib),
+                // Hosts with small VMs first: those fit in the gaps of other hosts.
+                _ => snapshot.hosts[host].occupancy.bulk,
+            };
+            let at_random = |host: usize| {
+                BuildHasherDefault::<DefaultHasher>::new().hash_one((snapshot.now_ms, host)).into()
+            };
+            if !self.admit_in_order(admission, cost, by_merit) {
+                self.admit_in_order(admission, cost, at_random);
+            }
+        }
+    }
+
+    /// Takes out what hosts it can at this cost. Says whether it has tried them all.
+    fn admit_in_order(
+        &mut self,
+        admission: &mut Admission<'a>,
+        cost: Cost,
+        rank: impl Fn(usize) -> i128,
+    ) -> bool {
+        let hosts = &self.snapshot.hosts;
+        let classes = 0..self.classes.len();
+        let room_mib = Vec::from_iter(classes.map(|class| admission.room_mib(self, class, cost)));
+        let lacks_room = |table: &Self, host: usize, room_mib: i64| {
+            hosts[host].occupancy.used_mib - table.capacity(host).vacating_mib > room_mib
+        };
+        let mut queue: BinaryHeap<_> = (admission.ready.iter())
+            .filter(|&&host| !lacks_room(self, host, room_mib[self.capacity(host).class]))
+            .map(|&host| Reverse((admission.rack_use(self, host), rank(host), host)))
+            .collect();
+        let (mut failures, mut has_tried_all) = (vec![0; self.classes.len()], true);
+        let before = admission.admitted.len();
+        while let Some(Reverse((queued_at, rank, host))) = queue.pop() {
+            let (class, rack) = (self.capacity(host).class, admission.rack_use(self, host));
+            let Limits { max_unavailable, max_unavailable_per_rack, .. } = admission.limits;
+            let tries = if admission.out > 0 { TRIES } else { TRIES_WHEN_STALLED };
+            if admission.out >= max_unavailable {
+                break;
+            } else if failures[class] >= tries && !hosts[host].vms().is_empty() {
+                has_tried_all = false;
+            } else if rack.out >= max_unavailable_per_rack
+                || !self.is_ready(host)
+                || lacks_room(self, host, admission.room_mib(self, class, cost))
+            {
+            } else if rack != queued_at {
+                queue.push(Reverse((rack, rank, host)));
+            } else if self.take_out(host, cost, admission.reaches.get(&class)) {
+                admission.note_out(self, host);
+                admission.admitted.push(host);
+            } else {
+                failures[class] += 1;
+            }
+        }
+        let taken: HashSet<_> = admission.admitted[before..].iter().collect();
+        admission.ready.retain(|host| !taken.contains(host));
+        has_tried_all
     }
 
     fn is_ready(&self, index: usize) -> bool {
         let host = &self.snapshot.hosts[index];
-        let free_to_go = |vm: &super::Vm| !vm.mobility.is_stuck() && self.backoff_of(vm).is_none();
         host.patch == Patch::Due
             && host.reachable
             && host.hindrance.is_none()
             && self.capacity(index).inbound_mib == 0
-            && host.vms.iter().all(free_to_go)
+            && !host.occupancy.has_stuck()
     }
 
-    fn rank(&self, queue: &mut [usize], cost: Cost) {
-        let sizes = |host: usize| self.snapshot.hosts[host].vms.iter().map(|vm| vm.mib());
-        match cost {
-            // Hosts with the biggest VMs first: those fit only on hosts that are empty from
-            // patching.
-            Cost::OneMove => queue.sort_by_cached_key(|&host| Reverse(sizes(host).max())),
-            // Hosts with small VMs first: those fit in the gaps of other hosts.
-            _ => queue.sort_by_cached_key(|&host| {
-                sizes(host).map(|mib| i128::from(mib).pow(2)).sum::<i128>()
-            }),
-        }
-    }
-
-    fn take_out(&mut self, host: usize, cost: Cost) -> bool {
+    fn take_out(&mut self, host: usize, cost: Cost, reach: Option<&Reach>) -> bool {
+        let reach = reach.filter(|_| cost != Cost::Borrowing);
         self.set_open(host, false);
         let waiting = self.waiting(host);
-        let partner = waiting.first().and_then(|&biggest| self.partner_for(biggest));
-        let placed = self.all_or_none(&waiting, |table, subject| match cost {
-            Cost::OneMove => {
-                partner.is_some_and(|partner| table.reserve_if_it_fits(subject, partner))
-                    || table.place_tightest(subject, |patch| patch != Patch::Due)
-            }
-            Cost::TwoMoves => table.place_tightest(subject, |_| true),
-            Cost::Evictions => table.place_or_evict(subject),
+        let placed = self.withholding(reach.map_or(&[], |it| &it.withheld), |table| {
+            let partner = waiting.first().and_then(|&biggest| table.partner_for(biggest));
+            table.all_or_none(&waiting, |table, subject| match cost {
+                Cost::OneMove => {
+                    partner.is_some_and(|partner| table.reserve_if_it_fits(subject, partner))
+                        || table.place_tightest(subject, |patch| patch != Patch::Due)
+                }
+                Cost::TwoMoves => table.place_tightest(subject, |_| true),
+                Cost::Evictions | Cost::Borrowing => table.place_or_evict(subject),
+            })
         });
         self.set_open(host, !placed);
         placed
@@ -113,58 +213,10 @@ impl<'a> CapacityTable<'a> {
         hosts.next().filter(|&host| self.snapshot.hosts[host].patch == Patch::Done)
     }
 
-    fn reserve_if_it_fits(&mut self, subject: VmToPlace<'a>, host: usize) -> bool {
-        let fits = self.capacity(host).free_mib >= subject.vm.mib()
-            && self.check_host(subject, host, Strictness::KnownGood).is_ok();
-        if fits {
-            self.reserve_move(subject, host);
-        }
-        fits
-    }
-
     fn place_tightest(&mut self, subject: VmToPlace<'a>, accept: impl Fn(Patch) -> bool) -> bool {
         let best =
             self.candidates(subject, subject.vm.mib(), Fit::Tightest, Strictness::KnownGood).next();
         let best = best.filter(|&host| accept(self.snapshot.hosts[host].patch));
         best.inspect(|&host| self.reserve_move(subject, host)).is_some()
-    }
-
-    /// Why hosts that are due have not been taken out. Lack of capacity counts only if no host is
-    /// out, since one that returns brings capacity.
-    pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
-        let hosts = &self.snapshot.hosts;
-        let moving = |vm: &super::Vm| matches!(vm.mobility, Mobility::Leaving | Mobility::Arriving);
-        let stalled = admitted.is_empty()
-            && self.reservations().is_empty()
-            && !hosts.iter().any(|host| host.patch == Patch::Out)
-            && !hosts.iter().any(|host| host.reachable && host.vms.iter().any(moving));
-        let mut held_back = BTreeMap::new();
-        for index in (0..hosts.len()).filter(|&index| hosts[index].patch == Patch::Due) {
-            let stuck = |vm: &super::Vm| vm.mobility.is_stuck() || self.backoff_of(vm).is_some();
-            let blockers =
-                if let Some(reason) = hosts[index].hindrance.filter(|_| hosts[index].reachable) {
-                    vec![Blocker { vm: None, reason: reason.into() }]
-                } else if stalled {
-                    self.blockers_after_packing(index)
-                } else if !hosts[index].reachable || hosts[index].vms.iter().any(stuck) {
-                    self.blockers(index, |vm| !hosts[index].reachable || stuck(vm))
-                } else {
-                    continue;
-                };
-            held_back.insert(hosts[index].name.into(), blockers);
-        }
-        held_back
-    }
-
-    /// The blockers of only those VMs that are left after the host's others have been placed.
-    fn blockers_after_packing(&mut self, host: usize) -> Vec<Blocker> {
-        self.set_open(host, false);
-        for subject in self.waiting_on(&[host]) {
-            self.place_or_evict(subject);
-        }
-        let blockers = self.blockers(host, |vm| !self.is_reserved(vm));
-        self.roll_back(0);
-        self.set_open(host, true);
-        blockers
     }
 }

@@ -9,26 +9,34 @@
 mod admit;
 mod blockers;
 mod capacity;
+mod generations;
+mod headroom;
+mod occupancy;
 mod pack;
 mod probes;
 mod rates;
 mod snapshot;
 mod starts;
+mod suitability;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod uplinks;
 
 use std::collections::{BTreeMap, HashSet};
+use std::ptr::from_ref;
 
-use decant_api::VmSpec;
 use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
 
-use capacity::{Assignment, CapacityTable, Fit, Strictness, Unsuitable, VmToPlace};
+pub use blockers::why_pinned;
+use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
+pub use occupancy::{Mobility, Occupancy, Vm};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
-    Compatibility, Engines, FailedMoves, Host, Limits, Mobility, Patch, Refusals, Service,
-    Snapshot, Transfer, Vm, fall_back,
+    Compatibility, Engines, FailedMoves, Host, Limits, Patch, Refusals, Service, Snapshot,
+    Transfer, fall_back,
 };
+use suitability::{Strictness, Unsuitable};
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the
 /// oldest, and the others fill that one's gaps.
@@ -83,28 +91,19 @@ pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
 pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> DrainPlan {
     let host = snapshot.find(host).expect("the host is known");
     snapshot.hosts[host].service = Service::Draining;
-    snapshot.hosts[host].vms.iter_mut().for_each(|vm| vm.failed_moves = &[]);
+    let mut failed_moves = snapshot.failed_moves.clone();
+    snapshot.hosts[host].vms().iter().for_each(|vm| _ = failed_moves.remove(&vm.name));
+    let snapshot = Snapshot { failed_moves: &failed_moves, ..snapshot };
     let mut table = CapacityTable::new(&snapshot);
     table.reserve_drains(earlier);
 
-    let assignment: Vec<_> = table.reservations().iter().filter(|it| it.purpose == host).collect();
+    let assignments = table.reservations().iter().filter(|it| it.purpose == host);
     let stuck = |vm: &Vm| match vm.mobility {
         Mobility::Movable => !table.is_reserved(vm),
         mobility => mobility.is_stuck(),
     };
-    let named = |assignment: &&Assignment| {
-        let [source, destination] =
-            [assignment.source, assignment.destination].map(|it| &snapshot.hosts[it]);
-        let vm =
-            source.engines.as_sent(assignment.vm.spec, (destination.name, destination.engines));
-        let vm = match snapshot.refusal(&vm, destination.name) {
-            Some(refusal) => fall_back(&vm, destination.name, &refusal.reason),
-            None => vm,
-        };
-        ProposedMove::new(&vm, source.name, destination.name)
-    };
     DrainPlan {
-        moves: assignment.iter().map(named).collect(),
+        moves: assignments.map(|it| table.propose(it)).collect(),
         blockers: table.blockers(host, stuck),
         refusals: Vec::new(),
     }
@@ -112,33 +111,40 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
 
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
 ///
-/// This is for an operator's request, so the backoff from earlier failures does not apply. It
-/// takes no room that the `earlier` plan has reserved for a rollout's other VMs. The error says why no host will do.
+/// This is for an operator's request, so the backoff from earlier failures does not apply, and a
+/// `wanted` host may be in another pool. It takes no room that the `earlier` plan has reserved for a
+/// rollout's other VMs. The error says why no host will do.
 pub fn choose<'a>(
     snapshot: &Snapshot<'a>,
     earlier: &[Reservation],
-    spec: &VmSpec,
+    vm: &Vm,
     source: Option<&str>,
     wanted: Option<&str>,
 ) -> Result<&'a str, String> {
     let mut table = CapacityTable::new(snapshot);
-    let is_out =
-        |name: &str| snapshot.find(name).is_some_and(|it| snapshot.hosts[it].patch == Patch::Out);
+    let is_out = |name| table.find(name).is_some_and(|it| snapshot.hosts[it].patch == Patch::Out);
     let booked = earlier
         .iter()
-        .filter(|it| is_out(&it.purpose) && (Some(&*it.source), &it.vm) != (source, &spec.name));
-    table.keep(&booked.cloned().collect::<Vec<_>>());
-    let vm = Vm::new(spec, Mobility::Movable, None);
-    let subject = VmToPlace { vm: &vm, source: source.and_then(|name| snapshot.find(name)) };
-    let roomiest =
-        |strictness| table.candidates(subject, vm.mib(), Fit::Roomiest, strictness).next();
+        .filter(|it| is_out(&it.purpose) && (Some(&*it.source), &it.vm) != (source, &vm.name));
+    table.keep(Vec::from_iter(booked));
+    let source = source.and_then(|name| table.find(name));
+    let subject =
+        VmToPlace { vm, source, is_requested: true, is_destination_named: wanted.is_some() };
+    // In a rollout a new VM fills a gap, so that the spare memory stays in one piece.
+    let fills_gap = source.is_none() && snapshot.hosts.iter().any(|it| it.patch != Patch::Done);
+    let best = |strictness| match fills_gap {
+        true => (table.candidates_by_class(subject, vm.mib(), Fit::Tightest, strictness))
+            .filter_map(|mut hosts| hosts.next())
+            .min_by_key(|&host| table.capacity(host).free_mib),
+        false => table.candidates(subject, vm.mib(), Fit::Roomiest, strictness).next(),
+    };
     let host = match wanted {
         Some(name) => {
-            let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
+            let host = table.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
             table.why_not(subject, host).map_or(Ok(host), Err)?
         }
-        None => roomiest(Strictness::KnownGood)
-            .or_else(|| roomiest(Strictness::Any))
+        None => best(Strictness::KnownGood)
+            .or_else(|| best(Strictness::Any))
             .ok_or_else(|| table.why_no_host(subject))?,
     };
     Ok(snapshot.hosts[host].name)
@@ -161,7 +167,7 @@ impl<'a> CapacityTable<'a> {
 
     /// Renews the last plan's reservations in their order, so that a VM which makes room comes
     /// before the one that needs it.
-    fn keep(&mut self, earlier: &[Reservation]) {
+    fn keep<'r>(&mut self, earlier: impl IntoIterator<Item = &'r Reservation>) {
         for reservation in earlier {
             if let Some(assignment) = self.renewal(reservation) {
                 self.reserve(assignment);
@@ -171,12 +177,11 @@ impl<'a> CapacityTable<'a> {
 
     fn renewal(&self, reservation: &Reservation) -> Option<Assignment<'a>> {
         let snapshot = self.snapshot;
-        let source = snapshot.find(&reservation.source)?;
-        let destination = snapshot.find(&reservation.destination)?;
-        let purpose = snapshot.find(&reservation.purpose)?;
-        let vm = snapshot.hosts[source].vms.iter().find(|vm| vm.spec.name == reservation.vm)?;
-        let suitability =
-            self.check_host(VmToPlace { vm, source: Some(source) }, destination, Strictness::Any);
+        let source = self.find(&reservation.source)?;
+        let destination = self.find(&reservation.destination)?;
+        let purpose = self.find(&reservation.purpose)?;
+        let vm = snapshot.hosts[source].vms().iter().find(|vm| vm.name == reservation.vm)?;
+        let suitability = self.check_host(VmToPlace::on(source, vm), destination, Strictness::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
             // A rollout has no capacity to spare, so it keeps a reservation through a short outage.
             // After a long one, the draining host is put back in service.
@@ -248,13 +253,35 @@ impl<'a> CapacityTable<'a> {
     /// They are packed tightly, since spreading would fragment the spare capacity. No VM is evicted
     /// for one whose move has failed: the memory that it had reserved is likely to come free again.
     fn reserve_again(&mut self, hosts: &[usize]) {
-        for subject in self.waiting_on(hosts) {
-            if subject.vm.failed_moves.is_empty() {
-                self.place_or_evict(subject);
-            } else {
-                self.fit(subject);
+        let mut waiting = self.waiting_on(hosts);
+        if waiting.is_empty() {
+            return;
+        }
+        // The patched hosts that a source is sending to were most likely meant for its other VMs too.
+        let mut partners: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+        for (Assignment { source, destination, .. }, _) in self.transfers() {
+            if self.snapshot.hosts[destination].patch == Patch::Done {
+                partners.entry(source).or_default().push(destination);
             }
         }
+        waiting.retain(|&subject| {
+            let mut partners = partners.get(&subject.source()).into_iter().flatten();
+            !partners.any(|&partner| self.reserve_if_it_fits(subject, partner))
+        });
+        let place = |table: &mut Self, subject: VmToPlace<'a>| match table
+            .snapshot
+            .failed_moves(subject.vm)
+        {
+            [] => table.place_or_evict(subject),
+            _ => table.fit(subject),
+        };
+        let reaches = self.reaches();
+        waiting.retain(|&subject| {
+            let reach = reaches.get(&self.capacity(subject.source()).class);
+            let withheld = reach.map_or(&[][..], |it| &it.withheld);
+            !self.withholding(withheld, |table| place(table, subject)) && !withheld.is_empty()
+        });
+        waiting.into_iter().for_each(|subject| _ = place(self, subject));
     }
 
     /// Packs from scratch, in case only the earlier reservations are in the way.
@@ -269,50 +296,27 @@ impl<'a> CapacityTable<'a> {
     }
 
     fn waiting_on(&self, hosts: &[usize]) -> Vec<VmToPlace<'a>> {
-        let reachable = hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable);
-        let mut waiting: Vec<_> = reachable.flat_map(|&host| self.waiting(host)).collect();
+        let has_waiting = |&&index: &&usize| {
+            let host = &self.snapshot.hosts[index];
+            host.reachable && host.vms().len() > self.capacity(index).vacating
+        };
+        let mut waiting: Vec<_> =
+            hosts.iter().filter(has_waiting).flat_map(|&host| self.waiting(host)).collect();
         waiting.sort_by_key(|subject| -subject.vm.mib());
         waiting
     }
 
-    fn blocked(&self, draining: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
-        // A reservation that counts on room is no progress by itself. The moves that make it are.
-        let can_start = |it: &&Assignment| {
-            let destination = &self.snapshot.hosts[it.destination];
-            let is_making_room =
-                || destination.vms.iter().any(|vm| vm.mobility == Mobility::Leaving);
-            self.is_connected(it) && (destination.free_mib() >= it.vm.mib() || is_making_room())
+    /// A reserved move, as a dry run shows it.
+    fn propose(&self, assignment: &Assignment) -> ProposedMove {
+        let [source, destination] =
+            [assignment.source, assignment.destination].map(|it| &self.snapshot.hosts[it]);
+        let spec = source.spec_of(assignment.vm);
+        let vm = source.engines().as_sent(spec, (destination.name, destination.engines()));
+        let vm = match self.snapshot.refusal(assignment.vm, destination.name) {
+            Some(refusal) => fall_back(&vm, destination.name, &refusal.reason),
+            None => vm,
         };
-        let served: HashSet<usize> =
-            self.reservations().iter().filter(can_start).map(|it| it.purpose).collect();
-        let soon =
-            |failed: &FailedMoves| failed.is_transient && failed.until_ms > self.snapshot.now_ms;
-        // A failed move leaves a copy on its destination for a moment, which hides the true
-        // blocker. So does a completed move, on its source.
-        let is_being_cleared = |vm: &Vm| {
-            self.snapshot.hosts.iter().filter(|host| host.reachable).any(|host| {
-                let mut copies = host.vms.iter().filter(|copy| copy.spec.name == vm.spec.name);
-                copies.any(|copy| match copy.mobility {
-                    Mobility::Leaving => host.is_clearing,
-                    mobility => mobility == Mobility::Arriving,
-                })
-            })
-        };
-        let may_progress = |vm: &Vm| match vm.mobility {
-            Mobility::Leaving | Mobility::Arriving => true,
-            Mobility::Movable => vm.failed_moves.iter().any(soon) || is_being_cleared(vm),
-            Mobility::Held | Mobility::Paused | Mobility::Refused => false,
-        };
-        let stalled = |index: &&usize| {
-            let host = &self.snapshot.hosts[**index];
-            let is_progressing = served.contains(index)
-                || host.vms.is_empty() && host.hindrance.is_none()
-                || host.vms.iter().any(may_progress);
-            !(host.reachable && is_progressing)
-        };
-        let explain =
-            |&host: &usize| (self.snapshot.hosts[host].name.into(), self.blockers(host, |_| true));
-        draining.iter().filter(stalled).map(explain).collect()
+        ProposedMove::new(&vm, source.name, destination.name)
     }
 
     fn is_connected(&self, assignment: &Assignment) -> bool {
@@ -326,13 +330,10 @@ impl<'a> CapacityTable<'a> {
         let hosts = &self.snapshot.hosts;
         let awaits_probes = self.awaits_probes();
         let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
-        let started: HashSet<_> = starts.iter().map(|it| (it.source, &it.vm.spec.name)).collect();
-        let later = self
-            .reservations()
-            .iter()
-            .filter(|it| !started.contains(&(it.source, &it.vm.spec.name)));
+        let started: HashSet<_> = starts.iter().map(|it| from_ref(it.vm)).collect();
+        let later = self.reservations().iter().filter(|it| !started.contains(&from_ref(it.vm)));
         let named = |assignment: &Assignment| Reservation {
-            vm: assignment.vm.spec.name.clone(),
+            vm: assignment.vm.name.clone(),
             source: hosts[assignment.source].name.into(),
             destination: hosts[assignment.destination].name.into(),
             purpose: hosts[assignment.purpose].name.into(),

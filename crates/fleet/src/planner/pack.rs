@@ -1,7 +1,8 @@
 //! Bin packing of VMs onto hosts. Each method reserves for all the VMs that it is given and returns
 //! true, or reserves nothing.
 
-use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
+use super::capacity::{Assignment, CapacityTable, Fit, VmToPlace};
+use super::suitability::Strictness;
 
 /// How many hosts are compared for one VM. The bound keeps a plan's cost in step with the fleet's
 /// size.
@@ -90,6 +91,15 @@ impl<'a> CapacityTable<'a> {
     pub(super) fn reserve_move(&mut self, subject: VmToPlace<'a>, destination: usize) {
         let source = subject.source();
         self.reserve(Assignment { vm: subject.vm, source, destination, purpose: source });
+    }
+
+    pub(super) fn reserve_if_it_fits(&mut self, subject: VmToPlace<'a>, host: usize) -> bool {
+        let fits = self.capacity(host).free_mib >= subject.vm.mib()
+            && self.check_host(subject, host, Strictness::KnownGood).is_ok();
+        if fits {
+            self.reserve_move(subject, host);
+        }
+        fits
     }
 
     pub(super) fn all_or_none(

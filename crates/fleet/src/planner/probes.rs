@@ -5,8 +5,9 @@
 use std::collections::HashMap;
 
 use super::MOVES_OUT;
-use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
+use super::capacity::{Assignment, CapacityTable, Fit, VmToPlace};
 use super::snapshot::Patch;
+use super::suitability::Strictness;
 use super::timing::overload;
 
 impl<'a> CapacityTable<'a> {
@@ -16,8 +17,8 @@ impl<'a> CapacityTable<'a> {
         let waiting = self.waiting(source);
         let Some(&biggest) = waiting.first() else { return };
         let best = self.path(source, source).best;
-        let is_fast_enough =
-            self.is_confirmed(source) && waiting.iter().all(|it| overload(it.vm, best) == 0.0);
+        let is_fast_enough = self.is_confirmed(source)
+            && waiting.iter().all(|it| overload(self.load(it.vm, source), best) == 0.0);
         if is_fast_enough || !self.has_choice(source) {
             return;
         }
@@ -49,7 +50,7 @@ impl<'a> CapacityTable<'a> {
         probe_mib.retain(|&source, _| self.has_choice(source));
         move |assignment| {
             let Some(probe_mib) = probe_mib.get(&assignment.source) else { return false };
-            let is_probe = self.probes.iter().any(|it| it.vm.spec.name == assignment.vm.spec.name);
+            let is_probe = self.probes.iter().any(|it| it.vm.name == assignment.vm.name);
             // Once the paths look equal, other small VMs keep the link busy meanwhile.
             let is_filler = assignment.vm.mib() <= 2 * probe_mib
                 && self.is_confirmed(assignment.source)

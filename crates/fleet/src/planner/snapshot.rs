@@ -1,13 +1,16 @@
 //! The planner's input: a snapshot of the fleet.
 
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 
-use decant_api::agent::{EngineRefusal, MemoryStats};
+use decant_api::agent::{EngineRefusal, Report};
 use decant_api::controller::Refusal;
-use decant_api::{MigrationEngine, Network, VmSpec};
+use decant_api::rules::{Labels, POOL_LABEL};
+use decant_api::traits::{Names, TraitKind};
+use decant_api::{MigrationEngine, Postcopy, VmSpec};
 
 use super::PathRates;
+use super::occupancy::{Occupancy, Vm};
 
 /// The fleet at one moment.
 #[derive(Clone, Debug)]
@@ -22,6 +25,10 @@ pub struct Snapshot<'a> {
     pub rates: &'a PathRates,
     /// Which differing sets of stream features are compatible, as handshakes have shown.
     pub compatibility: &'a [Compatibility],
+    /// Each VM's failed moves since the last that worked, by its name.
+    pub failed_moves: &'a HashMap<String, Vec<FailedMoves>>,
+    /// The destinations of each VM's moves that the planner has cancelled since then.
+    pub redirects: &'a HashMap<String, Vec<String>>,
     /// What a rollout may do.
     pub limits: Limits,
     /// What hosts have said in this dry run, if it is one.
@@ -40,12 +47,25 @@ pub struct Limits {
     pub max_unavailable_per_rack: usize,
     /// Moves that may leave one host at once. `None` leaves that to the planner.
     pub moves_out: Option<usize>,
+    /// How many hosts' links a rack's uplink carries.
+    pub links_per_uplink: Option<usize>,
+    /// Memory to leave free for new VMs.
+    pub headroom_mib: u64,
 }
 
 impl<'a> Snapshot<'a> {
-    pub(super) fn refusal(&self, vm: &VmSpec, destination: &str) -> Option<&'a Refusal> {
+    pub(super) fn refusal(&self, vm: &Vm, destination: &str) -> Option<&'a Refusal> {
         let applies = |it: &&Refusal| it.destination.as_ref().is_none_or(|it| it == destination);
         self.refusals.get(&vm.name)?.iter().find(applies)
+    }
+
+    pub(super) fn failed_moves(&self, vm: &Vm) -> &'a [FailedMoves] {
+        self.failed_moves.get(&vm.name).map_or(&[], Vec::as_slice)
+    }
+
+    /// The destination of the VM's last move, if the planner cancelled that.
+    pub(super) fn redirected_from(&self, vm: &Vm) -> Option<&'a str> {
+        self.redirects.get(&vm.name)?.last().map(String::as_str)
     }
 
     pub(super) fn find(&self, host: &str) -> Option<usize> {
@@ -68,34 +88,75 @@ pub struct Host<'a> {
     pub hindrance: Option<&'a str>,
     /// A move from the host may just have completed, and its copy there be about to end.
     pub is_clearing: bool,
-    /// The host will go down at a time that has been set there.
-    pub is_shutdown_scheduled: bool,
-    /// The cloud that places VMs on the host.
-    pub cloud: Option<&'a str>,
-    /// What the host has for domains' NICs, if that is known.
-    pub networks: Option<&'a [Network]>,
     /// The host's rack.
     pub rack: Option<&'a str>,
+    /// The host's labels.
+    pub labels: &'a Labels,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
-    /// The stream features that the host supports.
-    pub features: &'a [String],
-    /// The VMMs that the host can launch.
-    pub vmms: &'a [String],
-    /// How domains can come and go.
-    pub engines: Engines<'a>,
-    /// Every VM that takes up the host's capacity. A moving VM is on both of its hosts.
-    pub vms: Vec<Vm<'a>>,
+    /// The brownout goal of the host's drain or the rollout, in place of each VM's own.
+    pub max_brownout_ms: Option<u64>,
+    /// The host's last report, or an empty one.
+    pub report: &'a Report,
+    /// The copies of VMs that the host has reported.
+    pub copies: &'a [decant_api::Vm],
+    /// Those that live, and those that are ordered.
+    pub occupancy: Cow<'a, Occupancy>,
 }
 
-impl Host<'_> {
+/// What it takes to send a VM.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    pub nonzero_bytes: u64,
+    pub dirty_rate: u64,
+    /// Whether the VM's parameters forbid a long postcopy.
+    pub must_converge: bool,
+}
+
+impl<'a> Host<'a> {
     pub(super) fn is_open(&self) -> bool {
         self.reachable && self.service == Service::Open
     }
 
     /// The host's free memory, ignoring reservations.
     pub(super) fn free_mib(&self) -> i64 {
-        self.capacity_mib as i64 - self.vms.iter().map(Vm::mib).sum::<i64>()
+        self.capacity_mib as i64 - self.occupancy.used_mib
+    }
+
+    pub(super) fn vms(&self) -> &[Vm] {
+        self.occupancy.vms()
+    }
+
+    /// The spec of a VM that the host has reported.
+    pub(super) fn spec_of(&self, vm: &Vm) -> &'a VmSpec {
+        let mut specs = self.copies.iter().map(|copy| &copy.spec);
+        specs.find(|spec| spec.name == vm.name).expect("only an arriving VM can be unreported")
+    }
+
+    /// A VM that the host has not sampled counts as having no zero pages, and a dirty rate of 0.
+    pub(super) fn load_of(&self, vm: &Vm) -> Load {
+        let (bytes, stats) = ((vm.mib() as u64) << 20, self.report.memory_stats.get(&vm.name));
+        let has_goal = self.max_brownout_ms.unwrap_or(vm.max_brownout_ms) > 0;
+        Load {
+            // Assume some data even if every sampled page was zero.
+            nonzero_bytes: stats.map_or(bytes, |it| it.nonzero_bytes.clamp(bytes / 64, bytes)),
+            dirty_rate: stats.map_or(0, |it| it.dirty_rate),
+            must_converge: vm.postcopy == Postcopy::Never
+                || vm.postcopy == Postcopy::Auto && has_goal,
+        }
+    }
+
+    pub(super) fn pool(&self) -> Option<&'a str> {
+        self.labels.get(POOL_LABEL).map(String::as_str)
+    }
+
+    /// `None` if the host's agent cannot tell.
+    pub(super) fn traits(&self, kind: TraitKind) -> Option<&'a Names> {
+        self.report.traits.as_ref()?.0.get(&kind)
+    }
+
+    pub(super) fn engines(&self) -> Engines<'a> {
+        Engines::of(self.report)
     }
 }
 
@@ -109,16 +170,22 @@ pub struct Engines<'a> {
 }
 
 impl<'a> Engines<'a> {
-    /// Why the host refuses the engine for a domain that its source would send that way.
-    pub fn refusal_of(&self, vm: &VmSpec) -> Option<&'a str> {
-        let applies = |it: &&EngineRefusal| it.vm.as_ref().is_none_or(|name| *name == vm.name);
+    /// What a report says.
+    pub fn of(report: &'a Report) -> Self {
+        Self { can_fall_back: report.can_fall_back, refusals: &report.engine_refusals }
+    }
+
+    /// Why the host refuses the engine for a domain, if its source would send it by `engine`.
+    pub(super) fn refusal_of(&self, vm: &str, engine: Option<MigrationEngine>) -> Option<&'a str> {
+        let applies = |it: &&EngineRefusal| it.vm.as_ref().is_none_or(|name| name == vm);
         let refusal = self.refusals.iter().find(applies)?;
-        (vm.domain()?.engine == Some(MigrationEngine::Decant)).then_some(&refusal.why)
+        (engine == Some(MigrationEngine::Decant)).then_some(&refusal.why)
     }
 
     /// A VM as it would go from this host to `destination`.
     pub fn as_sent(&self, vm: &VmSpec, (destination, its): (&str, Self)) -> VmSpec {
-        let refusal = its.refusal_of(vm).filter(|_| self.can_fall_back);
+        let engine = vm.domain().and_then(|it| it.engine);
+        let refusal = its.refusal_of(&vm.name, engine).filter(|_| self.can_fall_back);
         refusal.map_or_else(|| vm.clone(), |why| fall_back(vm, destination, why))
     }
 }
@@ -141,7 +208,7 @@ pub enum Service {
 }
 
 /// Where a host stands in a rollout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Patch {
     /// The host is patched, or needs no patch. A VM that goes here can stay.
     Done,
@@ -149,57 +216,6 @@ pub enum Patch {
     Due,
     /// The host is out of service, being drained or patched.
     Out,
-}
-
-/// A copy of a VM.
-#[derive(Clone, Debug)]
-pub struct Vm<'a> {
-    /// What the VM needs of a host.
-    pub spec: &'a VmSpec,
-    /// Whether the VM may be moved.
-    pub mobility: Mobility,
-    /// The VM's non-zero bytes and dirty rate.
-    pub stats: MemoryStats,
-    /// Whether the VM's parameters forbid a long postcopy.
-    pub must_converge: bool,
-    /// The VM's failed moves since the last that worked.
-    pub failed_moves: &'a [FailedMoves],
-    /// The destination of the VM's last move, if the planner cancelled that.
-    pub redirected_from: Option<&'a str>,
-    /// Read from the spec only for a VM that is being placed.
-    pub networks: OnceCell<Vec<Network>>,
-}
-
-impl<'a> Vm<'a> {
-    /// A VM with no failed moves. Without `stats`, it counts as having no zero pages and a dirty
-    /// rate of 0.
-    pub fn new(spec: &'a VmSpec, mobility: Mobility, stats: Option<&MemoryStats>) -> Self {
-        let bytes = spec.memory_mib << 20;
-        let stats = MemoryStats {
-            // Assume some data even if every sampled page was zero.
-            nonzero_bytes: stats.map_or(bytes, |it| it.nonzero_bytes.clamp(bytes / 64, bytes)),
-            dirty_rate: stats.map_or(0, |it| it.dirty_rate),
-        };
-        Self {
-            spec,
-            mobility,
-            stats,
-            must_converge: true,
-            failed_moves: &[],
-            redirected_from: None,
-            networks: OnceCell::new(),
-        }
-    }
-
-    /// A network that the VM needs, and that the host is known to lack.
-    pub(super) fn missing_network(&self, host: &Host) -> Option<&Network> {
-        let present = host.networks?;
-        self.networks.get_or_init(|| self.spec.networks()).iter().find(|it| !present.contains(it))
-    }
-
-    pub(super) fn mib(&self) -> i64 {
-        self.spec.memory_mib as i64
-    }
 }
 
 /// A move under way, as its source reports it. Rates are in bytes a second.
@@ -226,32 +242,8 @@ pub struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    pub(super) fn remaining(&self, vm: &Vm) -> u64 {
-        self.remaining_bytes.unwrap_or(u64::MAX).min(vm.stats.nonzero_bytes)
-    }
-}
-
-/// Whether a copy may be moved, or why not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mobility {
-    /// The copy is running, and may be moved.
-    Movable,
-    /// The copy is being migrated away.
-    Leaving,
-    /// The copy is booting, or being migrated here.
-    Arriving,
-    /// The copy is paused, since the VM may have run elsewhere.
-    Held,
-    /// The VMM has stopped the guest.
-    Paused,
-    /// It is a domain that no engine may move.
-    Refused,
-}
-
-impl Mobility {
-    /// Whether the copy cannot be moved until something outside the plan changes.
-    pub(super) fn is_stuck(self) -> bool {
-        matches!(self, Self::Held | Self::Paused | Self::Refused)
+    pub(super) fn remaining(&self, load: Load) -> u64 {
+        self.remaining_bytes.unwrap_or(u64::MAX).min(load.nonzero_bytes)
     }
 }
 
@@ -269,6 +261,12 @@ pub struct FailedMoves {
     pub until_ms: u64,
     /// The retry is near and may well work, so the wait does not make a drain `blocked`.
     pub is_transient: bool,
+}
+
+impl FailedMoves {
+    pub(super) fn bars_every_host(&self, now_ms: u64) -> bool {
+        self.destination.is_none() && self.until_ms > now_ms
+    }
 }
 
 /// Whether hosts with these stream features can move a VM, as a handshake showed.

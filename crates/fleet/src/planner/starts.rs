@@ -8,7 +8,8 @@ use std::collections::{HashMap, HashSet};
 
 use super::MOVES_OUT;
 use super::capacity::{Assignment, CapacityTable};
-use super::snapshot::{Host, Mobility};
+use super::snapshot::Host;
+use super::uplinks::{Crossing, Uplinks};
 
 /// The most moves that leave one host at once, when its paths are too slow to fill its link.
 const MAX_MOVES_OUT: usize = 12;
@@ -36,15 +37,11 @@ impl<'a> CapacityTable<'a> {
     /// The reserved moves to start now.
     pub(super) fn starts(&self, is_on_hold: impl Fn(&Assignment) -> bool) -> Vec<Assignment<'a>> {
         let (hosts, limit) = (&self.snapshot.hosts, self.snapshot.limits.moves_out);
-        let count = |mobility| -> Vec<usize> {
-            hosts
-                .iter()
-                .map(|h| h.vms.iter().filter(|vm| vm.mobility == mobility).count())
-                .collect()
-        };
-        let (mut leaving, mut arriving) = (count(Mobility::Leaving), count(Mobility::Arriving));
+        let counts =
+            hosts.iter().map(|it| (it.occupancy.leaving.count, it.occupancy.arriving.count));
+        let (mut leaving, mut arriving): (Vec<_>, Vec<_>) = counts.unzip();
         let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
-        let mut outflows = self.outflows();
+        let (mut outflows, mut uplinks) = (self.outflows(), self.uplinks());
         let has_spare_link: HashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
@@ -69,8 +66,10 @@ impl<'a> CapacityTable<'a> {
                 && !is_on_hold(assignment)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < limit.unwrap_or(MOVES_OUT).saturating_mul(2)
-                && free_mib[destination] >= vm.mib();
+                && free_mib[destination] >= vm.mib()
+                && uplinks.as_ref().is_none_or(|it| it.have_room_for(self.crossing(assignment)));
             if can_start {
+                uplinks.iter_mut().for_each(|it| it.add(self.crossing(assignment)));
                 leaving[source] += 1;
                 arriving[destination] += 1;
                 free_mib[destination] -= vm.mib();
@@ -91,6 +90,19 @@ impl<'a> CapacityTable<'a> {
             ((path.rate / path.best).min(1.0).to_bits(), Reverse(assignment.vm.mib()))
         });
         queue
+    }
+
+    /// The load of the moves under way, if uplinks are limited.
+    fn uplinks(&self) -> Option<Uplinks> {
+        let mut uplinks = Uplinks::new(self.racks, self.snapshot.limits.links_per_uplink?);
+        for (route, _) in self.transfers().filter(|it| self.is_connected(&it.0)) {
+            uplinks.add(self.crossing(&route));
+        }
+        Some(uplinks)
+    }
+
+    fn crossing(&self, &Assignment { source, destination, .. }: &Assignment) -> Crossing {
+        Crossing { source, from: self.capacity(source).rack, to: self.capacity(destination).rack }
     }
 
     fn outflows(&self) -> HashMap<usize, Outflow> {

@@ -1,5 +1,9 @@
 //! Plans for small fleets, played out one move at a time.
 
+use std::borrow::Cow;
+
+use decant_api::VmSpec;
+use decant_api::agent::Report;
 use proptest::prelude::*;
 
 use super::*;
@@ -48,28 +52,30 @@ impl HostCapacity {
     }
 
     fn plan(&self, earlier: &[Reservation]) -> Plan {
-        let hosts = self.machines.iter().map(|machine| Host {
+        let report = |machine: &Machine| Report {
+            features: machine.features.clone(),
+            vmms: self.vmms.clone(),
+            ..Report::default()
+        };
+        let (reports, labels) = (Vec::from_iter(self.machines.iter().map(report)), BTreeMap::new());
+        let vm = |(spec, mobility): &(VmSpec, Mobility)| Vm::new(spec, *mobility, None);
+        let hosts = self.machines.iter().zip(&reports).map(|(machine, report)| Host {
             hindrance: None,
             is_clearing: false,
             name: &machine.name,
             reachable: true,
             service: machine.service,
             patch: Patch::Done,
-            is_shutdown_scheduled: false,
-            cloud: None,
-            networks: None,
             rack: None,
+            labels: &labels,
             capacity_mib: machine.capacity_mib,
-            features: &machine.features,
-            vmms: &self.vmms,
-            engines: Default::default(),
-            vms: (machine.vms.iter())
-                .map(|(spec, mobility)| Vm {
-                    failed_moves: &self.failed_moves,
-                    ..Vm::new(spec, *mobility, None)
-                })
-                .collect(),
+            max_brownout_ms: None,
+            report,
+            copies: &[],
+            occupancy: Cow::Owned(Occupancy::new(machine.vms.iter().map(vm).collect())),
         });
+        let vms = self.machines.iter().flat_map(|machine| &machine.vms);
+        let failed_moves = vms.map(|vm| (vm.0.name.clone(), self.failed_moves.clone())).collect();
         let (hosts, limits) = (hosts.collect(), Limits::default());
         let (transfers, rates, compatibility) =
             (self.transfers(), &self.rates, &self.compatibility);
@@ -80,6 +86,8 @@ impl HostCapacity {
                 transfers,
                 rates,
                 compatibility,
+                failed_moves: &failed_moves,
+                redirects: &Default::default(),
                 limits,
                 refusals: &Default::default(),
             },

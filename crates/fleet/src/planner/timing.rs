@@ -6,9 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use super::capacity::{Assignment, CapacityTable, Fit, Strictness, VmToPlace};
+use super::capacity::{Assignment, CapacityTable, Fit, VmToPlace};
+use super::occupancy::{Mobility, Vm};
 use super::rates::PathEstimate;
-use super::snapshot::{Host, Mobility, Transfer, Vm};
+use super::snapshot::{Host, Load, Transfer};
+use super::suitability::Strictness;
 
 /// How many hosts are compared for one VM.
 const SHORTLIST: usize = 24;
@@ -35,16 +37,16 @@ struct Timetable {
 }
 
 /// Seconds to send `bytes` of a VM, and what it dirties meanwhile.
-fn duration(vm: &Vm, bytes: u64, rate: f64) -> f64 {
-    bytes as f64 / rate * (1.0 + (vm.stats.dirty_rate as f64 / rate).min(1.0))
+fn duration(load: Load, bytes: u64, rate: f64) -> f64 {
+    bytes as f64 / rate * (1.0 + (load.dirty_rate as f64 / rate).min(1.0))
 }
 
 /// A penalty for a VM whose dirty rate is too high for a path, in seconds that grow with the
 /// expected brownout. Zero if each round of precopy halves the last, or if the VM's parameters
 /// allow any brownout.
-pub(super) fn overload(vm: &Vm, rate: f64) -> f64 {
-    let excess = 2.0 * vm.stats.dirty_rate as f64 / rate - 1.0;
-    if vm.must_converge { vm.stats.nonzero_bytes as f64 / rate * excess.max(0.0) } else { 0.0 }
+pub(super) fn overload(load: Load, rate: f64) -> f64 {
+    let excess = 2.0 * load.dirty_rate as f64 / rate - 1.0;
+    if load.must_converge { load.nonzero_bytes as f64 / rate * excess.max(0.0) } else { 0.0 }
 }
 
 impl<'a> CapacityTable<'a> {
@@ -53,13 +55,17 @@ impl<'a> CapacityTable<'a> {
         self.snapshot.rates.estimate(hosts[source].name, hosts[destination].name)
     }
 
+    pub(super) fn load(&self, vm: &Vm, source: usize) -> Load {
+        self.snapshot.hosts[source].load_of(vm)
+    }
+
     pub(super) fn is_confirmed(&self, source: usize) -> bool {
         self.snapshot.rates.is_confirmed(self.snapshot.hosts[source].name)
     }
 
     /// Whether a VM dirties so much that even a moderately slow path would hurt it.
     pub(super) fn is_hot(&self, vm: &Vm, source: usize) -> bool {
-        vm.stats.dirty_rate as f64 > self.path(source, source).best / 8.0
+        self.load(vm, source).dirty_rate as f64 > self.path(source, source).best / 8.0
     }
 
     /// Reserves for each of these VMs the host where it will arrive soonest, or reserves nothing.
@@ -88,7 +94,8 @@ impl<'a> CapacityTable<'a> {
             let chosen = hosts.find(|&host| !look_ahead || table.leaves_room(subject, host, rest));
             let Some(host) = chosen else { return false };
             let rate = table.path(subject.source(), host).rate;
-            timetable.add(host, duration(subject.vm, subject.vm.stats.nonzero_bytes, rate));
+            let load = table.load(subject.vm, subject.source());
+            timetable.add(host, duration(load, load.nonzero_bytes, rate));
             table.reserve_move(subject, host);
             true
         })
@@ -96,22 +103,22 @@ impl<'a> CapacityTable<'a> {
 
     fn soonest_first(&self, subject: VmToPlace<'a>, timetable: &Timetable) -> Vec<usize> {
         let (vm, source) = (subject.vm, subject.source());
-        let is_hot = self.is_hot(vm, source);
+        let (is_hot, load) = (self.is_hot(vm, source), self.load(vm, source));
         let hosts = self.candidates(subject, vm.mib(), Fit::Roomiest, Strictness::KnownGood);
         let mut hosts: Vec<_> = hosts.take(SHORTLIST).collect();
         hosts.sort_by_cached_key(|&host| {
             let path = self.path(source, host);
-            let done_s = timetable.busy_s(host) + duration(vm, vm.stats.nonzero_bytes, path.rate);
+            let done_s = timetable.busy_s(host) + duration(load, load.nonzero_bytes, path.rate);
             // Among paths with the same overload, a hot VM takes the highest measured rate.
             let measured_rate = if is_hot && path.is_measured { path.rate } else { 0.0 };
             let Host { name, patch, .. } = self.snapshot.hosts[host];
             let was_redirected_from =
-                vm.mobility == Mobility::Movable && vm.redirected_from == Some(name);
+                vm.mobility == Mobility::Movable && self.snapshot.redirected_from(vm) == Some(name);
             // The bits of floats that are not negative sort as their values do.
             (
                 was_redirected_from,
                 patch,
-                overload(vm, path.rate).to_bits(),
+                overload(load, path.rate).to_bits(),
                 Reverse(measured_rate.to_bits()),
                 done_s.to_bits(),
             )
@@ -131,22 +138,23 @@ impl<'a> CapacityTable<'a> {
 
     /// Every move that is started or reserved, with the bytes that it has yet to send.
     fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Assignment<'a>, u64)> {
+        let load = |it: &Assignment| self.load(it.vm, it.source);
         let started = self.transfers().filter(move |it| Some(it.1.vm) != cancelled);
-        let assignment = self.reservations().iter().map(|it| (*it, it.vm.stats.nonzero_bytes));
-        started.map(|(route, transfer)| (route, transfer.remaining(route.vm))).chain(assignment)
+        let assignment = self.reservations().iter().map(move |it| (*it, load(it).nonzero_bytes));
+        started
+            .map(move |(route, transfer)| (route, transfer.remaining(load(&route))))
+            .chain(assignment)
     }
 
     /// The moves under way, each with its VM and hosts.
-    pub(super) fn transfers(
-        &self,
-    ) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> + use<'a> {
+    pub(super) fn transfers(&self) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> {
         let snapshot = self.snapshot;
         snapshot.transfers.iter().filter_map(move |transfer| {
-            let source = snapshot.find(transfer.source)?;
-            let destination = snapshot.find(transfer.destination)?;
-            let mut leaving = snapshot.hosts[source].vms.iter();
-            let vm = leaving
-                .find(|vm| vm.mobility == Mobility::Leaving && vm.spec.name == transfer.vm)?;
+            let source = self.find(transfer.source)?;
+            let destination = self.find(transfer.destination)?;
+            let mut leaving = snapshot.hosts[source].vms().iter();
+            let vm =
+                leaving.find(|vm| vm.mobility == Mobility::Leaving && vm.name == transfer.vm)?;
             Some((Assignment { vm, source, destination, purpose: source }, transfer))
         })
     }
@@ -154,7 +162,8 @@ impl<'a> CapacityTable<'a> {
     fn timetable(&self, cancelled: Option<&str>) -> Timetable {
         let mut timetable = Timetable::default();
         for (Assignment { vm, source, destination, .. }, bytes) in self.moves(cancelled) {
-            timetable.add(destination, duration(vm, bytes, self.path(source, destination).rate));
+            let rate = self.path(source, destination).rate;
+            timetable.add(destination, duration(self.load(vm, source), bytes, rate));
         }
         timetable
     }
@@ -164,10 +173,10 @@ impl<'a> CapacityTable<'a> {
         let timetable = self.timetable(cancelled);
         let (mut sending_s, mut receiving_s, mut overloads) = (0.0, 0.0, 0.0);
         for (route, bytes) in self.moves(cancelled).filter(|it| it.0.source == source) {
-            let path = self.path(source, route.destination);
-            sending_s += duration(route.vm, bytes, path.rate.max(path.best));
+            let (path, load) = (self.path(source, route.destination), self.load(route.vm, source));
+            sending_s += duration(load, bytes, path.rate.max(path.best));
             receiving_s = timetable.busy_s(route.destination).max(receiving_s);
-            overloads += overload(route.vm, path.rate);
+            overloads += overload(load, path.rate);
         }
         f64::max(sending_s, receiving_s) + OVERLOAD_WEIGHT * overloads
     }
@@ -177,13 +186,13 @@ impl<'a> CapacityTable<'a> {
     pub(super) fn is_redirecting(&self, source: usize) -> bool {
         let snapshot = self.snapshot;
         let has_copy = |vm: &Vm| {
-            let left = vm.redirected_from.and_then(|name| snapshot.find(name));
+            let left = snapshot.redirected_from(vm).and_then(|name| self.find(name));
             let left = left.map(|host| &snapshot.hosts[host]).filter(|host| host.reachable);
-            left.is_some_and(|host| host.vms.iter().any(|it| it.spec.name == vm.spec.name))
+            left.is_some_and(|host| host.vms().iter().any(|it| it.name == vm.name))
         };
         self.transfers().any(|(route, it)| route.source == source && it.is_redirected)
             || snapshot.hosts[source]
-                .vms
+                .vms()
                 .iter()
                 .any(|it| it.mobility == Mobility::Movable && has_copy(it))
     }
@@ -221,20 +230,20 @@ impl<'a> CapacityTable<'a> {
     ) -> Option<f64> {
         let (Assignment { vm, source, destination, .. }, before) =
             (route, self.reservations().len());
-        let vms = [waiting, &[VmToPlace { vm, source: Some(source) }]].concat();
+        let vms = [waiting, &[VmToPlace::on(source, vm)]].concat();
         self.take_capacity(destination, -vm.mib());
         let placed = self.place_without(&vms, Some(transfer.vm));
         self.take_capacity(destination, vm.mib());
         placed.then_some(())?;
         let saving = cost - self.cost(source, Some(transfer.vm));
-        let replanned =
-            self.reservations()[before..].iter().find(|it| it.vm.spec.name == transfer.vm);
+        let replanned = self.reservations()[before..].iter().find(|it| it.vm.name == transfer.vm);
         let new_path = self.path(source, replanned.expect("it was placed").destination);
         self.roll_back(before);
 
         // A drop in rate may pass, so wait it out for as long as it would take to resend what a
         // cancellation throws away.
-        let redo_s = (vm.stats.nonzero_bytes - transfer.remaining(vm)) as f64 / new_path.rate;
+        let load = self.load(vm, source);
+        let redo_s = (load.nonzero_bytes - transfer.remaining(load)) as f64 / new_path.rate;
         let old_path = self.path(source, destination);
         let slow_s = self.snapshot.now_ms.saturating_sub(old_path.dropped_ms) as f64 / 1e3;
         let least_s = if new_path.is_measured { LEAST_SAVING_S } else { LEAST_ASSUMED_SAVING_S };

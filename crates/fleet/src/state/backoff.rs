@@ -15,9 +15,9 @@ const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
-    by_vm: HashMap<String, Vec<FailedMoves>>,
+    pub by_vm: HashMap<String, Vec<FailedMoves>>,
     /// The destinations that each VM was redirected from, since a move of it last completed.
-    redirects: HashMap<String, Vec<String>>,
+    pub redirects: HashMap<String, Vec<String>>,
     pub compatibility: Vec<Compatibility>,
 }
 

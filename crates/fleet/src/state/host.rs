@@ -1,20 +1,19 @@
 //! What is known of one host.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use decant_api::agent::Report;
-use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
+use decant_api::traits::TraitKind;
+use decant_api::{MigrationId, Vm, VmSpec, VmState};
 
 use super::backoff::Backoff;
 use super::intent::{HostIntent, RolloutStep};
 use super::quota::WriteQuota;
-use crate::planner::{self, Mobility, Patch, Service};
+use crate::planner::{self, Mobility, Occupancy, Service};
 
 /// An agent that is busy for longer than this blocks its host's drain.
 const BUSY_TIMEOUT_MS: u64 = 10_000;
-/// How long a source may take to end its copy after a move, before that copy blocks a drain.
-const CLEAR_TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Debug)]
 pub(super) struct HostRecord {
@@ -52,6 +51,9 @@ pub(super) struct HostRecord {
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
+    /// The planner's view of the VMs. Whatever changes the copies, the two lists above, or a VM's needs
+    /// or rules must empty this.
+    pub occupancy: OnceLock<Occupancy>,
     pub quota: WriteQuota,
     /// For the moves from this host that did not start.
     pub refusal_quota: WriteQuota,
@@ -100,6 +102,7 @@ impl HostRecord {
             expected,
             unconfirmed,
             departing,
+            occupancy: OnceLock::new(),
             quota: WriteQuota::default(),
             refusal_quota: WriteQuota::default(),
             silent_ms: None,
@@ -150,8 +153,11 @@ impl HostRecord {
     /// affected.
     pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
         let last = self.report.take().unwrap_or_default();
-        let has_changed = !report.vms.is_empty()
-            || !gone.is_empty()
+        let have_vms_changed = !report.vms.is_empty() || !gone.is_empty() || report.needs.is_some();
+        if have_vms_changed {
+            self.occupancy.take();
+        }
+        let has_changed = have_vms_changed
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
             || report.can_fall_back != last.can_fall_back
@@ -159,8 +165,15 @@ impl HostRecord {
             || report.refuses_starts != last.refuses_starts
             || report.is_shutdown_scheduled != last.is_shutdown_scheduled
             || report.cloud != last.cloud
-            || report.networks != last.networks
+            || report.traits.is_some()
             || report.unlisted != last.unlisted;
+        if let Some((new, old)) = report.traits.as_mut().zip(last.traits.as_ref()) {
+            // An agent that has just started cannot tell its CPU yet. It is most likely the same.
+            let cpu = old.0.get(&TraitKind::CpuFeature);
+            cpu.inspect(|&it| _ = new.0.entry(TraitKind::CpuFeature).or_insert_with(|| it.clone()));
+        }
+        (report.traits, report.needs) =
+            (report.traits.or(last.traits), report.needs.or(last.needs));
         let changed = std::mem::take(&mut report.vms);
         if !(changed.is_empty() && gone.is_empty()) {
             let copies = Arc::make_mut(&mut self.copies);
@@ -174,6 +187,11 @@ impl HostRecord {
         }
         self.report = Some(report);
         has_changed
+    }
+
+    /// For a host whose agent has been rolled back to a release that reports no traits.
+    pub fn forget_traits(&mut self) {
+        self.report.iter_mut().for_each(|report| (report.traits, report.needs) = (None, None));
     }
 
     /// Why the host may have guests that it does not list.
@@ -294,52 +312,10 @@ impl HostRecord {
     }
 
     pub fn engines(&self) -> planner::Engines<'_> {
-        self.report.as_ref().map_or_else(Default::default, |report| planner::Engines {
-            can_fall_back: report.can_fall_back,
-            refusals: &report.engine_refusals,
-        })
+        self.report.as_ref().map(planner::Engines::of).unwrap_or_default()
     }
 
     pub fn features(&self) -> &[String] {
         self.report.as_ref().map_or(&[], |report| &report.features)
-    }
-
-    pub fn for_planner<'a>(
-        &'a self,
-        name: &'a str,
-        patch: Patch,
-        backoff: &'a Backoff,
-        parameters_for: impl Fn(Parameters) -> Parameters,
-        now_ms: u64,
-    ) -> planner::Host<'a> {
-        let vm = |(spec, mobility): (&'a VmSpec, _)| {
-            let stats = self.report.as_ref().and_then(|it| it.memory_stats.get(&spec.name));
-            let redirected_from = backoff.redirects(&spec.name).last().map(String::as_str);
-            let Parameters { postcopy, max_brownout_ms, .. } = parameters_for(spec.parameters);
-            planner::Vm {
-                must_converge: postcopy == Postcopy::Never
-                    || postcopy == Postcopy::Auto && max_brownout_ms > 0,
-                failed_moves: backoff.of(spec),
-                redirected_from,
-                ..planner::Vm::new(spec, mobility, stats)
-            }
-        };
-        planner::Host {
-            name,
-            reachable: self.reachable,
-            service: self.service(),
-            patch,
-            hindrance: self.hindrance(backoff, now_ms),
-            is_clearing: self.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
-            is_shutdown_scheduled: self.report.as_ref().is_some_and(|it| it.is_shutdown_scheduled),
-            cloud: self.report.as_ref().and_then(|report| report.cloud.as_deref()),
-            networks: self.report.as_ref().and_then(|report| report.networks.as_deref()),
-            rack: self.intent.rack.as_deref(),
-            capacity_mib: self.capacity_mib(),
-            features: self.features(),
-            vmms: self.report.as_ref().map_or(&[], |report| &report.vmms),
-            engines: self.engines(),
-            vms: self.occupants().map(vm).collect(),
-        }
     }
 }

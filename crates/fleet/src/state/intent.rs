@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use decant_api::agent::Attempt;
 use decant_api::rollout::{Policy, State};
+use decant_api::rules::{Labels, VmRules};
 use decant_api::{
     Failure, FailureKind, Mark, Migration, MigrationEngine, MigrationId, Milestone, Parameters,
     Phase, Stats, Vm, VmOutcome, VmSpec,
@@ -19,6 +20,8 @@ pub struct Intent {
     /// The VMs that were booted and not destroyed since, as last seen outside a move. The key is the
     /// name, or `NAME/UUID` for a domain whose name another had first.
     pub vms: BTreeMap<String, Vm>,
+    /// Operators' rules for VMs. The key is a domain's UUID, or any other VM's name.
+    pub rules: BTreeMap<String, VmRules>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
     /// The final outcomes of the migrations that an agent may still report.
@@ -28,6 +31,28 @@ pub struct Intent {
     /// The hosts that have shown the store to be old or lost, each with the term that it knew. While
     /// there are any, the list of hosts may be incomplete.
     pub witnesses: BTreeMap<String, u64>,
+}
+
+impl Intent {
+    /// Makes a change, as the store does.
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Host(name, host) => set_or_remove(&mut self.hosts, name, host),
+            Change::Vm(key, vm) => set_or_remove(&mut self.vms, key, vm.map(|it| *it)),
+            Change::Rules(key, rules) => set_or_remove(&mut self.rules, key, rules.map(|it| *it)),
+            Change::Outcome(id, outcome) => set_or_remove(&mut self.outcomes, id, outcome),
+            Change::Order(id, order) => set_or_remove(&mut self.orders, id, order),
+            Change::Rollout(rollout) => self.rollout = Some(rollout),
+            Change::Witnesses(witnesses) => self.witnesses = witnesses,
+        }
+    }
+}
+
+pub(super) fn set_or_remove<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
 }
 
 /// The final outcome of a migration. Its hosts forget their parts of it when they reboot.
@@ -164,6 +189,9 @@ pub struct HostIntent {
     pub address: SocketAddr,
     /// The host's rack.
     pub rack: Option<String>,
+    /// The host's labels, its pool among them.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
     /// The capacity that the host first reported after it was last added. It cannot raise that by
     /// itself, or one that was taken over could draw in every VM.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -214,6 +242,7 @@ impl HostIntent {
         Self {
             address,
             rack,
+            labels: Labels::new(),
             capacity_mib: None,
             cordoned: false,
             drain: false,
@@ -286,6 +315,8 @@ pub enum Change {
     Host(String, Option<HostIntent>),
     /// Replaces or removes a VM.
     Vm(String, Option<Box<Vm>>),
+    /// Replaces or removes a VM's rules.
+    Rules(String, Option<Box<VmRules>>),
     /// Records or forgets a final outcome.
     Outcome(MigrationId, Option<Outcome>),
     /// Records or forgets a move's order.

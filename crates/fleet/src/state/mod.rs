@@ -40,8 +40,10 @@ mod rivals;
 mod rollout;
 #[cfg(test)]
 mod rollout_tests;
+mod rules;
 #[cfg(test)]
 mod script;
+mod snapshot;
 #[cfg(test)]
 mod status_tests;
 #[cfg(test)]
@@ -55,10 +57,11 @@ mod vm_list;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::{Delta, Report, boot_of};
+use decant_api::rules::VmRules;
 use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
 use rand::rngs::StdRng;
 
-use crate::planner::{self, Mobility, PathRates, Plan, Refusals, Snapshot};
+use crate::planner::{self, PathRates, Plan, Refusals};
 use backoff::Backoff;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
@@ -75,6 +78,7 @@ pub use repairs::Repair;
 pub use requests::Error;
 use rivals::Rivals;
 pub use rollout::{HookEnd, HookRun};
+use snapshot::TraitSets;
 pub(crate) use validation::make_printable;
 use vm_index::VmIndex;
 pub use vm_list::{VmList, VmSnapshot};
@@ -90,6 +94,9 @@ pub struct Fleet {
     index: VmIndex,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
+    /// See [`Intent::rules`].
+    rules: BTreeMap<String, VmRules>,
+    trait_sets: TraitSets,
     /// By `NAME/UUID`.
     rivals: BTreeMap<String, Rivals>,
     rollout: Option<RolloutIntent>,
@@ -132,6 +139,8 @@ impl Fleet {
             index: VmIndex::of(&intent.vms),
             registry: intent.vms,
             destroying: Vec::new(),
+            rules: intent.rules,
+            trait_sets: TraitSets::default(),
             rivals: BTreeMap::new(),
             rollout: intent.rollout,
             witnesses: intent.witnesses,
@@ -168,6 +177,9 @@ impl Fleet {
         delta.migrations_gone = host.listed.difference(&listed).copied().collect();
         host.reachable = true;
         host.unconfirmed.clear();
+        if delta.report.traits.is_none() {
+            host.forget_traits();
+        }
         self.needs_step = true;
         self.unheard.remove(&name);
         self.apply(delta);
@@ -201,6 +213,7 @@ impl Fleet {
             );
             return false;
         }
+        self.trait_sets.intern(&mut delta.report);
         // Drop views that contradict the other host's. Either host may be the one that is wrong, so
         // the report is not rejected.
         delta.report.migrations.retain(|view| !self.moves.contradicts(view));
@@ -401,36 +414,6 @@ impl Fleet {
             }
         }
         self.moves.close_finished();
-    }
-
-    fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
-        let hosts = self.hosts.iter().map(|(name, host)| {
-            let parameters_for = |own| self.parameters_for(own, host);
-            let patch = self.patch_status(name, host);
-            let mut host = host.for_planner(name, patch, &self.backoff, parameters_for, now_ms);
-            for vm in &mut host.vms {
-                let is_leaving = match vm.mobility {
-                    Mobility::Movable => self.is_being_destroyed(vm.spec, name),
-                    Mobility::Held => (self.hosts[name].live_copy(&vm.spec.name))
-                        .and_then(|held| self.fetcher_of(held))
-                        .is_some_and(|it| self.is_reachable(&it.host)),
-                    _ => false,
-                };
-                if is_leaving {
-                    vm.mobility = Mobility::Leaving;
-                }
-            }
-            host
-        });
-        Snapshot {
-            now_ms,
-            hosts: hosts.collect(),
-            transfers: self.transfers(),
-            rates: &self.rates,
-            compatibility: &self.backoff.compatibility,
-            limits: self.limits(),
-            refusals: &self.refusals,
-        }
     }
 
     /// Changes a known host's intent, and queues it for the store.

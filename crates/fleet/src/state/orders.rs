@@ -61,6 +61,7 @@ impl Fleet {
                 self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
                     host.departing.retain(|name| *name != vm.name);
+                    host.occupancy.take();
                     // The store will keep the refusal. Either host may be to blame, so neither's
                     // reports are rejected for it: the source's moves are only slowed.
                     if let Some(refusal) = &refusal {
@@ -103,19 +104,25 @@ impl Fleet {
     fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
         if let Some(host) = self.hosts.get_mut(host) {
             host.expected.retain(|spec| spec.name != vm.name);
+            host.occupancy.take();
             if may_run && !host.reachable {
                 host.unconfirmed.push(vm.name.clone());
             }
         }
     }
 
-    /// A VM's `own` parameters, with the brownout goal of the drain of `source`, or of a running
-    /// rollout, in place of the VM's.
-    pub(super) fn parameters_for(&self, own: Parameters, source: &HostRecord) -> Parameters {
+    /// The brownout goal of the drain of `source`, or of a running rollout.
+    pub(super) fn brownout_goal(&self, source: &HostRecord) -> Option<u64> {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
-        let of_rollout = rollout.and_then(|rollout| rollout.policy.max_brownout_ms);
-        let max_brownout_ms = source.intent.max_brownout_ms.or(of_rollout);
-        Parameters { max_brownout_ms: max_brownout_ms.unwrap_or(own.max_brownout_ms), ..own }
+        source.intent.max_brownout_ms.or(rollout.and_then(|it| it.policy.max_brownout_ms))
+    }
+
+    /// The parameters that an operator has set for a VM, or else its own, with that goal in place of
+    /// theirs.
+    fn parameters_for(&self, vm: &VmSpec, source: &HostRecord) -> Parameters {
+        let own = self.rules_of(vm).and_then(|it| it.parameters).unwrap_or(vm.parameters);
+        let max_brownout_ms = self.brownout_goal(source).unwrap_or(own.max_brownout_ms);
+        Parameters { max_brownout_ms, ..own }
     }
 
     /// A VM as it would go between two hosts: a domain goes by libvirt if the engine is refused.
@@ -158,8 +165,8 @@ impl Fleet {
         // faster clock.
         let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
         let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
-        let parameters = parameters
-            .unwrap_or_else(|| self.parameters_for(copy.spec.parameters, &self.hosts[source]));
+        let parameters =
+            parameters.unwrap_or_else(|| self.parameters_for(&copy.spec, &self.hosts[source]));
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
@@ -185,6 +192,7 @@ impl Fleet {
         // The order may have overtaken an earlier controller's.
         self.settle_outcomes(source);
         self.host_mut(source).departing.push(vm.into());
+        hosts.iter().for_each(|name| _ = self.host_mut(name).occupancy.take());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());
         Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), stream_port) }

@@ -183,7 +183,9 @@ impl Fleet {
         if self.is_listed(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
-        let host = self.choose(&spec, None, host.as_deref())?;
+        let vm = planner::Vm::new(&spec, Mobility::Arriving, self.rules_of(&spec));
+        let host = self.choose(&vm, None, host.as_deref())?;
+        self.host_mut(&host).occupancy.take();
         self.host_mut(&host).expected.push(spec.clone());
         Ok(Boot { host, spec })
     }
@@ -235,8 +237,13 @@ impl Fleet {
                 vm: vm.into(),
                 reason: spec.why_not_decant().unwrap_or_default(),
             }),
-            Mobility::Movable => {
-                let destination = self.choose(spec, Some(source), wanted)?;
+            Mobility::Movable | Mobility::Pinned => {
+                let mut vms = self.occupancy(&self.hosts[source]).vms().iter();
+                let found = vms.find(|it| it.name == vm).expect("it is an occupant");
+                if found.mobility == Mobility::Pinned {
+                    return Err(Error::Refused { vm: vm.into(), reason: planner::why_pinned(vm) });
+                }
+                let destination = self.choose(found, Some(source), wanted)?;
                 let vm = self.as_sent(spec, source, &destination);
                 Ok(ProposedMove::new(&vm, source, &destination))
             }
@@ -333,6 +340,7 @@ impl Fleet {
         }
         self.check_not_hidden(&vm)?;
         self.deregister(target);
+        self.forget_rules(&target.spec);
         Ok(())
     }
 
@@ -389,7 +397,7 @@ impl Fleet {
 
     fn choose(
         &self,
-        spec: &VmSpec,
+        vm: &planner::Vm,
         source: Option<&str>,
         wanted: Option<&str>,
     ) -> Result<String, Error> {
@@ -398,11 +406,11 @@ impl Fleet {
         {
             return Err(Error::Unreachable(name.into()));
         }
-        planner::choose(&self.snapshot(0), &self.plan.reservations, spec, source, wanted)
+        planner::choose(&self.snapshot(0), &self.plan.reservations, vm, source, wanted)
             .map(String::from)
             .map_err(|mut reason| {
                 reason.extend(self.unbelieved_room().map(|advice| format!("; {advice}")));
-                Error::NoRoom { vm: spec.name.clone(), reason }
+                Error::NoRoom { vm: vm.name.clone(), reason }
             })
     }
 }

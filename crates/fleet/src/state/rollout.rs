@@ -67,7 +67,8 @@ impl Fleet {
         if at_work || self.hosts.values().any(HostRecord::is_out) {
             return Err(Error::RolloutAtWork);
         }
-        if [policy.max_unavailable, policy.max_unavailable_per_rack, policy.moves_per_host]
+        let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } = policy;
+        if [max_unavailable, max_unavailable_per_rack, moves_per_host, policy.links_per_uplink]
             .contains(&Some(0))
         {
             return Err(Error::Invalid("with a limit of 0, no host could be patched".into()));
@@ -337,9 +338,7 @@ impl Fleet {
                 _ => {}
             }
         }
-        let unfinished =
-            |(name, host): (&String, &HostRecord)| self.patch_status(name, host) != Patch::Done;
-        if !self.hosts.iter().any(unfinished) {
+        if self.patch_statuses().all(|(.., patch)| patch == Patch::Done) {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
         }
@@ -477,11 +476,19 @@ impl Fleet {
 
     pub(super) fn patch_status(&self, name: &str, host: &HostRecord) -> Patch {
         let lists = |it: &RolloutIntent| it.ended_ms.is_none() && it.hosts.contains(name);
-        match host.intent.rollout_step {
-            None if self.rollout.as_ref().is_some_and(lists) => Patch::Due,
-            _ if host.is_out() => Patch::Out,
-            _ => Patch::Done,
-        }
+        patch_status(host, self.rollout.as_ref().is_some_and(lists))
+    }
+
+    /// Every host, and where it stands in the rollout.
+    pub(super) fn patch_statuses(&self) -> impl Iterator<Item = (&String, &HostRecord, Patch)> {
+        let rollout = self.rollout.iter().filter(|it| it.ended_ms.is_none());
+        // Both are sorted by name, so no host is looked up.
+        let mut listed = rollout.flat_map(|it| &it.hosts).peekable();
+        self.hosts.iter().map(move |(name, host)| {
+            while listed.next_if(|it| *it < name).is_some() {}
+            let is_listed = listed.next_if_eq(&name).is_some();
+            (name, host, patch_status(host, is_listed))
+        })
     }
 
     pub(super) fn limits(&self) -> Limits {
@@ -498,6 +505,8 @@ impl Fleet {
             },
             max_unavailable_per_rack: max_unavailable_per_rack.unwrap_or(usize::MAX),
             moves_out: moves_per_host,
+            links_per_uplink: rollout.policy.links_per_uplink,
+            headroom_mib: rollout.policy.headroom_mib.unwrap_or(0),
         }
     }
 
@@ -532,6 +541,15 @@ impl Fleet {
     fn set_rollout(&mut self, rollout: RolloutIntent) {
         self.changes.record(Change::Rollout(rollout.clone()));
         (self.rollout, self.needs_step) = (Some(rollout), true);
+    }
+}
+
+/// `is_listed` says that a rollout which has not ended names the host.
+fn patch_status(host: &HostRecord, is_listed: bool) -> Patch {
+    match host.intent.rollout_step {
+        None if is_listed => Patch::Due,
+        _ if host.is_out() => Patch::Out,
+        _ => Patch::Done,
     }
 }
 

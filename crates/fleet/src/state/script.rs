@@ -62,7 +62,8 @@ impl Script {
         let (vms, rollout, outcomes) =
             (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
         let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
-        let intent = Intent { hosts, vms, rollout, outcomes, orders, witnesses };
+        let intent =
+            Intent { hosts, vms, rollout, outcomes, orders, witnesses, rules: self.fleet.rules };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 
@@ -92,7 +93,10 @@ impl Script {
             refuses_starts: None,
             is_shutdown_scheduled: false,
             cloud: None,
-            networks: None,
+            traits: None,
+            needs: None,
+            qemu_version: None,
+            free_disk: Vec::new(),
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),

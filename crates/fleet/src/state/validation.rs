@@ -6,7 +6,8 @@
 use std::collections::HashSet;
 
 use decant_api::agent::{Delta, Report};
-use decant_api::{Migration, Network, Parameters, VmSpec, VmState};
+use decant_api::traits::{DomainNeeds, TraitKind, Traits};
+use decant_api::{Migration, Parameters, VmSpec, VmState};
 use serde_json::Value;
 
 use super::HostRecord;
@@ -26,8 +27,8 @@ const MAX_TEXT_CHARS: usize = 1000;
 const MAX_MILESTONES: usize = 16;
 /// For features, VMMs and rounds.
 const MAX_ITEMS: usize = 256;
-/// A bridge and a device for each VLAN.
-const MAX_NETWORKS: usize = 8192;
+/// A host's traits, with a bridge and a device for each VLAN; or the names in its domains' needs.
+const MAX_TRAITS: usize = 16_384;
 const MAX_STREAMS: usize = 1024;
 
 /// What is wrong with a report, or with a VM in it.
@@ -78,7 +79,9 @@ pub(super) fn validate(
         memory_stats,
         unlisted,
         cloud,
-        networks,
+        traits,
+        needs,
+        free_disk,
         untidy,
         engine_refusals,
         parameters_version,
@@ -89,10 +92,12 @@ pub(super) fn validate(
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
     unlisted.iter_mut().chain(cloud).for_each(make_printable);
-    // A list that was cut short would rule the host out wrongly.
-    networks.take_if(|all| {
-        all.len() > MAX_NETWORKS || check_names(all.iter().map(Network::name)).is_err()
-    });
+    traits.iter_mut().for_each(bound_traits);
+    needs.iter_mut().for_each(bound_needs);
+    if free_disk.len() > MAX_ITEMS || !are_bounded(free_disk.iter().flat_map(|it| &it.directories))
+    {
+        free_disk.clear();
+    }
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]).chain(&*version))?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
@@ -111,6 +116,25 @@ pub(super) fn validate(
         }
     }
     migrations.iter_mut().try_for_each(|view| validate_migration(view, reporter))
+}
+
+/// Traits that are out of bounds count as unknown. Cut short, they would rule the host out wrongly.
+fn bound_traits(Traits(traits): &mut Traits) {
+    traits.retain(|&kind, names| kind != TraitKind::Unknown && are_bounded(names.iter()));
+}
+
+/// Needs that are out of bounds count as unknown too.
+fn bound_needs(needs: &mut DomainNeeds) {
+    needs.traits.retain(|it| it.kind != TraitKind::Unknown && !it.vms.is_empty());
+    needs.disks.iter_mut().for_each(|disk| disk.mib = disk.mib.min(MAX_MIB));
+    let of_traits = needs.traits.iter().flat_map(|it| it.names.iter().chain(&it.vms));
+    if !are_bounded(of_traits.chain(needs.disks.iter().flat_map(|it| [&it.vm, &it.directory]))) {
+        *needs = DomainNeeds::default();
+    }
+}
+
+fn are_bounded<'a>(names: impl Iterator<Item = &'a String> + Clone) -> bool {
+    names.clone().count() <= MAX_TRAITS && check_names(names).is_ok()
 }
 
 /// Checks an operator's VM, which its host must be able to report, and a drain to move.
@@ -135,7 +159,6 @@ fn depth(value: &Value) -> usize {
 }
 
 fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
-    check_names(spec.networks().iter().map(Network::name))?;
     check_names(uuid(spec).map(String::from).as_ref())?;
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
     if spec.memory_mib > MAX_MIB {

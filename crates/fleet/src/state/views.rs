@@ -118,8 +118,12 @@ impl Fleet {
     /// way completes.
     pub fn at_rest(&self) -> (Intent, Vec<Report>) {
         let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
-        let intent =
-            Intent { hosts: hosts.collect(), rollout: self.rollout.clone(), ..Intent::default() };
+        let intent = Intent {
+            hosts: hosts.collect(),
+            rollout: self.rollout.clone(),
+            rules: self.rules.clone(),
+            ..Intent::default()
+        };
         let settle = |copy: &Vm| match copy.state {
             VmState::Leaving | VmState::Failed => None,
             VmState::Paused | VmState::Held => Some(copy.clone()),

@@ -1,7 +1,7 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
 //! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`,
-//! `hosts/NAME`, `vms/NAME`, `orders/ID` and `outcomes/ID`.
+//! `hosts/NAME`, `vms/NAME`, `rules/UUID-OR-NAME`, `orders/ID` and `outcomes/ID`.
 
 mod embedded;
 mod etcd;
@@ -33,6 +33,7 @@ const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
+const RULES: &str = "rules/";
 const ORDERS: &str = "orders/";
 const OUTCOMES: &str = "outcomes/";
 /// In etcd, and not among the records, which only the leader writes.
@@ -221,6 +222,7 @@ fn record(change: Change) -> Record {
     match change {
         Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
         Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
+        Change::Rules(key, it) => (format!("{RULES}{key}"), it.map(|it| encode(&Stored(*it)))),
         Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
         Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
@@ -259,6 +261,9 @@ fn decode(records: Vec<Entry>) -> Result<(Position, Gaps, Intent), Error> {
         } else if let Some(name) = key.strip_prefix(VMS) {
             let Stored(vm) = parse(&key, &value)?;
             intent.vms.insert(name.into(), vm);
+        } else if let Some(vm) = key.strip_prefix(RULES) {
+            let Stored(rules) = parse(&key, &value)?;
+            intent.rules.insert(vm.into(), rules);
         } else if let Some(id) = key.strip_prefix(ORDERS) {
             intent.orders.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
         } else if let Some(id) = key.strip_prefix(OUTCOMES) {
@@ -358,7 +363,7 @@ mod tests {
             ..Default::default()
         }));
 
-        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _ } = intent;
+        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _, rules: _ } = intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))

@@ -148,7 +148,10 @@ fn a_disk_with_no_room_is_refused_by_the_dry_run_and_the_move_and_takes_none() {
         let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
         assert!(plan.moves.is_empty(), "{plan:?}");
         let refusal = hosts.send("big", "b", None).unwrap_err().to_string();
-        for words in [&plan.refusals[0].reason, &refusal] {
+        assert!(plan.blockers[0].reason.contains("has 95 MiB of disk to spare"), "{plan:?}");
+        let to_b = MigrateVm { destination: Some("b".into()), parameters: None };
+        let rehearsed = hosts.0.testbed.insist(async |api| api.plan_move("big", &to_b).await);
+        for words in [&rehearsed.unwrap_err().to_string(), &refusal] {
             assert!(
                 words.contains("not enough space") && words.contains("100 MiB free"),
                 "{words}"
@@ -166,7 +169,7 @@ fn disks_that_fit_only_one_at_a_time_are_not_both_promised_or_taken() {
         ["one", "two"].iter().try_for_each(|name| hosts.boot(name, 60))?;
         hosts.start_agents(&["one", "two"])?;
         let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
-        assert_eq!((plan.moves.len(), plan.refusals.len()), (1, 1), "{plan:?}");
+        assert_eq!((plan.moves.len(), plan.blockers.len()), (1, 1), "{plan:?}");
 
         // At this rate it takes a minute, and has written next to nothing when the other asks.
         hosts.send("one", "b", Some(MIB))?;

@@ -1,0 +1,249 @@
+//! Which hosts suit a VM, and by which rule the others do not.
+
+use decant_api::MigrationEngine;
+use decant_api::stream::STREAM_FEATURE;
+use decant_api::traits::TraitKind;
+
+use super::capacity::{CapacityTable, Class, Fit, VmToPlace};
+use super::occupancy::Vm;
+use super::snapshot::{Compatibility, Host, Service};
+
+/// Whether to consider hosts that have failed this VM before, whose stream features differ from
+/// its source's and are untried, or whose QEMU is older than its source's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Strictness {
+    KnownGood,
+    Any,
+}
+
+/// Why a host cannot take a VM, apart from its capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Unsuitable<'a> {
+    #[error("does not answer (`decant host list` says why)")]
+    Unreachable,
+    #[error("is cordoned (`decant host uncordon` opens it)")]
+    Cordoned,
+    #[error("has a shutdown scheduled (`shutdown -c` there cancels it)")]
+    GoingDown,
+    #[error("is a cloud's, which would not know of the VM: {0}")]
+    Cloud(&'a str),
+    #[error("has no {0} `{1}`")]
+    NoTrait(TraitKind, &'a str),
+    #[error("has {free_mib} MiB of disk to spare in `{directory}`, not {mib} MiB")]
+    NoDisk { directory: &'a str, free_mib: u64, mib: u64 },
+    #[error("is in {}, and the VM in {} (`decant host list` shows pools)", pool(*.0), pool(*.1))]
+    OtherPool(Option<&'a str>, Option<&'a str>),
+    #[error("has no label `{0}={1}`, which the VM's host selector asks for")]
+    NoLabel(&'a str, &'a str),
+    #[error("has a copy of it already")]
+    HasCopy,
+    #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
+    NoVmm(&'a str),
+    #[error("cannot take it by libvirt's own migration until you upgrade decant on `{0}`")]
+    NoStream(&'a str),
+    #[error("has `{0}`, which is in the same anti-affinity group, `{1}`")]
+    SameGroup(&'a str, &'a str),
+    #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
+    NoEngine(&'a str),
+    #[error("would not get it: {0}")]
+    Refused(&'a str),
+    #[error("is incompatible: {0}")]
+    Incompatible(&'a str),
+    #[error("will be tried again after this failure: {0}")]
+    BackingOff(&'a str),
+    #[error("is not proven")]
+    NotKnownGood,
+}
+
+fn pool(name: Option<&str>) -> String {
+    name.map_or_else(|| "no pool".into(), |name| format!("pool `{name}`"))
+}
+
+impl<'a> CapacityTable<'a> {
+    /// The open hosts that suit a VM and have at least `free_mib`: class by class, and each class
+    /// in the order of `fit`.
+    pub(super) fn candidates(
+        &self,
+        subject: VmToPlace<'a>,
+        free_mib: i64,
+        fit: Fit,
+        strictness: Strictness,
+    ) -> impl Iterator<Item = usize> {
+        self.candidates_by_class(subject, free_mib, fit, strictness).flatten()
+    }
+
+    pub(super) fn candidates_by_class(
+        &self,
+        subject: VmToPlace<'a>,
+        free_mib: i64,
+        fit: Fit,
+        strictness: Strictness,
+    ) -> impl Iterator<Item = impl Iterator<Item = usize>> {
+        let suits = move |(index, class): &(usize, &Class<'a>)| {
+            class.free_mib >= free_mib
+                && !self.withheld.contains(index)
+                && self.check_class(subject, class.example, strictness).is_ok()
+        };
+        self.classes.iter().enumerate().filter(suits).map(move |(_, class)| {
+            let hosts = class.with_room(free_mib, fit);
+            hosts.filter(move |&host| self.check_host(subject, host, strictness).is_ok())
+        })
+    }
+
+    /// The open hosts of each class with the most free memory, whether or not they suit any VM.
+    pub(super) fn roomiest(&self, of_each: usize) -> impl Iterator<Item = usize> {
+        self.classes.iter().flat_map(move |it| it.with_room(i64::MIN, Fit::Roomiest).take(of_each))
+    }
+
+    pub(super) fn check_host(
+        &self,
+        subject: VmToPlace<'a>,
+        to: usize,
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        let (host, vm) = (&self.snapshot.hosts[to], subject.vm);
+        let lacks = |(key, value): &(&String, &String)| host.labels.get(*key) != Some(value);
+        if !host.reachable {
+            return Err(Unsuitable::Unreachable);
+        } else if host.service != Service::Open {
+            return Err(Unsuitable::Cordoned);
+        } else if host.report.is_shutdown_scheduled {
+            return Err(Unsuitable::GoingDown);
+        } else if let Some(cloud) = &host.report.cloud {
+            return Err(Unsuitable::Cloud(cloud));
+        } else if !host.report.vmms.contains(&vm.vmm) {
+            return Err(Unsuitable::NoVmm(&vm.vmm));
+        } else if let Some((key, value)) = vm.host_selector.iter().find(lacks) {
+            return Err(Unsuitable::NoLabel(key, value));
+        }
+        let mut reserved_in = self.capacity(to).reserved_in.iter().copied();
+        match host.occupancy.clash(vm).or_else(|| reserved_in.find(|it| vm.clashes_with(it))) {
+            Some(Vm { name, group: Some(group), .. }) if *name != vm.name => {
+                return Err(Unsuitable::SameGroup(name, group));
+            }
+            Some(_) => return Err(Unsuitable::HasCopy),
+            None => {}
+        }
+        self.check_class(subject, host, strictness)?;
+        let mut kinds = TraitKind::ALL.into_iter().filter(|&it| it != TraitKind::CpuFeature);
+        kinds.try_for_each(|kind| self.check_traits(kind, vm, host))?;
+        if !subject.is_destination_named {
+            self.check_disks(vm, to)?;
+        }
+        if let Some(source) = subject.source {
+            self.check_pair(vm, &self.snapshot.hosts[source], host, strictness)?;
+        }
+        for failed in self.snapshot.failed_moves(vm).iter().filter(|_| !subject.is_requested) {
+            let applies = failed.destination.as_ref().is_none_or(|name| name == host.name);
+            if applies && failed.until_ms > self.snapshot.now_ms {
+                return Err(Unsuitable::BackingOff(&failed.reason));
+            } else if applies && strictness == Strictness::KnownGood {
+                return Err(Unsuitable::NotKnownGood);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what all hosts of a class have in common.
+    fn check_class(
+        &self,
+        subject: VmToPlace<'a>,
+        host: &Host<'a>,
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        let Some(source) = subject.source.map(|it| &self.snapshot.hosts[it]) else { return Ok(()) };
+        if host.pool() != source.pool() && !subject.is_destination_named {
+            return Err(Unsuitable::OtherPool(host.pool(), source.pool()));
+        }
+        self.check_traits(TraitKind::CpuFeature, subject.vm, host)?;
+        self.check_features(&source.report.features, &host.report.features, strictness)
+    }
+
+    fn check_traits(&self, kind: TraitKind, vm: &'a Vm, host: &Host) -> Result<(), Unsuitable<'a>> {
+        let missing = self.missing(kind, vm.needs[kind as usize].as_ref(), host);
+        missing.map_or(Ok(()), |name| Err(Unsuitable::NoTrait(kind, name)))
+    }
+
+    /// Checks that a VM's disks fit beside those that are reserved or on their way. One on its way
+    /// counts in full, though part of it is written, so a VM may have to wait until that has arrived.
+    fn check_disks(&self, vm: &'a Vm, to: usize) -> Result<(), Unsuitable<'a>> {
+        let host = &self.snapshot.hosts[to];
+        for directory in vm.disks.iter().map(|disk| &*disk.directory) {
+            let Some(space) = host.report.free_disk.iter().find(|it| it.holds(directory)) else {
+                continue;
+            };
+            let needed = |vm: &Vm| -> u64 {
+                vm.disks.iter().filter(|it| space.holds(&it.directory)).map(|it| it.mib).sum()
+            };
+            let inbound =
+                self.capacity(to).copying_in.iter().chain(&self.capacity(to).reserved_in).copied();
+            let free_mib = space.free_mib.saturating_sub(inbound.map(needed).sum());
+            if free_mib < needed(vm) {
+                return Err(Unsuitable::NoDisk { directory, free_mib, mib: needed(vm) });
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the two hosts have a way to move the VM between them.
+    fn check_pair(
+        &self,
+        vm: &Vm,
+        source: &Host<'a>,
+        host: &Host<'a>,
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        let (from, to) = (source.report, host.report);
+        let engine = match host.engines().refusal_of(&vm.name, vm.engine) {
+            Some(why) if !from.can_fall_back => return Err(Unsuitable::NoEngine(why)),
+            Some(_) => Some(MigrationEngine::Libvirt),
+            None => vm.engine,
+        };
+        let is_old = |it: &&Host| !it.report.features.iter().any(|it| it == STREAM_FEATURE);
+        if engine == Some(MigrationEngine::Libvirt)
+            && let Some(old) = [source, host].into_iter().find(is_old)
+        {
+            return Err(Unsuitable::NoStream(old.name));
+        }
+        match self.snapshot.refusal(vm, host.name) {
+            Some(it) if !it.is_of_engine => return Err(Unsuitable::Refused(&it.reason)),
+            Some(it) if !from.can_fall_back => return Err(Unsuitable::NoEngine(&it.reason)),
+            _ => {}
+        }
+        let applies = |known: &&Compatibility| {
+            known.only.as_ref().is_some_and(|only| *only == [source.name, host.name])
+                && (&known.from, &known.to) == (&from.features, &to.features)
+        };
+        let mut known = self.snapshot.compatibility.iter().filter(applies);
+        if let Some(refusal) = known.find_map(|known| known.refusal.as_deref()) {
+            return Err(Unsuitable::Incompatible(refusal));
+        }
+        // A machine type is meant to move to an older QEMU that has it, but that is tested less.
+        let is_backward = from.qemu_version.zip(to.qemu_version).is_some_and(|it| it.0 > it.1);
+        if is_backward && vm.engine.is_some() && strictness == Strictness::KnownGood {
+            return Err(Unsuitable::NotKnownGood);
+        }
+        Ok(())
+    }
+
+    /// Checks that two hosts' stream features are compatible. Different sets may be, as those of
+    /// two releases are, and only a handshake can tell.
+    fn check_features(
+        &self,
+        from: &[String],
+        to: &[String],
+        strictness: Strictness,
+    ) -> Result<(), Unsuitable<'a>> {
+        if from == to {
+            return Ok(());
+        }
+        let mut general = self.snapshot.compatibility.iter().filter(|known| known.only.is_none());
+        match general.find(|known| known.from == from && known.to == to) {
+            Some(known) => {
+                known.refusal.as_deref().map_or(Ok(()), |r| Err(Unsuitable::Incompatible(r)))
+            }
+            None if strictness == Strictness::KnownGood => Err(Unsuitable::NotKnownGood),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Operators' rules for where VMs may go. The planner applies them.
+
+use decant_api::VmSpec;
+use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
+
+use super::intent::set_or_remove;
+use super::names::{is_alive, uuid};
+use super::validation::check_parameters;
+use super::{Change, Error, Fleet};
+
+/// Kubernetes's limits on the name of a label with its prefix, and on a value.
+const MAX_KEY_BYTES: usize = 317;
+const MAX_VALUE_BYTES: usize = 63;
+const MAX_LABELS: usize = 64;
+
+impl Fleet {
+    /// Sets or removes some of a host's labels. No VM moves because of that.
+    pub fn label_host(&mut self, name: &str, request: LabelHost) -> Result<(), Error> {
+        let mut labels = self.known(name)?.intent.labels.clone();
+        for (key, value) in request.labels {
+            match value {
+                Some(value) => labels.insert(key, value),
+                None => labels.remove(&key),
+            };
+        }
+        check_labels(&labels)?;
+        self.amend(name, |intent| intent.labels = labels);
+        Ok(())
+    }
+
+    /// Changes a VM's rules. They bind the moves that start from now on, and cause none.
+    pub fn set_vm_rules(&mut self, vm: &str, request: SetVmRules) -> Result<VmRules, Error> {
+        let SetVmRules { pinned, anti_affinity_group, host_selector, parameters, unset_parameters } =
+            request;
+        let mut rules = self.find_rules(vm)?;
+        rules.pinned = pinned.unwrap_or(rules.pinned);
+        rules.anti_affinity_group =
+            anti_affinity_group.or(rules.anti_affinity_group).filter(|it| !it.is_empty());
+        rules.host_selector = host_selector.unwrap_or(rules.host_selector);
+        rules.parameters = parameters.or(rules.parameters.filter(|_| !unset_parameters));
+
+        check_labels(&rules.host_selector)?;
+        let mut groups = rules.anti_affinity_group.iter();
+        groups.try_for_each(|it| check_word("an anti-affinity group", it, MAX_VALUE_BYTES))?;
+        let checked = rules.parameters.iter().try_for_each(check_parameters);
+        checked.map_err(|error| Error::Invalid(error.to_string()))?;
+
+        let key = rules.uuid.clone().unwrap_or_else(|| rules.vm.clone());
+        self.store_rules(key, &rules.vm, Some(rules.clone()).filter(|it| !it.is_empty()));
+        Ok(rules)
+    }
+
+    /// The rules of every VM that has any, by its name. Those of a domain outlast its shutdown.
+    pub fn vm_rules(&self) -> Vec<VmRules> {
+        let mut all = Vec::from_iter(self.rules.values().cloned());
+        all.sort_by(|one, other| one.vm.cmp(&other.vm));
+        all
+    }
+
+    pub(super) fn rules_of(&self, spec: &VmSpec) -> Option<&VmRules> {
+        self.rules.get(key_of(spec))
+    }
+
+    /// A later VM of the same name must not inherit a destroyed one's rules. A domain that is
+    /// destroyed keeps its definition, and so its rules.
+    pub(super) fn forget_rules(&mut self, spec: &VmSpec) {
+        if uuid(spec).is_none() && !self.is_listed(&spec.name) {
+            self.store_rules(spec.name.clone(), &spec.name, None);
+        }
+    }
+
+    /// The rules, if only empty ones, of a listed VM; or else of a domain that is shut off, by its
+    /// name or its UUID.
+    fn find_rules(&self, words: &str) -> Result<VmRules, Error> {
+        let spec = match self.select(words, is_alive) {
+            Ok((_, vm)) => vm.spec,
+            Err(error @ Error::NoSuchVm(_)) => {
+                let by_name = || self.rules.values().find(|it| it.vm == words);
+                return self.rules.get(words).or_else(by_name).cloned().ok_or(error);
+            }
+            Err(error) => return Err(error),
+        };
+        let rules = self.rules_of(&spec).cloned().unwrap_or_default();
+        Ok(VmRules { uuid: uuid(&spec).map(String::from), vm: spec.name, ..rules })
+    }
+
+    fn store_rules(&mut self, key: String, vm: &str, rules: Option<VmRules>) {
+        if self.rules.get(&key) == rules.as_ref() {
+            return;
+        }
+        self.changes.record(Change::Rules(key.clone(), rules.clone().map(Box::new)));
+        set_or_remove(&mut self.rules, key, rules);
+        for host in Vec::from_iter(self.hosts_of(vm).map(|(name, _)| name.clone())) {
+            self.host_mut(&host).occupancy.take();
+        }
+        self.needs_step = true;
+    }
+}
+
+/// See [`Intent::rules`](super::Intent::rules).
+fn key_of(spec: &VmSpec) -> &str {
+    uuid(spec).unwrap_or(&spec.name)
+}
+
+fn check_labels(labels: &Labels) -> Result<(), Error> {
+    if labels.len() > MAX_LABELS {
+        return Err(Error::Invalid(format!("there may be {MAX_LABELS} labels at most")));
+    }
+    labels.iter().try_for_each(|(key, value)| {
+        check_word("a label's key", key, MAX_KEY_BYTES)?;
+        check_word("a label's value", value, MAX_VALUE_BYTES)
+    })
+}
+
+fn check_word(what: &str, word: &str, max_bytes: usize) -> Result<(), Error> {
+    let is_plain = |it: char| it.is_ascii_alphanumeric();
+    let is_valid = word.len() <= max_bytes
+        && word.starts_with(is_plain)
+        && word.ends_with(is_plain)
+        && word.chars().all(|it| is_plain(it) || "-_./".contains(it));
+    is_valid.then_some(()).ok_or_else(|| {
+        Error::Invalid(format!(
+            "{word:?} cannot be {what}: use 1 to {max_bytes} ASCII letters, digits, `-`, `_`, `.` \
+             and `/`, with a letter or digit at each end"
+        ))
+    })
+}
