@@ -66,7 +66,11 @@ impl Rig {
         }
         let needs_fallback = domains.iter().any(|it| it.kind.engine() == MigrationEngine::Libvirt);
         Self::start_with(hosts, gbit, options, |table| {
-            table.extend(toml::toml!(interfaces = ["*", "card"]));
+            table.extend(toml::toml! {
+                interfaces = ["*", "card"]
+                devices = [(format!("{DEVICE_DIRECTORY}/*"))]
+                storage_servers = (StorageServer::ADDRESSES.to_vec())
+            });
             if !needs_fallback && !backends.iter().any(|it| it.needs_trust()) {
                 table.remove("fallback_uri");
             }
@@ -100,8 +104,6 @@ impl Rig {
             local_directories = [LOCAL_DIRECTORY]
             // Each host's daemon serves the same file of the shared storage.
             vouched_servers = ["/run/*"]
-            devices = [(format!("{DEVICE_DIRECTORY}/*"))]
-            storage_servers = (StorageServer::ADDRESSES.to_vec())
             fallback_uri = "qemu+tcp://{host}/system"
             fallback_plaintext = true
         };
