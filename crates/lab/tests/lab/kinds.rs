@@ -32,6 +32,16 @@ fn a_tuned_domain_and_a_switchs_port_move_while_in_use() {
     assert_moved_by_the_engine(&[Kind::Tuned, Kind::OpenVswitch]);
 }
 
+#[test]
+fn rbd_and_an_iscsi_lun_move_while_in_use() {
+    assert_moved_by_the_engine(&[Kind::Rbd, Kind::IscsiLun]);
+}
+
+#[test]
+fn a_chain_of_block_devices_moves_while_in_use() {
+    assert_moved_by_the_engine(&[Kind::BlockChain]);
+}
+
 /// The hosts have no `fallback_uri`, as by default.
 #[test]
 fn a_host_of_virt_installs_domains_is_drained_by_the_engine() {

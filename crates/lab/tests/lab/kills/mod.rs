@@ -3,6 +3,7 @@
 //! No operator helps. The guest must go on from where it was, on one host, which alone has its
 //! definition and autostart. Only the death of the QEMU that has the guest's newest state may end it.
 
+mod network_disks;
 mod paused;
 mod relay;
 mod versions;
@@ -113,6 +114,19 @@ impl Guest {
     }
 
     fn boot(rig: &Rig, name: String, carrier: MigrationEngine) -> Result<Self> {
+        let file = format!("{}/{name}.qcow2", Libvirtd::shared_directory().display());
+        rig.run("a", &format!("qemu-img create -f qcow2 {file} 16M"))?;
+        let disk = format!("<driver type='qcow2' cache='none'/><source file='{file}'/>");
+        Self::boot_on(rig, name, carrier, ("file", &disk))
+    }
+
+    /// With a disk of that type, driver and source.
+    fn boot_on(
+        rig: &Rig,
+        name: String,
+        carrier: MigrationEngine,
+        (kind, disk): (&str, &str),
+    ) -> Result<Self> {
         let shared = Libvirtd::shared_directory().display().to_string();
         let mark = match carrier {
             MigrationEngine::Decant => "",
@@ -124,14 +138,12 @@ impl Guest {
              <os><type arch='x86_64' machine='q35'>hvm</type>
                <kernel>{shared}/guest</kernel><cmdline>D16</cmdline></os>
              <devices><emulator>/usr/bin/qemu-system-x86_64</emulator>
-               <disk type='file'><driver type='qcow2' cache='none'/>
-                 <source file='{shared}/{name}.qcow2'/>
+               <disk type='{kind}'>{disk}
                  <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>
                <serial type='pty'><log file='{shared}/{name}.console' append='on'/></serial>
              </devices></domain>"
         );
         fs::write(format!("{shared}/{name}.xml"), xml)?;
-        rig.run("a", &format!("qemu-img create -f qcow2 {shared}/{name}.qcow2 16M"))?;
         rig.virsh("a", &format!("define {shared}/{name}.xml"))?;
         rig.virsh("a", &format!("autostart {name}"))?;
         rig.virsh("a", &format!("start {name}"))?;
@@ -211,10 +223,13 @@ impl Table {
     }
 
     fn run(&self) -> Result<()> {
+        self.run_with(|name| Guest::boot(&self.rig, name, self.carrier))
+    }
+
+    fn run_with(&self, boot: impl Fn(String) -> Result<Guest>) -> Result<()> {
         let (mut survivor, mut kills) = (None, 0);
         for (number, step) in steps(self.carrier).into_iter().enumerate() {
-            let boot = || Guest::boot(&self.rig, format!("web{number}"), self.carrier);
-            let guest = survivor.map_or_else(boot, Ok)?;
+            let guest = survivor.map_or_else(|| boot(format!("web{number}")), Ok)?;
             survivor = self.trial(guest, step, &mut kills).with_context(|| format!("{step:?}"))?;
         }
         // The engine's guard comes and goes with the pause, and a destination's QEMU with Prepare.
