@@ -23,7 +23,7 @@ start_libvirtd() {
     await 300 v "$1" list || fail "libvirtd on $1"
 }
 for h in a b; do mkdir "/sys/kernel/security/apparmor/policy/namespaces/$h"; host $h; done
-sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+engine_only
 denials() { dmesg | grep -o 'DENIED.*' | sed -E 's/ (class|namespace|profile|pid|comm|fsuid|ouid)=[^ ]*//g' | sort | uniq -c; }
 is_confined() { grep -q 'libvirt-.*(enforce)' "/proc/$(qemu_pid "$1" web)/attr/current"; }
 MIB=64 FILL=32 define a web "$(disk /srv/vms/web.qcow2)"

@@ -12,7 +12,7 @@ selinux) label="<seclabel type='dynamic' model='selinux' relabel='yes'/>"
 *) fail "which?" ;;
 esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "$label" &
-[ "$2" = fallback ] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+[ "$2" = fallback ] || engine_only
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
 is_foreseen() { decant host drain a --dry-run 2>&1 | grep -q "^web cannot leave.*$1"; }
 [ "$2" != dry-run ] || ! await 10 is_foreseen "$1" || fine "the dry run says that it cannot move"

@@ -1,6 +1,8 @@
 #!/bin/bash
-# fallback-in-the-clear.sh [no-certificates|no-server-key|no-client-key|allowed]: on a fleet with TLS, libvirt's own migration must not put the guest's memory
+# fallback-in-the-clear.sh [no-certificates|no-server-key|no-client-key|allowed|relayed]: on a fleet with TLS, libvirt's own migration must not put the guest's memory
 # on the wire in the clear, unless `fallback_plaintext` says so. Without certificates for QEMU, a dry run must say that.
+# Only with `relayed` does the stream go through the agents, and it then needs no such certificates.
+[ "$1" = relayed ] || COMMON='fallback_migrate_uri = "tcp://{address}"'
 [ "$1" != allowed ] || TABLE='fallback_plaintext = true'
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b

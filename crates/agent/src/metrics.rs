@@ -219,7 +219,8 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
     );
 
     let under_way = || report.migrations.iter().filter(|it| !it.phase.is_over());
-    let (help, phases) = ("Migrations under way, in or out.", under_way().map(|it| it.phase));
+    let (help, phases) =
+        ("Migrations under way, in or out.", under_way().map(|it| it.phase.shown_for(it.engine)));
     scrape.count_by_kind("decant_agent_migrations", help, ("phase", Phase::UNDER_WAY), phases);
     let each_leaving = |name, help, figure: fn(&Stats) -> Option<f64>| {
         let leaving = under_way().filter(|it| it.source == report.host);

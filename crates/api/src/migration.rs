@@ -147,6 +147,8 @@ impl Parameters {
         Self {
             streams: self.streams.min(affordable.max(1).try_into().unwrap_or(u8::MAX)),
             postcopy: Postcopy::Never,
+            // libvirt counts in MiB a second.
+            bandwidth: self.bandwidth.map(|it| it.max(1 << 20)),
             max_downtime_ms: self.max_downtime_ms.max(floor_ms),
             ..self
         }
@@ -291,7 +293,8 @@ pub enum Phase {
     Queued,
     /// Precopy: copying memory while the guest runs on the source.
     Active,
-    /// The switchover: the guest is paused, and the source has not yet committed.
+    /// The switchover: the guest is paused, and the source has not yet committed. With QEMU's stream,
+    /// a controller shows this until the migration ends.
     Handover,
     /// Committed, with pages still to come.
     PostcopyActive,
@@ -315,6 +318,17 @@ impl Phase {
         Self::PostcopyActive,
         Self::PostcopyPaused,
     ];
+
+    /// What an operator is shown. An agent reports a committed move as in postcopy, which is how its
+    /// controller knows of the commit. But QEMU's stream has sent every page by then.
+    pub fn shown_for(self, engine: MigrationEngine) -> Self {
+        match (self, engine) {
+            (Self::PostcopyActive | Self::PostcopyPaused, MigrationEngine::Libvirt) => {
+                Self::Handover
+            }
+            _ => self,
+        }
+    }
 
     /// Whether the migration has ended.
     pub fn is_over(self) -> bool {

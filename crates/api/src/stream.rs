@@ -16,9 +16,9 @@ pub struct Stream {
     // Version 1 of the API would rename a key `parameters`.
     #[serde(rename = "typed_parameters")]
     pub parameters: Vec<(String, StreamValue)>,
-    /// Where the source's QEMU connects. `{address}` stands for the destination's address. With no
-    /// port, the destination's libvirt chooses one.
-    pub migrate_uri: String,
+    /// Where the source's QEMU connects, unless the agents relay its stream. `{address}` stands for the
+    /// destination's address. With no port, the destination's libvirt chooses one.
+    pub migrate_uri: Option<String>,
     /// QEMU's downtime limit. Without one, the domain keeps its own.
     pub max_downtime_ms: Option<u64>,
     /// QEMU's limit on auto-converge. Without one, the domain keeps its own.

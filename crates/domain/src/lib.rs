@@ -96,11 +96,11 @@ pub struct Libvirt {
     pub emulators: Vec<PathBuf>,
     /// The networks, bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
     pub interfaces: Vec<String>,
-    /// Allows libvirt's own migration for what the engine cannot move. Its value is not used.
+    /// Consents to starting XML that is not known to be safe. Its value is not used.
     pub fallback_uri: Option<String>,
-    /// Where that migration sends the guest's memory.
-    pub fallback_migrate_uri: String,
-    /// Lets that migration do without TLS. An agent with `plaintext = true` sets it.
+    /// Where QEMU's own stream goes, if that is not to be through the agents.
+    pub fallback_migrate_uri: Option<String>,
+    /// Lets a stream that goes there do without TLS. An agent with `plaintext = true` sets it.
     pub fallback_plaintext: bool,
     /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
@@ -147,11 +147,14 @@ impl Default for Libvirt {
             // the host has a bridge that guests must not join. See
             // journal/bug-k38-another-vms-disk-or-tap.md.
             interfaces: vec!["*".into()],
-            // Moves the domains that the engine refuses, which are most real ones; its pause was
-            // not timed (docs/results.md). Off because other hosts' XML then reaches this host's
-            // libvirtd unchecked. Set it if a dry run shows such domains. See journal/one-move.md.
+            // Moves the domains whose XML is not known to be safe. Off because other hosts' XML then
+            // reaches this host's libvirtd unchecked. Set it if a dry run shows such domains. See
+            // journal/one-move.md.
             fallback_uri: None,
-            fallback_migrate_uri: "tcp://{address}".into(),
+            // Puts QEMU's stream on another network than the agents'. Off because the stream then needs
+            // QEMU's certificates, is slower with them, and ignores `bandwidth`. Set it if only that
+            // network may carry migrations. See journal/relay.md.
+            fallback_migrate_uri: None,
             // Spares QEMU its certificates and the load of TLS, which was not measured. Off because
             // guests' memory and disks can then be read on the wire. Turn it on only if nobody else
             // can watch that network. See journal/bug-k39-fallback-in-the-clear.md.
@@ -211,7 +214,7 @@ impl Libvirt {
         if self.local_directories.iter().any(is_shared) {
             return Err("`local_directories` and `directories` must not overlap".into());
         }
-        let mut uris = self.fallback_uri.iter().chain([&self.fallback_migrate_uri]);
+        let mut uris = self.fallback_uri.iter().chain(&self.fallback_migrate_uri);
         match uris.find(|uri| !uri.contains("{host}") && !uri.contains("{address}")) {
             Some(uri) => {
                 Err(format!("`{uri}` must name the destination, by {{host}} or {{address}}"))

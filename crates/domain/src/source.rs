@@ -36,7 +36,7 @@ use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
-use decant_vmm::{Attachment, Error, StreamSender, Throttle, Vmm, Whereabouts};
+use decant_vmm::{Attachment, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -54,6 +54,8 @@ pub struct Departure {
     saver: Mutex<Option<Saver>>,
     /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
     sending: Option<Sending>,
+    /// The engine gives it as the move starts.
+    relay: OnceLock<Arc<dyn Relay>>,
     disks: Disks,
     /// Empty if QEMU's stream carries the domain, and in a later agent.
     servers: ServerWatch,
@@ -232,6 +234,7 @@ impl Departure {
             monitor,
             saver,
             sending,
+            relay: OnceLock::new(),
             disks,
             servers,
             offered_definition,
@@ -399,6 +402,11 @@ impl Departure {
         Ok(reply)
     }
 
+    fn relay(&self) -> Result<&dyn Relay, Error> {
+        let relay = self.relay.get().map(Arc::as_ref);
+        relay.ok_or_else(|| Error::failed("reach its destination", "its move has not started"))
+    }
+
     fn pause_reached(&self) -> Pause {
         let Side::Source(pause) = self.copy.side() else { unreachable!("it is a source") };
         pause
@@ -493,6 +501,14 @@ impl Vmm for Departure {
 
     fn stream_sender(&self) -> Option<&dyn StreamSender> {
         self.copy.is_streamed().then_some(self)
+    }
+
+    fn stream_connections(&self) -> u8 {
+        self.sending.as_ref().map_or(1, Sending::connections)
+    }
+
+    fn use_relay(&self, relay: Arc<dyn Relay>) {
+        _ = self.relay.set(relay);
     }
 
     fn whereabouts(&self) -> Option<Whereabouts> {

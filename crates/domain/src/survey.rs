@@ -280,7 +280,6 @@ impl Survey {
         xml: String,
         activity: &Activity,
     ) -> (Option<MigrationEngine>, Option<String>) {
-        const REMEDY: &str = "mend that, or allow libvirt's own migration with `fallback_uri`";
         match veto::of_domain(&mut self.connection, domain, &xml) {
             Ok(None) => {}
             Ok(why) => return (None, why),
@@ -296,16 +295,16 @@ impl Survey {
             Ok(None) => (Some(MigrationEngine::Decant), None),
             // Begin would hang too, and hold the domain's job against every other caller.
             Ok(Some(why)) if why == HANGS => (None, Some(why)),
-            Ok(why) if self.libvirt.fallback_uri.is_some() => {
-                match self.libvirt.check_fallback_tls() {
-                    Ok(()) => match self.ask_libvirt(domain, xml, activity) {
-                        None => (Some(MigrationEngine::Libvirt), why),
+            Ok(Some(why)) => {
+                match self.libvirt.stream_refusal(&mut self.connection, domain, &xml) {
+                    None => match self.ask_libvirt(domain, xml, activity) {
+                        None => (Some(MigrationEngine::Libvirt), Some(why)),
                         refusal => (None, refusal),
                     },
-                    Err(cause) => (None, why.map(|why| format!("{why}, and {cause}"))),
+                    Some(cause) if cause.starts_with(&why) => (None, Some(cause)),
+                    Some(cause) => (None, Some(format!("{why}, and {cause}"))),
                 }
             }
-            Ok(why) => (None, why.map(|why| format!("{why}; {REMEDY}"))),
             Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
         }
     }
@@ -329,7 +328,7 @@ impl Survey {
             connection.begin(domain, flags::LIVE | flags::UNSAFE)
         });
         let refusal = match begun {
-            Ok(_) => None,
+            Ok(_) => self.libvirt.refusal_of_files(&mut self.connection, domain, &xml),
             Err(error @ Error::Refused { .. }) => Some(format!("it cannot be migrated; {error}")),
             Err(_) => return last?.refusal.clone(),
         };

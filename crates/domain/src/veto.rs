@@ -78,12 +78,13 @@ impl Libvirt {
         let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
         let authority = certificate_directory(&settings).join("ca-cert.pem");
         // `doctor` may be run by a user who cannot look there.
-        if self.fallback_plaintext || authority.try_exists().unwrap_or(true) {
+        if !self.needs_qemu_tls() || authority.try_exists().unwrap_or(true) {
             return Ok(());
         }
         Err(format!(
             "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
-             host, or set `fallback_plaintext = true` to send the guest's memory in the clear",
+             host, remove `fallback_migrate_uri`, or set `fallback_plaintext = true` to send the \
+             guest's memory in the clear",
             authority.display()
         ))
     }

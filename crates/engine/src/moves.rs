@@ -319,7 +319,12 @@ impl Move {
 
     /// Notes a milestone, the first time that it is reached.
     pub(crate) fn mark(&self, milestone: Milestone) {
-        self.change(|state| mark(&mut state.record.migration, milestone));
+        self.mark_earlier(milestone, Duration::ZERO);
+    }
+
+    /// The same for a milestone that was reached some time `ago`.
+    pub(crate) fn mark_earlier(&self, milestone: Milestone, ago: Duration) {
+        self.change(|state| mark(&mut state.record.migration, milestone, ago));
     }
 
     /// Lets the guest run. A VMM that is merely slow, or waiting for a page, is asked until it answers.
@@ -474,7 +479,7 @@ fn apply(status: &Status, migration: &mut Migration) {
     if !status.phase.is_over() {
         return;
     }
-    mark(migration, Milestone::Ended);
+    mark(migration, Milestone::Ended, Duration::ZERO);
     if let Some((vm_outcome, error)) = &status.failure {
         tracing::warn!(?vm_outcome, %error, "the migration failed");
         let (kind, message) = (error.kind(), error.to_string());
@@ -486,9 +491,9 @@ fn apply(status: &Status, migration: &mut Migration) {
     }
 }
 
-fn mark(migration: &mut Migration, milestone: Milestone) {
+fn mark(migration: &mut Migration, milestone: Milestone, ago: Duration) {
     if migration.timeline.iter().all(|mark| mark.milestone != milestone) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        migration.timeline.push(Mark { milestone, at_us: micros(now) });
+        migration.timeline.push(Mark { milestone, at_us: micros(now.saturating_sub(ago)) });
     }
 }

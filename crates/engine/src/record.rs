@@ -59,12 +59,12 @@ impl Record {
         }
     }
 
-    /// The record of an attempt that QEMU's own stream carries.
-    pub fn of_stream(attempt: Attempt, address: Option<SocketAddr>) -> Self {
+    /// The record of an attempt that QEMU's own stream carries, on so many connections.
+    pub fn of_stream(attempt: Attempt, address: Option<SocketAddr>, streams: u8) -> Self {
         let (total_bytes, parameters) = (attempt.vm.memory_mib << 20, attempt.parameters);
         let mut this = Self::new(attempt, address, total_bytes);
         this.migration.engine = MigrationEngine::Libvirt;
-        this.migration.parameters = parameters.for_stream();
+        this.migration.parameters = decant_api::Parameters { streams, ..parameters.for_stream() };
         this
     }
 

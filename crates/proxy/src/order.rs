@@ -84,7 +84,6 @@ pub fn order(
             }
             ("migrate_uri", Parameter::Text(uri)) => {
                 order.host = host_of(&uri, &["tcp"]).ok_or("its `migrate_uri` is not for TCP")?;
-                stream.migrate_uri = uri;
                 continue;
             }
             ("bandwidth.postcopy", Parameter::Number(0)) => continue,
@@ -231,11 +230,7 @@ mod tests {
             ("migrate_disks".into(), StreamValue::Text("vda".into())),
             ("parallel.connections".into(), StreamValue::Int(4)),
         ];
-        let migrate_uri = "tcp://b-data".into();
-        assert_eq!(
-            order.stream,
-            Some(Stream { flags: tuning, parameters, migrate_uri, ..Stream::default() })
-        );
+        assert_eq!(order.stream, Some(Stream { flags: tuning, parameters, ..Stream::default() }));
         assert_eq!(order.copies, Copies::Top(vec!["vda".into()]));
     }
 

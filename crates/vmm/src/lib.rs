@@ -122,6 +122,11 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// On either host: how many connections that stream carries pages on.
+    fn stream_connections(&self) -> u8 {
+        1
+    }
+
     /// On a source, before precopy: gives the VMM its move's relay.
     fn use_relay(&self, _relay: Arc<dyn Relay>) {}
 

@@ -14,7 +14,8 @@ pub trait Relay: Send + Sync {
     /// Carries `stream` to and from the destination's `service`. Returns once that has taken it.
     fn connect(&self, service: Service, stream: UnixStream) -> Result<(), Error>;
 
-    /// Connects each caller of `listener` in turn. One that cannot be connected fails the move.
+    /// Connects each caller of `listener` in turn, if that is the VMM or has the agent's own user. One
+    /// that cannot be connected fails the move.
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), Error>;
 
     /// Closes every stream and listener, and takes no more.

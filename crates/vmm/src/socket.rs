@@ -76,6 +76,12 @@ impl Socket {
     }
 }
 
+impl From<Socket> for UnixStream {
+    fn from(socket: Socket) -> Self {
+        socket.stream
+    }
+}
+
 impl Read for Socket {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];

@@ -26,7 +26,7 @@ impl Engines {
         libvirt: &Libvirt,
         confinement: Option<String>,
     ) {
-        let can_fall_back = libvirt.fallback_uri.is_some() && libvirt.check_fallback_tls().is_ok();
+        let can_fall_back = libvirt.check_fallback_tls().is_ok();
         let refusal = libvirt.check_destination().err().or(confinement);
         let mut this = this.lock();
         (this.can_fall_back, this.refusal) = (can_fall_back, refusal);

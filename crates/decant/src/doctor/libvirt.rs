@@ -35,7 +35,7 @@ fn engine(libvirt: &Libvirt) -> Outcome {
     }
     match libvirt.check_destination() {
         Ok(()) => ok("decant's engine can move domains in and out"),
-        Err(cause) if libvirt.inject || libvirt.fallback_uri.is_none() => failed(cause),
+        Err(cause) if libvirt.inject => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }
 }

@@ -78,8 +78,7 @@ pub fn headline(migration: &Migration) -> String {
 }
 
 /// The settings that only the engine heeds.
-const NOT_FOR_STREAM: &str =
-    "postcopy, the brownout goal, the host's `bandwidth`; `--streams` before QEMU 11";
+const NOT_FOR_STREAM: &str = "postcopy, the brownout goal; `--streams` before QEMU 11";
 
 /// The text of `migration show`. `vm` is its VM as it stands now.
 pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Phase, Postcopy, Stats};
+use decant_api::{Migration, MigrationId, Parameters, Phase, Postcopy, Stats};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::{migration::headline, word};
@@ -33,11 +33,6 @@ impl Progress {
 
     pub fn update(&mut self, migration: &Migration) {
         let Migration { id, vm, source, destination, phase, stats, parameters, .. } = migration;
-        // QEMU's stream has sent every page by the commit.
-        let phase = match (migration.engine, phase) {
-            (MigrationEngine::Libvirt, Phase::PostcopyActive) => &Phase::Handover,
-            _ => phase,
-        };
         let Shown { bar, mut told } = self
             .shown
             .remove(id)

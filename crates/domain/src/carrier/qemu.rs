@@ -2,6 +2,8 @@
 //!
 //! Neither libvirtd hears of the other. Their cookies go by way of the agents, and the gap between
 //! Perform and Finish, in which libvirt resumes neither copy, is where the commit falls.
+//!
+//! The stream goes through [the relay](super::sockets), unless `fallback_migrate_uri` names another way.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -10,9 +12,10 @@ use decant_api::Parameters;
 use decant_api::agent::Offer;
 use decant_api::stream::{Stream, StreamValue};
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
-use decant_vmm::Invitation;
+use decant_vmm::{Invitation, Service};
 use serde_json::json;
 
+use super::sockets::Sockets;
 use crate::Libvirt;
 
 /// QEMU's defaults for auto-converge, in percent.
@@ -27,9 +30,13 @@ const FIRST_QEMU_WITH_SAFE_MULTIFD: u64 = 11;
 /// The parameters that name no file or address on the destination.
 const HARMLESS: [&str; 3] = ["bandwidth", "parallel.connections", "tls.destination"];
 
+/// The parameters that say where a QEMU listens. No other host sets them.
+const ADDRESSES: [&str; 4] = ["migrate_uri", "disks_uri", "disks_port", "listen_address"];
+
+const COPIES_DISKS: u32 = flags::NON_SHARED_DISK | flags::NON_SHARED_INC;
+
 /// The flags that only say how the stream runs.
-const PASSED_ON: u32 = flags::NON_SHARED_DISK
-    | flags::NON_SHARED_INC
+const PASSED_ON: u32 = COPIES_DISKS
     | flags::UNSAFE
     | flags::COMPRESSED
     | flags::ABORT_ON_ERROR
@@ -47,9 +54,6 @@ impl Libvirt {
         destination: &str,
     ) -> Result<Stream, decant_vmm::Error> {
         let failed = |why: &dyn ToString| decant_vmm::Error::failed("be sent", why.to_string());
-        if self.fallback_uri.is_none() {
-            return Err(failed(&"`fallback_uri` is not set"));
-        }
         let wanted = wanted.for_stream();
         let mut connection = self.connect().map_err(|it| failed(&it))?;
         let disks = self.plan_disks(&mut connection, domain).map_err(|it| failed(&it))?;
@@ -60,39 +64,89 @@ impl Libvirt {
             Parameter::Text(disk) => Some((name, StreamValue::Text(disk))),
             _ => None,
         }));
-        let version = connection.qmp(domain, "query-version", json!({}));
-        let major = version.map_err(|it| failed(&it))?["qemu"]["major"].as_u64();
-        let is_parallel = wanted.streams > 1 && major >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD);
+        let is_parallel = wanted.streams > 1
+            && has_safe_multifd(&mut connection, domain).map_err(|it| failed(&it))?;
+        let direct_uri = self.fallback_migrate_uri.as_deref();
+        let has_tls = self.needs_qemu_tls();
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
-            | flag_if(!self.fallback_plaintext, flags::TLS)
+            | flag_if(has_tls, flags::TLS)
             | flag_if(is_parallel, flags::PARALLEL)
             | flag_if(wanted.max_throttle_percent > 0, flags::AUTO_CONVERGE);
         if is_parallel {
             named.push(("parallel.connections", StreamValue::Int(wanted.streams.into())));
         }
-        let mib_per_second = wanted.bandwidth.map(|bytes| (bytes >> 20).max(1));
+        let mib_per_second = wanted.bandwidth.map(|bytes| bytes >> 20);
         named.extend(mib_per_second.map(|rate| ("bandwidth", StreamValue::Number(rate))));
-        if !self.fallback_plaintext && !self.fallback_migrate_uri.contains("{host}") {
+        if has_tls && direct_uri.is_some_and(|it| !it.contains("{host}")) {
             // A certificate names its host, and seldom its address.
             named.push(("tls.destination", StreamValue::Text(destination.into())));
         }
         Ok(Stream {
             flags,
             parameters: named.into_iter().map(|(name, value)| (name.into(), value)).collect(),
-            migrate_uri: self.fallback_migrate_uri.replace("{host}", destination),
+            migrate_uri: direct_uri.map(|it| it.replace("{host}", destination)),
             max_downtime_ms: Some(wanted.max_downtime_ms),
             max_throttle_percent: Some(wanted.max_throttle_percent),
             images_with_bitmaps: images_with_bitmaps.map_err(|it| failed(&it))?,
         })
+    }
+
+    /// Fits the stream that the proxy's caller asks for to the relay, and to the domain's QEMU.
+    pub fn stream_for_caller(&self, domain: &Domain, mut stream: Stream) -> Result<Stream, Error> {
+        // The relay has its own TLS, and a Unix socket cannot send without a copy.
+        stream.flags &= !(flags::TLS | flags::ZEROCOPY);
+        stream.parameters.retain(|(name, _)| name != "tls.destination");
+        let is_safe = has_safe_multifd(&mut self.connect()?, domain)?;
+        Ok(if is_safe { stream } else { without_multifd(stream) })
+    }
+
+    /// Whether QEMU's stream goes round the relay, and so needs certificates of its own.
+    pub fn needs_qemu_tls(&self) -> bool {
+        self.fallback_migrate_uri.is_some() && !self.fallback_plaintext
+    }
+}
+
+fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    let version = connection.qmp(domain, "query-version", json!({}))?;
+    Ok(version["qemu"]["major"].as_u64() >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD))
+}
+
+/// The compression that goes with multifd goes too.
+fn without_multifd(mut stream: Stream) -> Stream {
+    if stream.flags & flags::PARALLEL != 0 {
+        stream.flags &= !(flags::PARALLEL | flags::COMPRESSED);
+        let needs_it =
+            |name: &str| name.starts_with("parallel.") || name.starts_with("compression");
+        stream.parameters.retain(|(name, _)| !needs_it(name));
+    }
+    stream
+}
+
+/// How many connections carry the stream's pages.
+pub fn connections(stream: &Stream) -> u8 {
+    const QEMUS_DEFAULT: u8 = 2;
+    match stream.parameters.iter().find(|(name, _)| name == "parallel.connections") {
+        _ if stream.flags & flags::PARALLEL == 0 => 1,
+        Some((_, StreamValue::Int(count))) => u8::try_from(*count).unwrap_or(u8::MAX),
+        _ => QEMUS_DEFAULT,
+    }
+}
+
+/// What the relay carries for the stream.
+pub fn services(stream: &Stream) -> &'static [Service] {
+    match stream.migrate_uri {
+        Some(_) => &[],
+        None if stream.flags & COPIES_DISKS != 0 => &[Service::Migration, Service::Nbd],
+        None => &[Service::Migration],
     }
 }
 
 /// Refuses what only a source that is trusted may ask of this host's libvirt.
 pub fn check_harmless(stream: &Stream) -> Result<(), String> {
     let names = stream.parameters.iter().map(|(name, _)| name.as_str());
-    let uri = Some(&*stream.migrate_uri).filter(|it| !it.starts_with("tcp:"));
+    let uri = stream.migrate_uri.as_deref().filter(|it| !it.starts_with("tcp:"));
     match names.filter(|it| !HARMLESS.contains(it)).chain(uri).next() {
         Some(it) => {
             Err(format!("its stream has `{it}`, which needs `fallback_uri` on this host too"))
@@ -113,22 +167,25 @@ pub fn parameters(stream: &Stream) -> Vec<(&str, Parameter)> {
         StreamValue::Int(int) => Parameter::Int(*int),
         StreamValue::Number(number) => Parameter::Number(*number),
     };
-    stream.parameters.iter().map(|(name, value)| (name.as_str(), typed(value))).collect()
+    let named = stream.parameters.iter().map(|(name, value)| (name.as_str(), typed(value)));
+    named.filter(|(name, _)| !ADDRESSES.contains(name)).collect()
 }
 
 /// Calls Prepare, which starts a QEMU that waits for the stream.
 pub fn prepare(
     job: &mut Connection,
     offer: &Offer,
-    stream: &Stream,
+    (stream, sockets): (&Stream, &Sockets),
     timeout: Duration,
 ) -> Result<Invitation, Error> {
     let mut named = parameters(stream);
     // The second is the source's affair, and an older libvirt would refuse it.
     named.retain(|(name, _)| !matches!(*name, "destination_xml" | "migrate_disks_detect_zeroes"));
     // libvirt takes the scheme and the port from it, and listens where its own settings say.
-    let uri = stream.migrate_uri.replace("{address}", "0.0.0.0");
-    named.extend([("destination_xml", offer.xml.as_str().into()), ("migrate_uri", (*uri).into())]);
+    let uri = stream.migrate_uri.as_ref().map(|it| it.replace("{address}", "0.0.0.0"));
+    named.extend(uri.map(|it| ("migrate_uri", Parameter::Text(it))));
+    named.extend(sockets.parameters());
+    named.push(("destination_xml", offer.xml.as_str().into()));
     let prepared = job.prepare_with(&named, &offer.cookie, flags(stream), timeout)?;
     Ok(Invitation { cookie: prepared.cookie, port: prepared.uri.as_deref().and_then(port_of) })
 }
@@ -137,7 +194,7 @@ pub fn prepare(
 pub fn perform(
     job: &mut Connection,
     domain: &Domain,
-    stream: &Stream,
+    (stream, sockets): (&Stream, &Sockets),
     invitation: &Invitation,
     address: IpAddr,
 ) -> Result<String, Error> {
@@ -147,7 +204,9 @@ pub fn perform(
         set_throttle_limit(job, domain, limit)?;
     }
     let mut named = parameters(stream);
-    named.push(("migrate_uri", Parameter::Text(uri_to(stream, address, invitation.port))));
+    let uri = stream.migrate_uri.as_ref().map(|it| uri_to(it, address, invitation.port));
+    named.extend(uri.map(|it| ("migrate_uri", Parameter::Text(it))));
+    named.extend(sockets.parameters());
     job.perform_phase(domain, &named, &invitation.cookie, flags(stream) | flags::CHANGE_PROTECTION)
 }
 
@@ -164,9 +223,9 @@ fn set_throttle_limit(libvirt: &mut Connection, domain: &Domain, percent: u8) ->
 }
 
 /// Only the port is the destination's to choose.
-fn uri_to(stream: &Stream, address: IpAddr, port: Option<u16>) -> String {
+fn uri_to(template: &str, address: IpAddr, port: Option<u16>) -> String {
     let address = if address.is_ipv6() { format!("[{address}]") } else { address.to_string() };
-    let uri = stream.migrate_uri.replace("{address}", &address);
+    let uri = template.replace("{address}", &address);
     match port.filter(|_| port_of(&uri).is_none()) {
         Some(port) => format!("{}:{port}", uri.trim_end_matches('/')),
         None => uri,
@@ -182,7 +241,7 @@ mod tests {
     use super::*;
 
     fn to(migrate_uri: &str) -> Stream {
-        Stream { migrate_uri: migrate_uri.into(), ..Stream::default() }
+        Stream { migrate_uri: Some(migrate_uri.into()), ..Stream::default() }
     }
 
     #[test]
@@ -192,7 +251,7 @@ mod tests {
             ("tcp://{address}/", "2001:db8::2", "tcp://[2001:db8::2]:49152"),
             ("tcp://b-fast:4000", "192.0.2.2", "tcp://b-fast:4000"),
         ] {
-            assert_eq!(uri_to(&to(uri), address.parse().unwrap(), Some(49152)), expected);
+            assert_eq!(uri_to(uri, address.parse().unwrap(), Some(49152)), expected);
         }
     }
 
@@ -201,6 +260,27 @@ mod tests {
         let others = flags::PERSIST_DEST | flags::PEER2PEER | flags::POSTCOPY | flags::OFFLINE;
         let stream = Stream { flags: others | flags::TLS, ..Stream::default() };
         assert_eq!(flags(&stream), flags::LIVE | flags::TLS);
+    }
+
+    #[test]
+    fn not_even_a_trusted_source_says_where_a_relayed_stream_leads() {
+        let named = ADDRESSES.map(|name| (name.into(), StreamValue::Text("unix:///x".into())));
+        assert!(parameters(&Stream { parameters: named.into(), ..Stream::default() }).is_empty());
+    }
+
+    #[test]
+    fn a_callers_connections_are_counted_and_go_with_their_compression() {
+        let parameters = vec![
+            ("bandwidth".into(), StreamValue::Number(9)),
+            ("parallel.connections".into(), StreamValue::Int(3)),
+            ("compression".into(), StreamValue::Text("zstd".into())),
+        ];
+        let flags = flags::PARALLEL | flags::COMPRESSED | flags::UNSAFE;
+        let asked = Stream { flags, parameters, ..Stream::default() };
+        let single = without_multifd(asked.clone());
+        assert_eq!((single.flags, &*single.parameters), (flags::UNSAFE, &asked.parameters[..1]));
+        let unnumbered = Stream { flags, ..Stream::default() };
+        assert_eq!([&asked, &unnumbered, &single].map(connections), [3, 2, 1]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a dry run can tell of a move by QEMU's own stream, with no QEMU started.
+//! What the survey and a dry run can tell of a move by QEMU's own stream, with no QEMU started.
 
 use std::fs;
 use std::path::Path;
@@ -6,14 +6,67 @@ use std::path::Path;
 use decant_api::MigrationEngine;
 use decant_api::agent::Offer;
 use decant_api::stream::Stream;
-use decant_libvirt::{Domain, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, flags};
 
 use super::qemu::check_harmless;
 use crate::Libvirt;
-use crate::offer::Accepted;
+use crate::offer::{Accepted, HANGS, check_files};
 use crate::veto::certificate_directory;
 
+const REMEDY: &str = "mend that, or have the hosts trust each other's XML with `fallback_uri`";
+
 impl Libvirt {
+    /// Why the stream cannot take a domain with that live XML to a host that is set up like this one.
+    pub(crate) fn stream_refusal(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        live: &str,
+    ) -> Option<String> {
+        let unsafe_xml = self.unless_trusted(connection, domain, live, |live, defined| {
+            self.vet(live).may_start(false)?;
+            let vetted = defined.iter().try_for_each(|it| self.vet(it).may_start(false));
+            vetted.map_err(|risk| format!("in its definition, {risk}"))
+        });
+        unsafe_xml.or_else(|| self.check_fallback_tls().err())
+    }
+
+    /// Why such a host would refuse the domain's files. This reads the storage.
+    pub(crate) fn refusal_of_files(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        live: &str,
+    ) -> Option<String> {
+        self.unless_trusted(connection, domain, live, |live, defined| {
+            let files = [live.files(), defined.into_iter().flat_map(DomainXml::files).collect()];
+            check_files(self, domain, files)
+        })
+    }
+
+    /// Makes a check of the live XML and the definition that a host skips if it trusts its sources.
+    fn unless_trusted(
+        &self,
+        connection: &mut Connection,
+        domain: &Domain,
+        live: &str,
+        check: impl FnOnce(&DomainXml, Option<&DomainXml>) -> Result<(), String>,
+    ) -> Option<String> {
+        if self.trusts_sources() {
+            return None;
+        }
+        let checked = connection.definition(domain).and_then(|defined| {
+            let defined = defined.as_deref().map(DomainXml::parse).transpose()?;
+            Ok(check(&DomainXml::parse(live)?, defined.as_ref()))
+        });
+        match checked {
+            Ok(Ok(())) => None,
+            Ok(Err(cause)) if cause == HANGS => Some(cause),
+            Ok(Err(cause)) => Some(format!("{cause}; {REMEDY}")),
+            Err(cause) => Some(format!("it cannot be inspected just now: {cause}")),
+        }
+    }
+
     /// Fails if this host could not send the stream.
     pub fn rehearse_sending(&self, stream: &Stream) -> Result<(), String> {
         let settings = qemu_conf();
@@ -62,7 +115,8 @@ fn check_certificates(stream: &Stream, directory: &Path, files: &[&str]) -> Resu
     match needed.find(|file| !directory.join(file).exists()) {
         Some(file) => Err(format!(
             "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
-             host, or set `fallback_plaintext = true` to send the guest's memory in the clear",
+             host, remove `fallback_migrate_uri`, or set `fallback_plaintext = true` to send the \
+             guest's memory in the clear",
             directory.join(file).display()
         )),
         None => Ok(()),

@@ -10,6 +10,7 @@
 mod prepare;
 
 use std::io;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -17,11 +18,12 @@ use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, PauseReason, State, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
-use decant_vmm::{Attachment, Error, Invitation, Throttle, Vmm};
+use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
 use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
+use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
@@ -58,6 +60,8 @@ struct Waiting {
     /// The connection that made the Prepare call.
     job: Connection,
     carrier: Carrier,
+    /// Where it takes the streams that the relay brings.
+    sockets: Sockets,
     taps: Vec<String>,
 }
 
@@ -67,6 +71,7 @@ enum Carrier {
     /// QEMU's stream has them. The handover's state is Perform's cookie, for Finish.
     Stream {
         flags: u32,
+        connections: u8,
         cookie: Option<Vec<u8>>,
     },
 }
@@ -113,7 +118,7 @@ impl Arrival {
                 proven.iter().try_for_each(|it| it.before_finish())?;
                 let (flags, cookie) = match carrier {
                     Carrier::Engine(_) => (flags::LIVE, None),
-                    Carrier::Stream { flags, cookie } => (flags, cookie),
+                    Carrier::Stream { flags, cookie, .. } => (flags, cookie),
                 };
                 match job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default()) {
                     // Perhaps only the reply is lost. To give the guest back now would spoil its bitmaps.
@@ -236,6 +241,20 @@ impl Vmm for Arrival {
 
     fn invitation(&self) -> Option<Invitation> {
         self.invitation.clone()
+    }
+
+    fn stream_connections(&self) -> u8 {
+        match self.waiting.lock().as_ref().map(|it| &it.carrier) {
+            Some(Carrier::Stream { connections, .. }) => *connections,
+            _ => 1,
+        }
+    }
+
+    fn open_service(&self, service: Service) -> Result<UnixStream, Error> {
+        const ACTION: &str = "take a stream";
+        let (waiting, pid) = (self.waiting.lock(), self.copy.process()?.pid());
+        let waiting = waiting.as_ref().ok_or_else(|| Error::failed(ACTION, "it waits for none"))?;
+        waiting.sockets.connect(service, pid).map_err(|error| self.copy.blame(ACTION, error))
     }
 
     fn pause(&self) -> Result<(), Error> {

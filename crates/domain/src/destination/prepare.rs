@@ -10,8 +10,10 @@ use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Process, Region};
 
 use super::{Arrival, Carrier, Waiting, with_last_words};
+use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
+use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::definition;
@@ -78,10 +80,14 @@ impl Arrival {
             (false, _) => {}
         }
         let timeout = prepare_timeout(memory_mib);
+        let mut sockets = Sockets::default();
         let invitation = match &offer.stream {
             Some(stream) => {
                 check_for_bitmaps(&stream.images_with_bitmaps).map_err(failed)?;
-                Some(qemu::prepare(&mut job, &offer, stream, timeout).map_err(failed)?)
+                let confinement = Confinement::of_host(&mut job).map_err(failed)?;
+                sockets =
+                    Sockets::choose(qemu::services(stream), domain, confinement).map_err(failed)?;
+                Some(qemu::prepare(&mut job, &offer, (stream, &sockets), timeout).map_err(failed)?)
             }
             None => {
                 let _ram_files = RamFiles::request(libvirt, domain, confinement).map_err(failed)?;
@@ -109,7 +115,8 @@ impl Arrival {
 
         let (carrier, regions) = match &offer.stream {
             Some(stream) => {
-                (Carrier::Stream { flags: qemu::flags(stream), cookie: None }, Vec::new())
+                let (flags, connections) = (qemu::flags(stream), qemu::connections(stream));
+                (Carrier::Stream { flags, connections, cookie: None }, Vec::new())
             }
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
@@ -140,7 +147,8 @@ impl Arrival {
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
         *this.disks.lock() = Some(disks);
-        *this.waiting.lock() = prepared.job.take().map(|job| Waiting { job, carrier, taps });
+        *this.waiting.lock() =
+            prepared.job.take().map(|job| Waiting { job, carrier, sockets, taps });
         Ok(this)
     }
 

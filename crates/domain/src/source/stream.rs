@@ -9,7 +9,9 @@ use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Departure;
+use crate::carrier::confinement::Confinement;
 use crate::carrier::qemu;
+use crate::carrier::sockets::Sockets;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
@@ -33,6 +35,10 @@ pub(super) struct Sending {
 impl Sending {
     pub fn new(options: Stream) -> Self {
         Self { options, images: None.into(), cookie: None.into() }
+    }
+
+    pub fn connections(&self) -> u8 {
+        qemu::connections(&self.options)
     }
 
     pub fn take_cookie(&self) -> Option<String> {
@@ -106,13 +112,18 @@ impl StreamSender for Departure {
         let mut kept = self.job.lock();
         let job = kept.as_mut().filter(|job| job.is_open());
         let job = job.ok_or_else(|| self.copy.blame(ACTION, "its job in libvirt has ended"))?;
+        let confinement = Confinement::of_host(job).map_err(|it| self.copy.blame(ACTION, it))?;
+        let (services, process) = (qemu::services(&sending.options), self.copy.process()?);
+        let sockets = Sockets::listen(services, (process, confinement), self.relay()?);
+        let sockets = sockets.map_err(|error| self.copy.blame(ACTION, error))?;
         let is_late = resume_blocker::follows_stream(job, domain);
         let is_late = is_late.map_err(|error| self.copy.blame(ACTION, error))?;
         let steps = SEND.into_iter().filter(|step| !(is_late && *step == Step::RaiseBar));
         self.take_steps(ACTION, job, &Vec::from_iter(steps))?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
         let began = Instant::now();
-        let performed = qemu::perform(job, domain, &sending.options, invitation, address);
+        let performed =
+            qemu::perform(job, domain, (&sending.options, &sockets), invitation, address);
         sending.images.lock().take();
         let cookie = match self.copy.watch(performed) {
             Ok(cookie) => cookie,

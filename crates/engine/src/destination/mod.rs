@@ -53,7 +53,7 @@ pub fn start(
         .timed_by_controller(attempt.timed_by_controller);
     let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
     let (stage, record) = match guest.vmm.invitation() {
-        Some(_) => (None, Record::of_stream(attempt, None)),
+        Some(_) => (None, Record::of_stream(attempt, None, guest.vmm.stream_connections())),
         None => {
             let stage = Stage::fresh(GuestMemory::create(&guest)?);
             let bytes = stage.all().bytes().len() as u64;

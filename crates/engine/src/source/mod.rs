@@ -93,7 +93,9 @@ pub fn start(
             let bytes = outbox.all().bytes().len() as u64;
             (Some(outbox), Record::new(attempt, Some(address), bytes))
         }
-        Carrier::Qemu => (None, Record::of_stream(attempt, Some(address))),
+        Carrier::Qemu => {
+            (None, Record::of_stream(attempt, Some(address), guest.vmm.stream_connections()))
+        }
     };
     let pages = outbox.as_ref().map_or(0, |outbox| outbox.all().end);
     let source = Source::new(record.migration.parameters, pages, now).carried_by(carrier, now);

@@ -3,24 +3,32 @@
 use std::io;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use decant_protocol::cast::narrow;
 use decant_protocol::frame::HEADER_BYTES;
 use decant_protocol::handshake::Lane;
 use decant_protocol::relay::{MAX_BODY_BYTES, Service};
 use decant_threads::Reserved;
+use nix::sys::socket::{getsockopt, sockopt};
 
 use super::dialer::Dialer;
 use crate::Error;
-use crate::net::{self, Sender};
+use crate::net::{self, Connection, Sender};
 use crate::relay::Pacing;
 
 /// Shorter frames would cost more in system calls than they save other moves in latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
 
+const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A VMM may keep this for longer than its move, whose flow must not stay open for that.
 #[derive(Clone)]
-pub struct Relay(pub Weak<Dialer>);
+pub struct Relay {
+    pub dialer: Weak<Dialer>,
+    pub vmm_pid: i32,
+}
 
 /// Paces one stream by the link's scheduler.
 struct Scheduled {
@@ -31,7 +39,7 @@ struct Scheduled {
 
 impl Relay {
     fn open_dialer(&self) -> Result<Arc<Dialer>, Error> {
-        self.0.upgrade().filter(|dialer| !dialer.relayed.is_closed()).ok_or(Error::Ended)
+        self.dialer.upgrade().filter(|dialer| !dialer.relayed.is_closed()).ok_or(Error::Ended)
     }
 
     fn carry(&self, service: Service, local: UnixStream) -> Result<(), Error> {
@@ -39,8 +47,7 @@ impl Relay {
         let _span = dialer.this.span().entered();
         let reserve = |name| dialer.host.cpus.confine(|| Reserved::new(name));
         let (sending, receiving) = (reserve("relay-send")?, reserve("relay-receive")?);
-        // A relayed stream belongs to no session.
-        let (connection, _) = dialer.dial(0, Lane::Relay(service))?;
+        let connection = dial(&dialer, service)?;
         let (stream, receiver) = dialer.relayed.add(local, connection).map_err(broken)?;
         let (delivered, outgoing) = (stream.sender.traffic().delivered, stream.clone());
         sending.run(move || outgoing.send_all(Scheduled { dialer, delivered }));
@@ -48,12 +55,20 @@ impl Relay {
         Ok(())
     }
 
+    /// Other guests' VMMs may have the same user as this one's. libvirtd connects on a VMM's behalf.
+    fn admits(&self, caller: &UnixStream) -> bool {
+        let own_user = rustix::process::geteuid().as_raw();
+        let credentials = getsockopt(caller, sockopt::PeerCredentials);
+        credentials.is_ok_and(|it| it.pid() == self.vmm_pid || it.uid() == own_user)
+    }
+
     fn listen(&self, service: Service, listener: UnixListener) -> Result<(), Error> {
         let (dialer, relay) = (self.open_dialer()?, self.clone());
         let listener = dialer.relayed.add_listener(listener).map_err(broken)?;
         decant_threads::spawn("relay-accept", move || {
             // One at a time, since QEMU 7.2 takes its first connection for the main channel.
-            let mut callers = listener.incoming();
+            let mut callers =
+                listener.incoming().filter(|it| it.iter().all(|caller| relay.admits(caller)));
             let ended = callers.try_for_each(|it| relay.carry(service, it.map_err(broken)?));
             if let (Err(error), Ok(dialer)) = (ended, relay.open_dialer()) {
                 dialer.this.abandon_for(error.into());
@@ -73,7 +88,23 @@ impl decant_vmm::Relay for Relay {
     }
 
     fn close(&self) {
-        self.0.upgrade().inspect(|dialer| dialer.relayed.close());
+        self.dialer.upgrade().inspect(|dialer| dialer.relayed.close());
+    }
+}
+
+/// Dials again after a failure, since a link that the move's other streams fill may drop a SYN.
+fn dial(dialer: &Dialer, service: Service) -> Result<Connection, Error> {
+    let deadline = Instant::now() + DIAL_TIMEOUT;
+    loop {
+        // A relayed stream belongs to no session.
+        match dialer.dial(0, Lane::Relay(service)) {
+            Err(Error::Connection(_))
+                if Instant::now() < deadline && !dialer.relayed.is_closed() =>
+            {
+                std::thread::sleep(DIAL_INTERVAL);
+            }
+            outcome => return outcome.map(|(connection, _)| connection),
+        }
     }
 }
 

@@ -96,7 +96,10 @@ impl Runner {
     ) {
         let _span = dialer.this.span().entered();
         let (dialer, vmm) = (Arc::new(dialer), guest.as_ref().map(|guest| guest.vmm.clone()));
-        vmm.iter().for_each(|vmm| vmm.use_relay(Arc::new(Relay(Arc::downgrade(&dialer)))));
+        if let Some(vmm) = &vmm {
+            let (dialer, vmm_pid) = (Arc::downgrade(&dialer), vmm.attachment().pid);
+            vmm.use_relay(Arc::new(Relay { dialer, vmm_pid }));
+        }
         let runner = Self {
             queue: threads.queue,
             workers: threads.workers,
@@ -404,16 +407,22 @@ impl Runner {
         self.precopy = precopy.ok();
     }
 
-    /// The stream is not the link's to schedule, so it waits for no turn.
     fn start_stream(&mut self) {
         let (dialer, guest, progress) = (self.dialer.clone(), self.guest(), self.progress.clone());
         let address = dialer.this.address().expect("a source has its destination's address").ip();
         let invitation =
             self.invitation.take().expect("a destination that is receiving has invited");
         let stream = self.spawn_or_fail("stream", move |report| {
-            dialer.flow.dequeue();
+            let Dialer { flow, relayed, .. } = &*dialer;
+            while !(relayed.is_closed() || guest.vmm.is_suspended() || flow.try_start()) {
+                std::thread::sleep(QUEUE_POLL);
+            }
+            flow.dequeue();
+            if relayed.is_closed() {
+                return;
+            }
             report(Event::Dequeued);
-            report(match stream::run(&dialer.this, &guest, (invitation, address), &progress) {
+            report(match stream::run(&dialer, &guest, (invitation, address), &progress) {
                 Ok(paused_for) => Event::Streamed(paused_for),
                 Err(error) => Event::Input(Input::Failed(guest.cause_of(error))),
             });
@@ -458,6 +467,10 @@ impl Runner {
     fn take_readings(&mut self) {
         let Dialer { this, flow, .. } = &*self.dialer;
         let outbox = self.outbox.as_deref().filter(|outbox| !outbox.is_closed());
+        // QEMU pauses its guest at a moment of its own choice, and the rest must then not wait.
+        if self.is_streamed() && flow.is_held() && self.guest().vmm.is_suspended() {
+            flow.begin_handover(true);
+        }
         let readings = Readings {
             has_unacknowledged: outbox.is_some_and(Outbox::has_unacknowledged),
             is_preempted: flow.is_held(),

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
-use decant_api::Stats;
+use decant_api::{Milestone, Stats};
 use decant_vmm::{Invitation, StreamFigures, StreamSender};
 use parking_lot::Mutex;
 
-use crate::{Error, Guest, Move};
+use super::dialer::Dialer;
+use crate::{Error, Guest};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,19 +30,22 @@ impl Progress {
 /// Returns once the VMM has sent everything, with how long the guest has been paused by then.
 /// After an error the stream may go on, until the guest is resumed.
 pub fn run(
-    this: &Move,
+    dialer: &Arc<Dialer>,
     guest: &Guest,
     (invitation, address): (Invitation, IpAddr),
     progress: &Arc<Progress>,
 ) -> Result<Duration, Error> {
+    let Dialer { this, flow, .. } = &**dialer;
+    // A caller sets and changes its limit in libvirt.
+    flow.set_cap(this.parameters().bandwidth.filter(|_| !this.is_supervised()));
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);
-    let (watched, guest_there, shared) = (this.clone(), guest.clone(), progress.clone());
+    let (watched, guest_there, shared) = (dialer.clone(), guest.clone(), progress.clone());
     *progress.0.lock() = Some(Instant::now());
     // A query can wait for the VMM, and must not lengthen the pause.
     decant_threads::spawn("watch-stream", move || {
         while outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             if let Err(error) = watch(&watched, sender(&guest_there), &shared) {
-                return watched.abandon_for(guest_there.cause_of(error));
+                return watched.this.abandon_for(guest_there.cause_of(error));
             }
         }
     })?;
@@ -49,6 +53,8 @@ pub fn run(
     progress.0.lock().take();
     drop(done);
     let sent = sent?;
+    // A controller works the downtime out from this, until it has the source's own figure.
+    this.mark_earlier(Milestone::Paused, sent.paused_for);
     this.stats(|stats| {
         show(StreamFigures { remaining: 0, ..sent.figures }, stats);
         stats.switchover_reason = Some("QEMU could send the rest within the downtime limit".into());
@@ -56,8 +62,10 @@ pub fn run(
     Ok(sent.paused_for)
 }
 
-fn watch(this: &Move, sender: &dyn StreamSender, progress: &Progress) -> Result<(), Error> {
+fn watch(dialer: &Dialer, sender: &dyn StreamSender, progress: &Progress) -> Result<(), Error> {
+    let Dialer { this, flow, .. } = dialer;
     let Some(figures) = sender.poll()?.filter(|it| it.sent > 0) else { return Ok(()) };
+    flow.set_remaining(figures.remaining);
     let mut sent_at = progress.0.lock();
     let Some(sent_at) = sent_at.as_mut() else { return Ok(()) };
     if this.stats(|stats| show(figures, stats)) {

@@ -1,13 +1,16 @@
 //! A VMM's own byte streams, relayed beside a move that the test keeps in precopy.
 
 use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
 use decant_api::agent::Outgoing;
 use decant_protocol::frame::Kind;
+use decant_protocol::handshake::Lane;
 use decant_vmm::{Relay, Service};
 
 use crate::pair::{Flag, Moves, Pair, loopback};
@@ -122,7 +125,7 @@ fn a_wrong_ticket_reaches_no_service() {
     let address = wiretap::start(
         loopback(pair.destination.port()),
         |frame: &mut Frame| match frame.lane {
-            decant_protocol::handshake::Lane::Relay(_) => wiretap::pass(frame),
+            Lane::Relay(_) => wiretap::pass(frame),
             _ => Fate::Stall,
         },
         wiretap::pass,
@@ -176,6 +179,32 @@ fn a_broken_connection_closes_both_ends_of_its_stream() {
     let (mut source, destination) = it.open();
     source.write_all(b"lost").unwrap();
     assert!(rest_of(&destination).is_empty() && rest_of(&source).is_empty());
+}
+
+#[test]
+fn a_stream_whose_first_dial_fails_is_dialed_again() {
+    let has_failed = Flag::default();
+    let it = Relayed::start(Pair::new(Postcopy::Never), move |frame| match frame.lane {
+        Lane::Relay(_) if has_failed.raise() => Fate::Reset,
+        _ => wiretap::pass(frame),
+    });
+    let (source, destination) = it.open();
+    assert_eq!(carry(b"whole", source, &destination), b"whole");
+}
+
+#[test]
+fn a_listener_turns_away_another_guests_process() {
+    let (it, directory) = (Relayed::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("socket");
+    it.relay.serve(Service::Nbd, UnixListener::bind(&path).unwrap()).unwrap();
+    for path in [directory.path(), &path] {
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o777)).unwrap();
+    }
+    let connect = "import socket, sys; socket.socket(socket.AF_UNIX).connect(sys.argv[1])";
+    let mut stranger = std::process::Command::new("/usr/bin/python3");
+    assert!(stranger.uid(65534).args(["-Ic", connect]).arg(&path).status().unwrap().success());
+    UnixStream::connect(&path).unwrap().write_all(b"ours").unwrap();
+    assert_eq!(rest_of(&it.server.accept().unwrap().0), b"ours");
 }
 
 #[test]

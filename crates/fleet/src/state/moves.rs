@@ -66,7 +66,7 @@ impl MoveRecord {
         let (phase, failure) = self.outcome(is_reachable);
         let views = || self.source.iter().chain(&self.destination);
         let mut merged = views().next().unwrap_or(&self.attempt).clone();
-        (merged.phase, merged.failure) = (phase, failure);
+        (merged.phase, merged.failure) = (phase.shown_for(merged.engine), failure);
         merged.resume_error = views().find_map(|view| view.resume_error.clone());
         merged.warning = views().find_map(|view| view.warning.clone());
         merged.stalled_s = views().filter_map(|view| view.stalled_s).max();

@@ -64,7 +64,7 @@ fn pin(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<()> {
 }
 
 /// Starts a domain on `a` that has only its BIOS to run, with autostart.
-fn start_bare(rig: &Rig, name: &str, carrier: MigrationEngine, devices: &str) -> Result<()> {
+pub fn start_bare(rig: &Rig, name: &str, carrier: MigrationEngine, devices: &str) -> Result<()> {
     let (file, escaped) = (shared("bare.xml"), name.replace('&', "&amp;").replace('<', "&lt;"));
     let mark = match carrier {
         MigrationEngine::Decant => "",
@@ -85,7 +85,7 @@ fn shared(file: &str) -> String {
 }
 
 /// Orders a move to `b`, once the controller knows which carrier the domain needs.
-fn send(
+pub fn send(
     rig: &Rig,
     name: &str,
     carrier: MigrationEngine,
@@ -106,7 +106,7 @@ fn move_to_b(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<Migratio
     Ok(ended)
 }
 
-fn await_status(rig: &Rig, id: MigrationId, holds: impl Fn(&Migration) -> bool) -> Result<()> {
+pub fn await_status(rig: &Rig, id: MigrationId, holds: impl Fn(&Migration) -> bool) -> Result<()> {
     rig.retry("the move to get on", || {
         let migration = rig.testbed.runtime.block_on(rig.testbed.api.migration(id))?;
         assert!(!migration.phase.is_over(), "{migration:?}");
@@ -418,8 +418,9 @@ fn with_swtpm(options: Options) -> Options {
 #[test]
 fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
     in_sandbox(|options| {
-        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
-        // QEMU's stream cannot crawl as the engine can, so nothing reaches its ports.
+        // QEMU's stream cannot crawl as the engine can, so it goes to ports that nothing reaches.
+        let direct = toml::toml!(fallback_migrate_uri = "tcp://{address}");
+        let rig = Rig::start_with(2, 10.0, with_swtpm(options), |table| table.extend(direct))?;
         rig.run("b", "nft add table hold")?;
         rig.run("b", "nft add chain hold input { type filter hook input priority 0 ; }")?;
         rig.testbed.start_agents()?;

@@ -26,6 +26,7 @@ mod sabotage;
 mod simulator;
 mod soak;
 mod stores;
+mod stream;
 mod support;
 mod swap;
 mod throttle;

@@ -38,7 +38,12 @@ struct Move<'a> {
 }
 
 fn with_site(kind: Kind, test: impl FnOnce(&mut Site) -> Result<()>) {
-    in_sandbox(|options| {
+    with_site_under("trixie", kind, test);
+}
+
+fn with_site_under(suite: &str, kind: Kind, test: impl FnOnce(&mut Site) -> Result<()>) {
+    in_sandbox(|mut options| {
+        options.debian = vec![suite.into()];
         let rig = Rig::start_proxied(2, 10.0, options)?;
         let mut domain = Domain::new(0, kind, 384, 2);
         domain.name = NAME.into();
@@ -264,12 +269,11 @@ fn virsh_follows_and_steers_a_move_that_the_engine_declines() {
             it.order("migrate-setmaxdowntime", 8000)?;
             let set =
                 rig.virsh("a", &format!("qemu-monitor-command {NAME} query-migrate-parameters"))?;
-            for wanted in [r#""multifd-channels":3"#, r#""downtime-limit":8000"#] {
-                ensure!(set.contains(wanted), "QEMU lacks {wanted}: {set}");
-            }
+            ensure!(set.contains(r#""downtime-limit":8000"#), "QEMU lacks the limit: {set}");
             it.order("migrate-setspeed", 5000).map(drop)
         })?;
-        assert_eq!(steered.engine, MigrationEngine::Libvirt);
+        // QEMU 10 can abort when a multifd migration fails.
+        assert_eq!((steered.engine, steered.parameters.streams), (MigrationEngine::Libvirt, 1));
         assert_eq!(rig.virsh("b", &format!("desc --live --title {NAME}"))?, "moved");
         let defined = |host| rig.virsh(host, "list --all --persistent --name");
         assert_eq!([defined("a")?, defined("b")?], ["", NAME]);
@@ -286,6 +290,27 @@ fn virsh_follows_and_steers_a_move_that_the_engine_declines() {
         let it = Move { from: "a", to: "b", ..site.next_move() };
         it.virsh(&format!("migrate --live --p2p {NAME} qemu+tcp://b/system"))?;
         site.guest.expect_on("b")
+    });
+}
+
+#[test]
+fn qemu_11_gets_the_callers_connections_and_needs_no_certificate_for_tls() {
+    with_site_under("trixie-backports", Kind::Plain, |site| {
+        let rig = site.rig;
+        let mark = "urn:decant:engine --key decant --set <engine>libvirt</engine>";
+        rig.virsh("a", &format!("metadata {NAME} --live {mark}"))?;
+        let manner = format!("{AS_NOVA} {CRAWLING} --tls --parallel --parallel-connections 3");
+        let moved = site.complete(&manner, |it| {
+            let set =
+                rig.virsh("a", &format!("qemu-monitor-command {NAME} query-migrate-parameters"))?;
+            ensure!(set.contains(r#""multifd-channels":3"#), "{set}");
+            it.order("migrate-setmaxdowntime", 8000)?;
+            it.order("migrate-setspeed", 5000).map(drop)
+        })?;
+        assert_eq!((moved.engine, moved.parameters.streams), (MigrationEngine::Libvirt, 3));
+        // The main channel is the fourth.
+        assert_eq!(moved.stream_addresses.len(), 4);
+        Ok(())
     });
 }
 

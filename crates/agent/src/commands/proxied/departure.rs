@@ -171,14 +171,7 @@ impl SetUp<'_> {
         let Self { libvirt, order, domain, .. } = self;
         let xml = order.destination_xml.clone().map(StreamValue::Text);
         stream.parameters.extend(xml.map(|it| ("destination_xml".into(), it)));
-        if stream.migrate_uri.is_empty() {
-            let host = &order.host;
-            stream.migrate_uri = if host.contains(':') {
-                format!("tcp://[{host}]")
-            } else {
-                format!("tcp://{host}")
-            };
-        }
+        let mut stream = libvirt.stream_for_caller(domain, stream).map_err(internal)?;
         let mut connection = libvirt.connect().map_err(internal)?;
         let disks = libvirt.plan_disks(&mut connection, domain).map_err(internal)?;
         stream.images_with_bitmaps =

@@ -1,0 +1,139 @@
+//! The Unix sockets between each host's QEMU and [the relay](decant_vmm::Relay).
+//!
+//! Each host chooses its own, where AppArmor and SELinux allow them with no added rule.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::{Domain, Parameter};
+use decant_vmm::socket::Socket;
+use decant_vmm::{Process, Relay, Service};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+
+use super::confinement::Confinement;
+use super::saver::private_directory;
+
+/// One host's socket for each of a move's services. Dropping this removes their files.
+#[derive(Default)]
+pub struct Sockets(BTreeMap<Service, PathBuf>);
+
+impl Sockets {
+    /// On a source: listens in QEMU's own directory, and has the relay carry whatever QEMU connects.
+    pub fn listen(
+        services: &[Service],
+        (qemu, confinement): (&Process, Confinement),
+        relay: &dyn Relay,
+    ) -> io::Result<Self> {
+        let (mut this, directory) = (Self::default(), private_directory(qemu)?);
+        let owner = fs::metadata(format!("/proc/{}", qemu.pid()))?;
+        for &service in services {
+            // No name is longer than `monitor.sock`, for which libvirt has left room.
+            let path = directory.join(match service {
+                Service::Migration => "decant-ram",
+                Service::Nbd => "decant-nbd",
+            });
+            _ = fs::remove_file(&path);
+            let listener = match confinement {
+                Confinement::SeLinux => bind_with_label_of(qemu, &path)?,
+                _ => UnixListener::bind(&path)?,
+            };
+            lchown(this.0.entry(service).or_insert(path), Some(owner.uid()), Some(owner.gid()))?;
+            relay.serve(service, listener).map_err(io::Error::other)?;
+        }
+        Ok(this)
+    }
+
+    /// On a destination, before Prepare: chooses where QEMU is to listen.
+    pub fn choose(
+        services: &[Service],
+        domain: &Domain,
+        confinement: Confinement,
+    ) -> io::Result<Self> {
+        if services.is_empty() {
+            return Ok(Self::default());
+        }
+        let first = confinement.socket(domain).map_err(io::Error::other)?;
+        confinement.make_room_for(&first)?;
+        // AppArmor goes by the end of the name.
+        let second = format!("n{}", first.file_name().unwrap_or_default().display());
+        let path_of = |service| match service {
+            Service::Migration => first.clone(),
+            Service::Nbd => first.with_file_name(&second),
+        };
+        Ok(Self(services.iter().map(|&it| (it, path_of(it))).collect()))
+    }
+
+    /// On a destination: connects to the QEMU `pid`.
+    pub fn connect(&self, service: Service, pid: i32) -> io::Result<UnixStream> {
+        let missing = || io::Error::other(format!("this move has no socket for {service:?}"));
+        let socket = Socket::connect(self.0.get(&service).ok_or_else(missing)?)?;
+        // Every domain's QEMU has the same user, and could have replaced the socket.
+        match socket.peer()? == pid {
+            true => Ok(socket.into()),
+            false => Err(io::Error::other("another process listens on its socket")),
+        }
+    }
+
+    /// What tells Prepare or Perform of these sockets.
+    pub fn parameters(&self) -> Vec<(&'static str, Parameter)> {
+        let name = |service| match service {
+            Service::Migration => "migrate_uri",
+            Service::Nbd => "disks_uri",
+        };
+        self.0.iter().map(|(&service, path)| (name(service), Parameter::Text(uri(path)))).collect()
+    }
+}
+
+impl Drop for Sockets {
+    fn drop(&mut self) {
+        self.0.values().for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+/// A path may hold part of a domain's name, and so any character.
+fn uri(path: &Path) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.');
+    format!("unix://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED))
+}
+
+/// SELinux lets a QEMU connect only to a socket of its own label. The setting is a thread's, and ends
+/// with it.
+fn bind_with_label_of(qemu: &Process, path: &Path) -> io::Result<UnixListener> {
+    let label = fs::read(format!("/proc/{}/attr/current", qemu.pid()))?;
+    let bind = || {
+        fs::write("/proc/thread-self/attr/sockcreate", label)?;
+        UnixListener::bind(path)
+    };
+    std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, bind)?.join().expect("it does not panic")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_domains_name_stays_part_of_the_path() {
+        let path = Path::new("/q/domain-1-a b?é#%/decant-ram");
+        assert_eq!(uri(path), "unix:///q/domain-1-a%20b%3F%C3%A9%23%25/decant-ram");
+    }
+
+    #[test]
+    fn a_destination_connects_only_to_its_own_qemu_and_for_a_service_that_it_has_chosen() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, pid) = (directory.path().join("socket"), std::process::id() as i32);
+        let _listener = UnixListener::bind(&path).unwrap();
+        let sockets = Sockets([(Service::Migration, path.clone())].into());
+        assert!(sockets.connect(Service::Migration, pid).is_ok());
+        assert!(sockets.connect(Service::Migration, pid + 1).is_err());
+        assert!(sockets.connect(Service::Nbd, pid).is_err());
+        drop(sockets);
+        assert!(!path.exists());
+    }
+}
