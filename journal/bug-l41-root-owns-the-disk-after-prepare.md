@@ -1,10 +1,14 @@
 # L41: root owns a running guest's disk after its destination's libvirtd died in Prepare
 
-**Found by** the domains' soak under libvirt 9.0, at f8ccf291 (seed 720307), once. *Open,* with no test.
+**Found by** the domains' soak under libvirt 9.0, at f8ccf291 (seed 720307), once.
 
 The destination's libvirtd was killed in Prepare, after it had started QEMU. Its successor ended that QEMU 0.3 s later, and from then on root owned the shared image. The move was `stayed`, and the guest ran on with the image open.
 
 The cause is read from the logs and the code. libvirt gives a domain's disks to root as it ends its QEMU, and libvirt 9.0 cannot be told that the soak's storage is shared.
-The agent gives such disks back, but it notes their owners only after Prepare has returned. A fix would note them before.
+The agent gives such disks back, but it noted their owners only after Prepare had returned.
+
+**Fix.** It notes them before, in `/run`, and its survey gives the disks back once libvirt has ended that QEMU, however much later.
+
+**Test.** `a_disk_keeps_its_owner_if_the_destinations_libvirtd_dies_in_prepare`.
 
 Stock libvirt probably does the same. No control was run, and nor was NFS.

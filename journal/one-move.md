@@ -30,7 +30,8 @@ Since QEMU pauses by itself, the source records that it may be paused before Per
 
 - The stream no longer survives an agent: the guest stays, and the copying is repeated. Before, it went on, to a host where nobody could resume it.
 - The pause has one more round trip between the agents, and their syncs.
-- Finish opens the images for writing. A destination that gives the guest back after that kills its QEMU, since a write might come after an operator has resumed the source. So persistent bitmaps stay marked as in use. The engine has the same cost.
+- Finish opens the images for writing. A destination that gave the guest back after that used to kill its QEMU, lest a write come after an operator had resumed the source, and so left persistent bitmaps marked as in use.
+  But it holds the commit then, and was about to run the guest, so a clean exit risks nothing more. It now sends SIGTERM first if the cause is libvirtd's death. A QEMU that has a wrong file open is still killed.
 
 ## Left out
 

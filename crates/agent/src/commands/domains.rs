@@ -79,7 +79,9 @@ impl Agent {
             self.stop_former_moves(libvirt)?;
         }
         let baseline = Baseline::take(&self.fresh_host());
-        survey.clear_up(|name| baseline.is_moving(name));
+        // A move may begin meanwhile.
+        let is_moving_now = |name: &str| Baseline::take(&self.host.lock()).is_moving(name);
+        survey.clear_up(|name| baseline.is_moving(name) || is_moving_now(name));
         let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
         let facts = survey.facts(&found, &baseline.moving);
         *self.facts.lock() = facts;

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use decant_libvirt::Error::{Disconnected, Unreachable};
 use decant_libvirt::{Connection, Domain, PauseReason, State, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
 use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
@@ -134,7 +135,8 @@ impl Arrival {
             State::Running => return Ok(connection),
             _ => return Err("libvirt did not finish the migration".into()),
         }
-        tpm_placeholder::withdraw(&mut connection, domain).map_err(|it| it.to_string())?;
+        tpm_placeholder::withdraw(&mut connection, domain)
+            .map_err(|it| it as Box<dyn std::error::Error>)?;
         if self.copy.is_streamed() {
             let qemu = DomainQemu::find(domain)?.ok_or(Error::Exited)?;
             qemu.refresh_disk_sizes(&mut connection, domain)?;
@@ -318,7 +320,13 @@ impl Vmm for Arrival {
         } else {
             self.is_loading.store(true, Ordering::Relaxed);
             let waiting = self.waiting.lock().take();
-            let connection = self.finish(waiting).map_err(|why| self.give_back(why))?;
+            let connection = self.finish(waiting).map_err(|why| {
+                // Finish may have opened the images, whose bitmaps a kill would leave marked as in use.
+                if let Some(Disconnected(_) | Unreachable(..)) = why.downcast_ref() {
+                    self.copy.ask_to_exit();
+                }
+                self.give_back(why)
+            })?;
             self.is_loading.store(false, Ordering::Relaxed);
             self.set_may_have_run(true)?;
             connection

@@ -18,7 +18,7 @@ use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::definition;
 use crate::disks::arriving::ArrivingDisks;
-use crate::disks::owners::DiskOwner;
+use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
@@ -79,6 +79,7 @@ impl Arrival {
             (true, false) => tpm_placeholder::expect_tpm(&mut job, domain).map_err(failed)?,
             (false, _) => {}
         }
+        OwnersBeforePrepare::note(domain, &xml).map_err(failed)?;
         let timeout = prepare_timeout(memory_mib);
         let mut sockets = Sockets::default();
         let invitation = match &offer.stream {
@@ -146,6 +147,7 @@ impl Arrival {
         let belongings = Belongings { definition, checkpoints };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
+        OwnersBeforePrepare::forget(domain);
         *this.disks.lock() = Some(disks);
         *this.waiting.lock() =
             prepared.job.take().map(|job| Waiting { job, carrier, sockets, taps });

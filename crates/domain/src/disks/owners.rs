@@ -4,10 +4,10 @@
 //! migration. After a crash of libvirtd it does not know. The other host's QEMU then runs on with the
 //! files that it has open, and fails when it next opens one, as it does to resume after a handover.
 
-use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use decant_libvirt::DomainXml;
+use decant_libvirt::{Connection, Domain, DomainXml};
 use serde::{Deserialize, Serialize};
 
 use decant_vmm::storage::{Handle, Storage};
@@ -59,6 +59,50 @@ impl DiskOwner {
             storage.chown(handle, self.user, self.group)?;
         }
         Ok(())
+    }
+}
+
+/// The owners from before a Prepare, until its move has a record. libvirtd may die in that call, and its
+/// successor end the QEMU at any later time. A reboot loses both that QEMU and this note.
+#[derive(Serialize, Deserialize)]
+pub struct OwnersBeforePrepare {
+    name: String,
+    owners: Vec<DiskOwner>,
+}
+
+impl OwnersBeforePrepare {
+    const DIRECTORY: &str = "/run/libvirt/decant-owners";
+
+    /// Settles an earlier note first, or root would pass for the owner.
+    pub fn note(domain: &Domain, xml: &DomainXml<'_>) -> io::Result<()> {
+        Self::load(&Self::path(domain)).inspect(|it| DiskOwner::restore_all(&it.owners));
+        let note = Self { name: domain.name.clone(), owners: DiskOwner::of_all(xml)? };
+        fs::create_dir_all(Self::DIRECTORY)?;
+        fs::write(Self::path(domain), serde_json::to_vec(&note)?)
+    }
+
+    pub fn forget(domain: &Domain) {
+        _ = fs::remove_file(Self::path(domain));
+    }
+
+    /// Gives back the disks of each Prepare that has failed, once libvirt has ended its QEMU.
+    pub fn settle_all(connection: &mut Connection, is_moving: impl Fn(&str) -> bool) {
+        for file in fs::read_dir(Self::DIRECTORY).into_iter().flatten().flatten() {
+            let Some(note) = Self::load(&file.path()) else { continue };
+            let has_ended = |active: Vec<Domain>| active.iter().all(|it| it.name != note.name);
+            if connection.active_domains().is_ok_and(has_ended) && !is_moving(&note.name) {
+                DiskOwner::restore_all(&note.owners);
+                _ = fs::remove_file(file.path());
+            }
+        }
+    }
+
+    fn path(domain: &Domain) -> PathBuf {
+        Path::new(Self::DIRECTORY).join(domain.uuid.to_string())
+    }
+
+    fn load(file: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(file).ok()?).ok()
     }
 }
 

@@ -4,6 +4,7 @@
 //! definition and autostart. Only the death of the QEMU that has the guest's newest state may end it.
 
 mod network_disks;
+mod owners;
 mod paused;
 mod relay;
 mod versions;

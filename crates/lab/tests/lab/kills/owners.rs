@@ -1,0 +1,31 @@
+//! libvirt 9.0 cannot be told that storage is shared, and gives a disk to root as it ends any QEMU.
+
+use std::os::unix::fs::MetadataExt;
+
+use super::*;
+
+#[test]
+fn a_disk_keeps_its_owner_if_the_destinations_libvirtd_dies_in_prepare() {
+    in_sandbox(|options| {
+        let options = Options { debian: vec!["bookworm".into()], ..options };
+        let table = Table::start(MigrationEngine::Libvirt, Victim::Libvirtd(Destination), options)?;
+        let (rig, disk) = (&table.rig, Libvirtd::shared_directory().join("web.qcow2"));
+        let guest = Guest::boot(rig, "web".into(), table.carrier)?;
+        let owner = fs::metadata(&disk)?.uid();
+        ensure!(owner != 0, "QEMU runs as root");
+        let held = table.relays[1].hold(After(PREPARE));
+        std::thread::scope(|scope| {
+            scope.spawn(|| table.order("web", "b"));
+            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let killed = table.kill("web", |_| "b")?;
+            release.send(false)?;
+            (killed.heal)()
+        })?;
+        rig.await_libvirtd("b")?;
+        guest.check_at_rest(rig)?;
+        rig.retry("the disk to have its owner", || {
+            ensure!(fs::metadata(&disk)?.uid() == owner, "root owns it");
+            Ok(())
+        })
+    });
+}
