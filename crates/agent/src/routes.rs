@@ -1,7 +1,6 @@
 //! The HTTP API: operators may read, and only controllers may command, but for a host's few routes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
@@ -9,26 +8,22 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, Delta, DomainState, GrantedArrival, GrantedDisks,
-    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Rehearsal, Report, Resolve, SourceLost,
-    Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, DomainState, GrantedArrival, GrantedDisks, IncomingDisks,
+    IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, Tidy,
+    Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
-    Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, audited, lines, revocation_routes,
+    Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited, lines,
+    revocation_routes,
 };
 use decant_trust::{Identity, Principal};
-use futures_util::{Stream, StreamExt};
 use tokio::sync::Semaphore;
 
 use crate::commands::Agent;
 use crate::metrics;
-
-/// The longest time between reports on a watch during a migration. Otherwise it is `IDLE_INTERVAL`.
-const BUSY_INTERVAL: Duration = Duration::from_millis(100);
-const IDLE_INTERVAL: Duration = Duration::from_millis(900);
 
 pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
     let gate = agent.gate.clone();
@@ -144,38 +139,22 @@ async fn scrape(
 }
 
 async fn watch(ReadAccess(agent): ReadAccess) -> Response {
-    lines(reports(agent))
+    lines(decant_http::reports(agent.changes.subscribe(), Pace::default(), move || agent.report()))
 }
 
 async fn deltas(
     ReadAccess(agent): ReadAccess,
     headers: HeaderMap,
+    Query(pace): Query<Pace>,
 ) -> Result<Response, ErrorResponse> {
     decant_http::check_controller_release(&headers)?;
-    let mut last = Report::default();
-    Ok(lines(reports(agent).map(move |report| {
-        let delta = Delta::between(&last, &report);
-        last = report;
-        delta
-    })))
+    Ok(lines(decant_http::deltas(agent.changes.subscribe(), pace, move || agent.report())))
 }
 
 async fn watermark(ReadAccess(agent): ReadAccess) -> Json<Watermark> {
     let watermark = agent.gate.watermark();
     agent.changes.send_replace(());
     Json(watermark)
-}
-
-fn reports(agent: Arc<Agent>) -> impl Stream<Item = Report> {
-    let start = (agent.changes.subscribe(), agent, Duration::ZERO);
-    futures_util::stream::unfold(start, |(mut changes, agent, interval)| async move {
-        if !interval.is_zero() {
-            let _ = tokio::time::timeout(interval, changes.changed()).await;
-        }
-        let report = agent.report();
-        let is_idle = report.migrations.iter().all(|migration| migration.phase.is_over());
-        Some((report, (changes, agent, if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL })))
-    })
 }
 
 async fn console(

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::disks::Image;
 use crate::traits::{DomainNeeds, FreeDisk, Traits};
@@ -136,6 +136,20 @@ pub struct Delta {
     pub vms_gone: Vec<String>,
     /// The migrations that the report no longer lists.
     pub migrations_gone: Vec<MigrationId>,
+    /// The report leaves out its `memory_stats`, and the last ones stand. See [`Pace::stats_ms`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_memory_stats: bool,
+}
+
+/// How seldom a reader of deltas wants the figures that change all the time. Any other change is
+/// sent at once. An agent of 39a7c91 ignores this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+pub struct Pace {
+    /// The time between reports of a migration's progress. It is kept within 100 to 900.
+    pub progress_ms: u64,
+    /// The time between reports of `memory_stats`, while those are of the same VMs.
+    pub stats_ms: u64,
 }
 
 impl Delta {
@@ -161,7 +175,7 @@ impl Delta {
             memory_stats: new.memory_stats.clone(),
             ..*new
         };
-        Self { report, vms_gone, migrations_gone }
+        Self { report, vms_gone, migrations_gone, keeps_memory_stats: false }
     }
 }
 

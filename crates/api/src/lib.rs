@@ -6,6 +6,7 @@ pub mod controller;
 pub mod disks;
 mod domain;
 pub mod events;
+pub mod lists;
 mod migration;
 pub mod overview;
 mod problem;

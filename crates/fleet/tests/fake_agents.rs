@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::ready;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use axum::routing::{get, post};
 use decant_api::agent::{Attempt, Delta, Outgoing, Report};
 use decant_api::controller::{AddHost, MigrateVm};
 use decant_api::events::EventKind;
+use decant_api::lists::{HostQuery, HostState, MigrationQuery, VmQuery};
 use decant_api::rollout::{Policy, Stage, StartRollout};
 use decant_api::{Migration, Phase, ProblemKind, Stats, Vm, VmSpec, VmState};
 use decant_fleet::controller::{Config, Controller};
@@ -368,4 +370,61 @@ async fn a_host_whose_stream_fell_silent_at_a_reboot_is_heard_again_before_its_h
     let stage = async || api.rollout().await.unwrap().hosts.remove(0).stage;
     let stage = eventually(async || Some(stage().await).filter(|it| *it != Stage::Patching)).await;
     assert_eq!((reported_boot.as_deref(), stage), (Some("second"), Stage::Returning));
+}
+
+#[tokio::test]
+async fn the_pages_of_a_list_show_one_moment_and_a_cursor_serves_no_other_list() {
+    let (api, [a, b], _store) = start().await;
+    let vm = a.report.lock().vms[0].clone();
+    let on_b = |name| Vm { spec: VmSpec::new(name, 1, "vmm"), host: "b".into(), ..vm.clone() };
+    b.report.lock().vms.extend(["x", "db", "web"].map(on_b));
+    let before = eventually(async || api.vms().await.ok().filter(|all| all.len() == 4)).await;
+
+    let mut query = VmQuery { limit: NonZeroUsize::new(3), ..VmQuery::default() };
+    let first = api.page_of_vms(&query).await.unwrap();
+    b.report.lock().vms[0].state = VmState::Paused;
+    b.report.lock().vms.push(on_b("api"));
+    eventually(async || api.vms().await.ok().filter(|all| all.len() == 5)).await;
+
+    for (cursor, kind) in
+        [(first.cursor.clone(), ProblemKind::Conflict), (Some("a&b".into()), ProblemKind::Invalid)]
+    {
+        let answer = api.page_of_hosts(&HostQuery { cursor, ..HostQuery::default() }).await;
+        assert!(matches!(&answer, Err(Error::Refused(it)) if it.kind == kind), "{answer:?}");
+    }
+    query.cursor = first.cursor;
+    let last = api.page_of_vms(&query).await.unwrap();
+    assert_eq!(([first.entries, last.entries].concat(), last.cursor), (before, None));
+}
+
+#[tokio::test]
+async fn lists_are_filtered_by_the_controller() {
+    let (api, _agents, _store) = start().await;
+    migrate(&api).await.unwrap();
+    api.cordon("a").await.unwrap();
+    let some = |text: &str| Some(text.to_owned());
+    for (query, count) in [
+        (VmQuery { host: some("a"), name: some("vm"), ..VmQuery::default() }, 1),
+        (VmQuery { host: some("b"), ..VmQuery::default() }, 0),
+        (VmQuery { name: some("vm&host=a"), ..VmQuery::default() }, 0),
+        (VmQuery { state: Some(VmState::Failed), ..VmQuery::default() }, 0),
+    ] {
+        assert_eq!(api.vms_where(query.clone()).await.unwrap().len(), count, "{query:?}");
+    }
+    for (query, count) in [
+        (HostQuery { state: Some(HostState::Cordoned), ..HostQuery::default() }, 1),
+        (HostQuery { state: Some(HostState::Unreachable), ..HostQuery::default() }, 0),
+        (HostQuery { rack: some("r1"), ..HostQuery::default() }, 0),
+        (HostQuery { limit: NonZeroUsize::new(1), ..HostQuery::default() }, 1),
+    ] {
+        assert_eq!(api.hosts_where(query.clone()).await.unwrap().len(), count, "{query:?}");
+    }
+    for (query, count) in [
+        (MigrationQuery { vm: some("vm"), host: some("b"), ..MigrationQuery::default() }, 1),
+        (MigrationQuery { vm: some("db"), ..MigrationQuery::default() }, 0),
+        (MigrationQuery { host: some("c"), ..MigrationQuery::default() }, 0),
+        (MigrationQuery { phase: Some(Phase::Failed), ..MigrationQuery::default() }, 0),
+    ] {
+        assert_eq!(api.migrations_where(query.clone()).await.unwrap().len(), count, "{query:?}");
+    }
 }

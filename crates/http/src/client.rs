@@ -8,11 +8,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{FEATURES, FEATURES_HEADER, FencingToken};
+use decant_api::lists::CURSOR_HEADER;
 use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
-use hyper::{Method, Request, header::CONTENT_TYPE};
+use hyper::{Method, Request, Response, header::CONTENT_TYPE};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -90,7 +91,7 @@ impl Client {
         Self { token: Some(to_json(token)), ..self }
     }
 
-    /// In both directions, `()` stands for no body.
+    /// In both directions, `()` stands for no body. A `GET` has a query string in place of one.
     pub async fn call<T: Answer>(
         &self,
         method: Method,
@@ -105,18 +106,18 @@ impl Client {
         method: Method,
         path: &str,
         body: &impl Serialize,
-    ) -> Result<Incoming, Error> {
-        let mut body = to_json(body);
-        if body == "null" {
-            body.clear();
-        }
+    ) -> Result<Response<Incoming>, Error> {
+        let (query, body) = match method {
+            Method::GET => (to_query(body), String::new()),
+            _ => (String::new(), Some(to_json(body)).filter(|it| it != "null").unwrap_or_default()),
+        };
         let mut request = Request::builder().header(FEATURES_HEADER, FEATURES);
         if let Some(token) = &self.token {
             request = request.header(TOKEN_HEADER, token);
         }
         let request = request
             .method(method)
-            .uri(format!("http://{}{path}", self.connector.address))
+            .uri(format!("http://{}{path}{query}", self.connector.address))
             .header(CONTENT_TYPE, "application/json")
             .body(body.into())
             .map_err(|error| self.unanswered(&error))?;
@@ -138,9 +139,9 @@ impl Client {
             }
         };
         if response.status().is_success() {
-            Ok(response.into_body())
+            Ok(response)
         } else {
-            let problem = Problem::read(self, response.into_body()).await?;
+            let problem = Problem::read(self, response).await?;
             Err(Error::Refused(Problem { message: shorten(&problem.message), ..problem }))
         }
     }
@@ -173,24 +174,46 @@ fn to_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("the API's types can be written as JSON")
 }
 
-/// What a response's body is read as: one JSON value, or a [`Watch`].
+fn to_query(value: &impl Serialize) -> String {
+    let query = serde_urlencoded::to_string(value).expect("the API's queries are flat");
+    if query.is_empty() { query } else { format!("?{query}") }
+}
+
+/// What a response is read as: one JSON value, a [`Page`] or a [`Watch`].
 pub(crate) trait Answer: Sized {
-    async fn read(client: &Client, body: Incoming) -> Result<Self, Error>;
+    async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error>;
 }
 
 impl<T: DeserializeOwned> Answer for T {
-    async fn read(client: &Client, body: Incoming) -> Result<Self, Error> {
-        let whole = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+    async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error> {
+        let whole = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await;
         let bytes = whole.map_err(|error| client.unanswered(&*error))?.to_bytes();
         client.parse(if bytes.is_empty() { b"null" } else { &bytes })
     }
 }
 
+/// One page of [a list](decant_api::lists).
+#[derive(Debug)]
+pub struct Page<T> {
+    /// The page's entries.
+    pub entries: Vec<T>,
+    /// The cursor for the next page, unless this is the last.
+    pub cursor: Option<String>,
+}
+
+impl<T: DeserializeOwned> Answer for Page<T> {
+    async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error> {
+        let cursor = response.headers().get(CURSOR_HEADER);
+        let cursor = cursor.map(|it| String::from_utf8_lossy(it.as_bytes()).into());
+        Ok(Self { entries: Vec::read(client, response).await?, cursor })
+    }
+}
+
 impl<T> Answer for Watch<T> {
-    async fn read(client: &Client, body: Incoming) -> Result<Self, Error> {
+    async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error> {
         Ok(Self {
             client: client.clone(),
-            body,
+            body: response.into_body(),
             unread: Vec::new(),
             searched: 0,
             item: PhantomData,

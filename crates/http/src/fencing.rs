@@ -87,26 +87,21 @@ impl FenceGate {
         let (clock_us, (term, store_revision)) = (clock_us(), *self.latest.lock());
         Watermark { clock_us, term, store_revision, busy: self.busy.load(SeqCst) }
     }
+}
 
-    fn check(&self, token: &FencingToken) -> Result<(), ErrorResponse> {
-        let (latest, _) = *self.latest.lock();
-        let cause = if token.term < latest {
-            format!(
-                "it is from term {}, and a controller of term {latest} has taken over",
-                token.term
-            )
-        } else if token.boot_id != self.boot {
-            "it was meant for this host before its reboot".into()
-        } else if clock_us() > token.until_us {
-            "it came too late to be sure that its controller still leads".into()
-        } else {
-            return Ok(());
-        };
-        Err(ErrorResponse::new(
-            ProblemKind::Unavailable,
-            format!("the command was refused: {cause}"),
-        ))
-    }
+/// Refuses a token, unless a host in this `boot` may obey it `now`.
+pub fn check_token(token: &FencingToken, boot: &str, now: Watermark) -> Result<(), ErrorResponse> {
+    let latest = now.term;
+    let cause = if token.term < latest {
+        format!("it is from term {}, and a controller of term {latest} has taken over", token.term)
+    } else if token.boot_id != boot {
+        "it was meant for this host before its reboot".into()
+    } else if now.clock_us > token.until_us {
+        "it came too late to be sure that its controller still leads".into()
+    } else {
+        return Ok(());
+    };
+    Err(ErrorResponse::new(ProblemKind::Unavailable, format!("the command was refused: {cause}")))
 }
 
 fn keep_on_disk(file: &Path, latest: &Mutex<Position>, wakes: Receiver<()>) {
@@ -154,15 +149,17 @@ async fn admit(
         return Ok(next.run(request).await);
     }
     gate.busy.fetch_add(1, SeqCst);
-    let response = match token.map_or(Ok(()), |token| gate.check(&token)) {
-        Ok(()) => Ok(next.run(request).await),
-        Err(refusal) => Err(refusal),
-    };
+    let response =
+        match token.map_or(Ok(()), |token| check_token(&token, &gate.boot, gate.watermark())) {
+            Ok(()) => Ok(next.run(request).await),
+            Err(refusal) => Err(refusal),
+        };
     gate.busy.fetch_sub(1, SeqCst);
     response
 }
 
-fn token_of(headers: &HeaderMap) -> Result<Option<FencingToken>, ErrorResponse> {
+/// A request's fencing token, if it has one.
+pub fn token_of(headers: &HeaderMap) -> Result<Option<FencingToken>, ErrorResponse> {
     let header = headers.get(TOKEN_HEADER);
     header.map(|value| serde_json::from_slice(value.as_bytes())).transpose().map_err(|error| {
         ErrorResponse::new(ProblemKind::Invalid, format!("bad `{TOKEN_HEADER}` header: {error}"))

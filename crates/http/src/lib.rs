@@ -12,6 +12,7 @@ mod failover;
 mod fencing;
 mod handler;
 mod metrics;
+mod reports;
 mod revocations;
 pub mod routes;
 mod server;
@@ -20,17 +21,17 @@ use std::time::Duration;
 
 pub use audit::{AUDIT, audited};
 pub use blocking::blocking;
-pub use client::{Error, Watch, innermost};
+pub use client::{Error, Page, Watch, innermost};
 pub use connect::certificate_expiry;
-pub use fencing::FenceGate;
-pub use handler::{Caller, ErrorResponse, Json, Path, Reply, lines};
+pub use fencing::{FenceGate, check_controller_release, check_token, token_of};
+pub use handler::{Caller, ErrorResponse, Json, Path, Query, Reply, lines};
 pub use metrics::Scrape;
+pub use reports::{deltas, reports};
 pub use revocations::{revocation_list, revocation_routes};
 pub use routes::{RouterExt, agent::AgentClient, controller::ControllerClient};
-pub use server::serve;
+pub use server::{Server, serve};
 
 /// Both ends of a quiet connection ping this often.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Either end closes the connection when a ping goes unanswered for this long.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
-pub use fencing::check_controller_release;

@@ -61,16 +61,22 @@ impl Scrape {
 
     /// Adds a count of `items` by kind. Each of `kinds` is there even at zero, so that alerts can
     /// compare it.
-    pub fn count_by_kind<T: Serialize>(
+    pub fn count_by_kind<T: Serialize + PartialEq>(
         &self,
         name: &str,
         help: &str,
         (label, kinds): (&str, impl IntoIterator<Item = T>),
         items: impl IntoIterator<Item = T>,
     ) {
-        let zeros = kinds.into_iter().map(|kind| ([word(kind)], 0.0));
-        let ones = items.into_iter().map(|item| ([word(item)], 1.0));
-        self.gauges(name, help, [label], zeros.chain(ones));
+        let mut counts: Vec<_> = kinds.into_iter().map(|kind| (kind, 0.0)).collect();
+        for item in items {
+            match counts.iter_mut().find(|(kind, _)| *kind == item) {
+                Some((_, count)) => *count += 1.0,
+                None => counts.push((item, 1.0)),
+            }
+        }
+        let counts = counts.into_iter().map(|(kind, count)| ([word(kind)], count));
+        self.gauges(name, help, [label], counts);
     }
 }
 

@@ -37,11 +37,34 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const REVOKED_LINGER: Duration = Duration::from_millis(500);
 
 /// What all connections share.
-struct Server {
+pub struct Server {
     identity: Option<Identity>,
     router: Router,
     pending: Mutex<PendingHandshakes<oneshot::Sender<()>>>,
     monitors: Semaphore,
+}
+
+impl Server {
+    /// For a caller that accepts connections itself. [`serve`] does all.
+    pub fn new(identity: Option<Identity>, router: Router) -> Arc<Self> {
+        let (pending, monitors) =
+            (PendingHandshakes::new(MAX_PENDING).into(), Semaphore::new(MAX_MONITOR_CONNECTIONS));
+        Arc::new(Self { identity, router, pending, monitors })
+    }
+
+    /// Takes in a new connection, which is served for as long as the future is polled.
+    pub fn admit(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        from: IpAddr,
+    ) -> impl Future<Output = ()> + use<> {
+        // Dropping the sender evicts the connection.
+        let (handle, evicted) = oneshot::channel();
+        let mut pending = self.pending.lock();
+        pending.retain(|handle| !handle.is_closed());
+        drop(pending.enter(from, handle));
+        serve_unless_evicted(self.clone(), socket, from, evicted)
+    }
 }
 
 /// Serves HTTP/1.1 and HTTP/2 for ever. Handlers can extract the [`Caller`].
@@ -49,9 +72,7 @@ struct Server {
 /// A handler runs to its end even if its caller hangs up.
 pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Router) -> ! {
     let router = router.fallback(no_route).method_not_allowed_fallback(no_route);
-    let (pending, monitors) =
-        (PendingHandshakes::new(MAX_PENDING).into(), Semaphore::new(MAX_MONITOR_CONNECTIONS));
-    let server = Arc::new(Server { identity, router, pending, monitors });
+    let server = Server::new(identity, router);
     tokio::select! {
         never = accept(listener, &server) => never,
         never = keep_reloading(server.identity.as_ref()) => never,
@@ -61,14 +82,7 @@ pub async fn serve(listener: TcpListener, identity: Option<Identity>, router: Ro
 async fn accept(listener: TcpListener, server: &Arc<Server>) -> ! {
     loop {
         match listener.accept().await {
-            Ok((socket, from)) => {
-                // Dropping the sender evicts the connection.
-                let (handle, evicted) = oneshot::channel();
-                let mut pending = server.pending.lock();
-                pending.retain(|handle| !handle.is_closed());
-                drop(pending.enter(from.ip(), handle));
-                tokio::spawn(serve_unless_evicted(server.clone(), socket, from.ip(), evicted));
-            }
+            Ok((socket, from)) => drop(tokio::spawn(server.admit(socket, from.ip()))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY).await;

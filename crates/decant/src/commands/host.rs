@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain};
+use decant_api::lists::HostState;
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
@@ -37,7 +38,8 @@ pub enum Command {
     /// Say that every host has been added again, after the store was lost or put back
     Confirm,
     /// List the hosts
-    List,
+    #[command(after_help = "Example:\n  decant host list --rack r1 --state unreachable")]
+    List(super::lists::Hosts),
     /// Close a host to further VMs
     #[command(after_help = "Example:\n  decant host cordon a")]
     Cordon {
@@ -102,8 +104,8 @@ impl Command {
                 output.done("the list of hosts is complete; VMs may be booted".into());
                 return Ok(());
             }
-            Self::List => {
-                output.result(&controller.hosts().await?, |hosts| list(hosts));
+            Self::List(hosts) => {
+                output.result(&hosts.list(controller).await?, |hosts| list(hosts));
                 return Ok(());
             }
             Self::Cordon { name } => controller.cordon(&name).await?,
@@ -222,12 +224,6 @@ fn list(hosts: &[Host]) -> String {
 }
 
 fn state(host: &Host) -> String {
-    let service = match host.drain {
-        Some(Drain::Draining) => "draining",
-        Some(Drain::Blocked { .. }) => "blocked",
-        Some(Drain::Drained) => "drained",
-        None if host.cordoned => "cordoned",
-        None => "open",
-    };
-    if host.reachable { service.into() } else { format!("{service}, unreachable") }
+    let service = show::word(HostState::of(host));
+    if host.reachable { service } else { format!("{service}, unreachable") }
 }

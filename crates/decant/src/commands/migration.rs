@@ -2,6 +2,7 @@
 
 use decant_api::{Migration, Phase, Vm, VmState};
 
+use super::lists::{Migrations, Vms};
 use crate::Error;
 use crate::session::{Session, Wait};
 use crate::show::migration::{details, headline, list};
@@ -10,7 +11,8 @@ use crate::show::progress::Progress;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List migrations under way and lately ended
-    List,
+    #[command(after_help = "Example:\n  decant migration list --host a --phase failed")]
+    List(Migrations),
     /// Show a migration's rounds, downtime and statistics
     #[command(after_help = "Examples:
   decant migration show web
@@ -49,7 +51,8 @@ impl Which {
         {
             return Ok(migration);
         }
-        self.choose(session.controller.migrations().await?, &session.controller.vms().await?)
+        let migrations = Migrations::meant_by(&self.name, &session.controller).await?;
+        self.choose(migrations, &Vms::meant_by(&self.name, &session.controller).await?)
     }
 
     fn choose(&self, all: Vec<Migration>, vms: &[Vm]) -> Result<Migration, Error> {
@@ -108,9 +111,12 @@ impl Command {
     pub async fn run(self, session: &Session) -> Result<(), Error> {
         let Session { controller, output } = session;
         match self {
-            Self::List => output.result(&controller.migrations().await?, |all| list(all)),
+            Self::List(migrations) => {
+                output.result(&migrations.list(controller).await?, |all| list(all))
+            }
             Self::Show(which) => {
-                let (migration, vms) = (which.find(session).await?, controller.vms().await?);
+                let migration = which.find(session).await?;
+                let vms = Vms::named(&migration.vm).list(controller).await?;
                 let vm = moved_vm(&migration, &vms);
                 output.result(&migration, |migration| details(migration, vm));
             }

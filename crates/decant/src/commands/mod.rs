@@ -3,6 +3,7 @@
 pub mod certs;
 pub mod events;
 pub mod host;
+mod lists;
 pub mod migration;
 mod revoke;
 pub mod rollout;

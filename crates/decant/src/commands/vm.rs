@@ -8,6 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
 use decant_api::{MigrationEngine, Parameters, Postcopy, Vm, VmSpec, VmState};
 
+use super::lists::Vms;
 use super::migration::watch_to_end;
 use crate::session::{Session, SessionArgs, Wait};
 use crate::show::{planned, table, word};
@@ -21,7 +22,8 @@ pub enum Command {
     )]
     Start(Start),
     /// List the VMs
-    List,
+    #[command(after_help = "Examples:\n  decant vm list --host a\n  decant vm list --state failed")]
+    List(Vms),
     /// Say how each libvirt domain would move, from its XML alone; it needs no agent or controller
     #[command(after_help = "Example:\n  virsh dumpxml web >web.xml\n  decant vm check web.xml")]
     Check {
@@ -191,7 +193,7 @@ impl Command {
                 let vm = controller.start_vm(&start.into()).await?;
                 output.result(&vm, |vm| format!("{} runs on {}", vm.spec.name, vm.host));
             }
-            Self::List => output.result(&controller.vms().await?, |vms| list(vms)),
+            Self::List(vms) => output.result(&vms.list(controller).await?, |vms| list(vms)),
             Self::Console { name, follow: false } => {
                 let console = controller.console(&name, 0).await?;
                 output.result(&console, |console| console.text.trim_end().into());
@@ -209,7 +211,7 @@ impl Command {
                         && (vm.spec.name == name || format!("{}@{}", vm.spec.name, vm.host) == name)
                 };
                 // If it is not listed alive, the controller says why it cannot be moved.
-                let own = controller.vms().await?.into_iter().find(is_meant);
+                let own = Vms::meant_by(&name, controller).await?.into_iter().find(is_meant);
                 let parameters = own.map(|vm| parameters.over(vm.spec.parameters));
                 let migration = controller
                     .migrate_vm(&name, &MigrateVm { destination: to, parameters })

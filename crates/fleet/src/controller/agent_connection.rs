@@ -127,7 +127,8 @@ impl AgentConnection {
                     self.check_store(term).await?;
                     store_unchecked = false;
                 }
-                let mut deltas = timeout(REPORT_TIMEOUT, self.fenced(term).deltas()).await??;
+                let (client, pace) = (self.fenced(term), Default::default());
+                let mut deltas = timeout(REPORT_TIMEOUT, client.deltas(&pace)).await??;
                 let mut whole = true;
                 loop {
                     self.deliver(

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::agent_connection::AgentConnection;
 use super::cpu_limit::limit_cpu;
+use super::pages::Pages;
 use super::term::Term;
 use super::{Setup, hook};
 use crate::state::{Change, EventRecorder, Fleet, HookEnd, HookRun, Intent};
@@ -51,6 +52,7 @@ pub(super) struct Leader {
     pub term: Term,
     pub setup: Setup,
     pub event_recorder: Mutex<EventRecorder>,
+    pub pages: Pages,
     connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
     /// Cancels every task of this term.
     pub term_ended: CancellationToken,
@@ -67,6 +69,7 @@ impl Leader {
             term: Term::new(leadership, fleet),
             setup,
             event_recorder: Mutex::default(),
+            pages: Pages::default(),
             connections: Mutex::default(),
             term_ended: CancellationToken::new(),
         });
@@ -76,6 +79,8 @@ impl Leader {
         leader.spawn(leader.clone().keep_publishing());
         leader.spawn(leader.clone().keep_hearing_hooks());
         leader.spawn(leader.clone().keep_probing());
+        let reader = leader.clone();
+        leader.spawn(async move { reader.pages.keep_expiring().await });
         if leader.term.leadership.is_contested() {
             leader.spawn(leader.clone().keep_hearing_posts());
         }

@@ -7,6 +7,7 @@ mod events;
 mod hook;
 mod leader;
 mod orders;
+mod pages;
 mod probe;
 mod rehearsal;
 mod revocations;

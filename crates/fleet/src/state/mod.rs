@@ -164,7 +164,8 @@ impl Fleet {
     /// made them. One that no honest agent would make makes the host
     /// [unreachable](Self::unreachable_reason).
     pub fn handle_report(&mut self, report: Report) {
-        let mut delta = Delta { report, vms_gone: Vec::new(), migrations_gone: Vec::new() };
+        let (vms_gone, migrations_gone) = Default::default();
+        let mut delta = Delta { report, vms_gone, migrations_gone, keeps_memory_stats: false };
         if !self.accept(&mut delta, true) {
             return;
         }
@@ -220,7 +221,8 @@ impl Fleet {
         true
     }
 
-    fn apply(&mut self, Delta { mut report, vms_gone, mut migrations_gone }: Delta) {
+    fn apply(&mut self, delta: Delta) {
+        let Delta { mut report, vms_gone, mut migrations_gone, keeps_memory_stats } = delta;
         let name = report.host.clone();
         self.deregister_shut_off(&report, &vms_gone);
         if self.hosts[&name].intent.capacity_mib.is_none() {
@@ -231,6 +233,9 @@ impl Fleet {
         }
         report.vms.iter().for_each(|copy| self.register(copy));
         let host = self.hosts.get_mut(&name).expect("the host is known");
+        if let Some(last) = host.report.as_mut().filter(|_| keeps_memory_stats) {
+            report.memory_stats = std::mem::take(&mut last.memory_stats);
+        }
         let views = std::mem::take(&mut report.migrations);
         host.listed.extend(views.iter().map(|view| view.id));
         migrations_gone.retain(|id| host.listed.remove(id));

@@ -27,11 +27,6 @@ impl Fleet {
         }
     }
 
-    /// The state of every VM.
-    pub fn vm_states(&self) -> Vec<VmState> {
-        self.vm_snapshot().iter().map(|vm| vm.state).collect()
-    }
-
     pub(super) fn host_summaries(&self) -> impl Iterator<Item = HostSummary> {
         self.hosts.iter().map(|(name, host)| self.summarise(name, host))
     }

@@ -162,6 +162,13 @@ impl Script {
     }
 }
 
+impl Fleet {
+    /// The states that the metrics count.
+    pub(super) fn vm_states(&self) -> Vec<VmState> {
+        self.vm_snapshot().iter().map(|vm| vm.state).collect()
+    }
+}
+
 pub fn spec() -> VmSpec {
     VmSpec::new("vm", 4, "vmm")
 }

@@ -177,7 +177,7 @@ pub(crate) fn make_printable(text: &mut String) {
 }
 
 fn check_counts(delta: &Delta, host: &HostRecord, whole: bool) -> Result<(), ReportError> {
-    let Delta { report, vms_gone, migrations_gone } = delta;
+    let Delta { report, vms_gone, migrations_gone, .. } = delta;
     let check = |count, most, what| {
         if count > most { Err(ReportError::TooMany(most, what)) } else { Ok(()) }
     };

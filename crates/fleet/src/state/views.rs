@@ -2,6 +2,7 @@
 
 use decant_api::agent::{Report, Watermark};
 use decant_api::controller;
+use decant_api::lists::MigrationQuery;
 use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 
 use super::intent::final_phase;
@@ -36,26 +37,24 @@ impl Fleet {
 
     /// Migrations under way and lately ended, oldest first.
     pub fn migrations(&self) -> Vec<Migration> {
-        self.migrations_where(|_, _, _| true)
+        self.migrations_where(&MigrationQuery::default())
     }
 
-    /// Those of them that are `wanted`, by their VM, their hosts and their phase.
-    pub fn migrations_where(
-        &self,
-        wanted: impl Fn(&str, [&String; 2], Phase) -> bool,
-    ) -> Vec<Migration> {
+    /// Those of them that pass a query's filters.
+    pub fn migrations_where(&self, query: &MigrationQuery) -> Vec<Migration> {
         // A move with no time is one that this controller ordered, or else an old one from the store.
         let reported = self.moves.all().filter_map(|record| {
             let Migration { id, vm, source, destination, .. } = &record.attempt;
             let phase = record.outcome(|host| self.is_reachable(host)).0;
             let age = (started_us(record).unwrap_or(u64::MAX), record.number);
-            wanted(vm, [source, destination], phase).then_some((age, *id, phase))
+            query.matches(vm, [source, destination], phase).then_some((age, *id, phase))
         });
         let inherited = self.moves.inherited().iter().filter_map(|(&id, outcome)| {
             let (summary, phase) =
                 (outcome.summary.as_ref(), final_phase(outcome.failure.as_ref()));
             let age = (summary.and_then(|it| it.started_us).unwrap_or(0), u64::MAX);
-            wanted(summary.map_or("", |it| &it.vm), outcome.hosts.each_ref(), phase)
+            query
+                .matches(summary.map_or("", |it| &it.vm), outcome.hosts.each_ref(), phase)
                 .then_some((age, id, phase))
         });
         let mut all: Vec<_> = reported.chain(inherited).collect();

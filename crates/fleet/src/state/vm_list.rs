@@ -76,6 +76,11 @@ impl Fleet {
 }
 
 impl VmSnapshot {
+    /// An upper bound on the number of VMs, which is quick to find.
+    pub fn count_at_most(&self) -> usize {
+        self.groups.iter().map(|vms| vms.len()).sum()
+    }
+
     /// The VMs, in no order.
     pub fn iter(&self) -> impl Iterator<Item = &Vm> {
         self.rows().map(|(_, vm)| vm)

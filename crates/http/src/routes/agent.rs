@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, Delta, DomainState, FencingToken, GrantedArrival,
-    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Rehearsal, Report,
+    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report,
     Resolve, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
@@ -44,7 +44,7 @@ routes! {
     /// Watch it, with a line at least once a second
     WATCH = GET "/v2/watch", fn watch() streams Report;
     /// Watch it in deltas, the first from an empty report
-    DELTAS = GET "/v2/deltas", fn deltas() streams Delta;
+    DELTAS = GET "/v2/deltas", fn deltas(; asks Pace) streams Delta;
     /// Take a watermark; each watch then gets a later one
     WATERMARK = GET "/v2/watermark", fn watermark() gives Watermark;
 

@@ -2,18 +2,27 @@
 //! [`decant_api::rollout`].
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
 };
 use decant_api::events::Event;
+use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
 use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
-use decant_api::{Console, Migration, MigrationId, RevocationList, Vm};
+use decant_api::{Console, Migration, MigrationId, ProblemKind, RevocationList, Vm};
 use decant_trust::{Identity, Principal};
+use serde::de::DeserializeOwned;
 
-use crate::client::{Client, Error};
+use super::Route;
+use crate::client::{Client, Error, Page};
 use crate::failover::Failover;
+
+/// How many entries of a list are asked for at once.
+const PAGE: usize = 5000;
+/// How often a list is begun again because its snapshot has gone, as it does with its leader.
+const MAX_RESTARTS: usize = 3;
 
 /// Calls the controller. Clones share a connection.
 #[derive(Clone, Debug)]
@@ -37,6 +46,65 @@ impl ControllerClient {
         self.0.current()
     }
 
+    /// Lists all hosts.
+    pub async fn hosts(&self) -> Result<Vec<Host>, Error> {
+        self.hosts_where(HostQuery::default()).await
+    }
+
+    /// Lists all VMs.
+    pub async fn vms(&self) -> Result<Vec<Vm>, Error> {
+        self.vms_where(VmQuery::default()).await
+    }
+
+    /// Lists all migrations that are under way or have lately ended, oldest first.
+    pub async fn migrations(&self) -> Result<Vec<Migration>, Error> {
+        self.migrations_where(MigrationQuery::default()).await
+    }
+
+    /// Lists hosts, page after page, up to the query's `limit`.
+    pub async fn hosts_where(&self, query: HostQuery) -> Result<Vec<Host>, Error> {
+        self.list(HOSTS, query).await
+    }
+
+    /// Lists VMs, page after page, up to the query's `limit`.
+    pub async fn vms_where(&self, query: VmQuery) -> Result<Vec<Vm>, Error> {
+        self.list(VMS, query).await
+    }
+
+    /// Lists migrations, page after page, up to the query's `limit`.
+    pub async fn migrations_where(&self, query: MigrationQuery) -> Result<Vec<Migration>, Error> {
+        self.list(MIGRATIONS, query).await
+    }
+
+    async fn list<T: DeserializeOwned>(
+        &self,
+        route: Route,
+        mut query: impl ListQuery,
+    ) -> Result<Vec<T>, Error> {
+        let wanted = query.paging().0.map_or(usize::MAX, NonZeroUsize::get);
+        let (mut entries, mut restarts) = (Vec::new(), 0);
+        loop {
+            *query.paging().0 = NonZeroUsize::new(PAGE.min(wanted - entries.len()));
+            let answer = self.0.call(route.method.clone(), route.path, &query).await;
+            *query.paging().1 = match answer {
+                Ok(Page { entries: page, cursor }) => {
+                    entries.extend::<Vec<T>>(page);
+                    if cursor.is_none() || entries.len() >= wanted {
+                        return Ok(entries);
+                    }
+                    cursor
+                }
+                Err(Error::Refused(it))
+                    if it.kind == ProblemKind::Conflict && restarts < MAX_RESTARTS =>
+                {
+                    (entries, restarts) = (Vec::new(), restarts + 1);
+                    None
+                }
+                Err(error) => return Err(error),
+            };
+        }
+    }
+
     /// Cordons a host and starts to empty it, with each VM's own parameters.
     pub async fn drain(&self, name: &str) -> Result<Host, Error> {
         self.drain_with(name, &StartDrain::default()).await
@@ -49,7 +117,7 @@ routes! {
     "For operators' certificates. Only the leader answers; the others say `not-leader`.";
 
     /// List hosts
-    HOSTS = GET "/v2/hosts", fn hosts() lists Host;
+    HOSTS = GET "/v2/hosts", fn page_of_hosts(; asks HostQuery) pages Host;
     /// Show a host
     HOST = GET "/v2/hosts/{name}", fn host(name: &str) gives Host;
     /// Add or change a host
@@ -75,7 +143,7 @@ routes! {
         fn host_migrations(name: &str) lists Migration;
 
     /// List the copy that counts of each VM
-    VMS = GET "/v2/vms", fn vms() lists Vm;
+    VMS = GET "/v2/vms", fn page_of_vms(; asks VmQuery) pages Vm;
     /// Boot a VM
     START_VM = POST "/v2/vms", fn start_vm(; takes StartVm) gives Vm;
     /// Kill every copy of a VM
@@ -97,7 +165,8 @@ routes! {
 
     /// List migrations under way and lately ended
     /// The oldest comes first.
-    MIGRATIONS = GET "/v2/migrations", fn migrations() lists Migration;
+    MIGRATIONS = GET "/v2/migrations",
+        fn page_of_migrations(; asks MigrationQuery) pages Migration;
     /// Show a migration
     MIGRATION = GET "/v2/migrations/{id}", fn migration(id: MigrationId) gives Migration;
     /// Watch a migration

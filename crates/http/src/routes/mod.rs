@@ -64,6 +64,7 @@ macro_rules! routes {
     (@body $body:ident as $type:ty) => { $body };
     (@gives $answer:ty) => { $answer };
     (@lists $answer:ty) => { Vec<$answer> };
+    (@pages $answer:ty) => { crate::Page<$answer> };
     (@streams $answer:ty) => { crate::Watch<$answer> };
     (@gives_nothing) => { () };
 }

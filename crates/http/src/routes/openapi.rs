@@ -1,8 +1,10 @@
 //! Builds an OpenAPI document. The schemas are derived from the API's types.
 
+use decant_api::lists::CURSOR_HEADER;
 use decant_api::{MigrationId, Problem};
 use serde_json::{Value, json};
-use utoipa::ToSchema;
+use utoipa::openapi::path::ParameterIn;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{METRICS, OPENAPI, Route};
 
@@ -87,6 +89,20 @@ impl Operation<'_> {
         this
     }
 
+    pub fn asks<T: IntoParams>(mut self) -> Self {
+        let parameters = self.operation["parameters"].as_array_mut().expect("it is a list");
+        parameters.extend(T::into_params(|| Some(ParameterIn::Query)).iter().map(|it| json!(it)));
+        self
+    }
+
+    pub fn pages<T: ToSchema>(mut self) {
+        self.operation["responses"]["200"]["headers"][CURSOR_HEADER] = json!({
+            "description": "The `cursor` for the next page of the same snapshot, unless this is the last.",
+            "schema": { "type": "string" },
+        });
+        self.lists::<T>();
+    }
+
     pub fn gives<T: ToSchema>(self) {
         let schema = self.document.refer::<T>();
         self.answers("Done.", content(JSON, schema));
@@ -107,8 +123,8 @@ impl Operation<'_> {
     }
 
     fn answers(mut self, description: &str, content: Value) {
-        self.operation["responses"]["200"] =
-            json!({ "description": description, "content": content });
+        let response = &mut self.operation["responses"]["200"];
+        (response["description"], response["content"]) = (description.into(), content);
         let Route { method, path } = self.route;
         self.document.0["paths"][path][method.as_str().to_lowercase()] = self.operation;
     }

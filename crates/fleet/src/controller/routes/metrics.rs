@@ -6,11 +6,14 @@ use decant_api::rollout::Rollout;
 use decant_api::{Phase, VmState, word};
 use decant_http::Scrape;
 
+use crate::state::VmSnapshot;
+
 const STATES: [&str; 5] = ["running", "blocked", "paused", "aborted", "finished"];
 const STAGES: [&str; 6] = ["waiting", "draining", "patching", "returning", "patched", "failed"];
 
-pub(super) fn show(overview: &Overview, vm_states: Vec<VmState>, scrape: &Scrape) {
+pub(super) fn show(overview: &Overview, vms: &VmSnapshot, scrape: &Scrape) {
     show_hosts(&overview.hosts, scrape);
+    let vm_states = vms.iter().map(|vm| vm.state);
     scrape.count_by_kind("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
     scrape.gauges(
         "decant_vm_unhealthy",

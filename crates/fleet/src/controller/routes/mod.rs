@@ -1,5 +1,6 @@
 //! The API of [`decant_api::controller`].
 
+mod lists;
 mod metrics;
 mod rollout;
 mod status;
@@ -40,7 +41,6 @@ type CurrentLeader = watch::Receiver<Option<Arc<Leader>>>;
 
 pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
     let routes = Router::new()
-        .on(route::HOSTS, hosts)
         .on(route::HOST, host)
         .on(route::ADD_HOST, add_host)
         .on(route::REMOVE_HOST, remove_host)
@@ -51,7 +51,6 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::UNCORDON, uncordon)
         .on(route::DRAIN_PLAN, drain_plan)
         .on(route::DRAIN, drain)
-        .on(route::VMS, vms)
         .on(route::START_VM, start_vm)
         .on(route::DESTROY_VM, destroy_vm)
         .on(route::DESTROY_VM_IF_FAILED, destroy_failed_vm)
@@ -59,11 +58,11 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::MIGRATE_VM, migrate_vm)
         .on(route::PLAN_MOVE, plan_move)
         .on(route::RESOLVE_VM, resolve_vm)
-        .on(route::MIGRATIONS, migrations)
         .on(route::MIGRATION, migration)
         .on(route::WATCH_MIGRATION, watch_migration)
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
+        .merge(lists::router())
         .merge(rollout::router())
         .merge(status::router(setup.clone()))
         .with_state(current_leader)
@@ -111,10 +110,6 @@ impl FromRequestParts<CurrentLeader> for Leading {
             "this controller does not lead; ask the others too, and check that etcd has a quorum";
         Err(ErrorResponse::new(ProblemKind::NotLeader, advice))
     }
-}
-
-async fn hosts(Leading(leader): Leading) -> Json<Vec<Host>> {
-    Json(leader.read(Fleet::hosts))
 }
 
 async fn host(Leading(leader): Leading, Path(name): Path<String>) -> Reply<Host> {
@@ -199,10 +194,6 @@ async fn amend(
     leader.update(|fleet| change(fleet, &name))?;
     leader.saved().await?;
     host(Leading(leader), Path(name)).await
-}
-
-async fn vms(Leading(leader): Leading) -> Json<Vec<Vm>> {
-    Json(leader.read(Fleet::vms))
 }
 
 async fn start_vm(Leading(leader): Leading, Json(request): Json<StartVm>) -> Reply<Vm> {
@@ -308,10 +299,6 @@ async fn resolve_vm(
 ) -> Result<(), ErrorResponse> {
     let (Vm { spec, host, .. }, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
     Ok(leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?)
-}
-
-async fn migrations(Leading(leader): Leading) -> Reply<Vec<Migration>> {
-    leader.once_durable(Json(leader.read(Fleet::migrations))).await
 }
 
 async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {

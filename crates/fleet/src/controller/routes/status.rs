@@ -64,13 +64,13 @@ async fn scrape(
         current_leader.borrow().clone().filter(|it| !it.term.leadership.certain_for().is_zero());
     let view = leader.and_then(|leader| {
         leader.read(|fleet| {
-            fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_states()))
+            fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_snapshot()))
         })
     });
     let help = "Whether this controller leads. Only the leader has the fleet's gauges.";
     scrape.gauge("decant_controller_leading", help, view.is_some().into());
-    if let Some((overview, vm_states)) = view {
-        metrics::show(&overview, vm_states, &scrape);
+    if let Some((overview, vms)) = view {
+        metrics::show(&overview, &vms, &scrape);
     }
     Ok(scrape)
 }

@@ -1,0 +1,136 @@
+//! The filters of `host list`, `vm list` and `migration list`.
+//!
+//! A controller of 39a7c91 ignores a query, so each list is filtered here too.
+
+use std::num::NonZeroUsize;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use decant_api::controller::Host;
+use decant_api::lists::{HostQuery, HostState, MigrationQuery, VmQuery};
+use decant_api::{Migration, Phase, Vm, VmState, word};
+use decant_http::{ControllerClient, Error};
+use serde::{Serialize, de::DeserializeOwned};
+
+#[derive(clap::Args)]
+pub struct Hosts {
+    /// Only the hosts in this rack
+    #[arg(long)]
+    rack: Option<String>,
+    /// Only the hosts in this state
+    #[arg(long, value_parser = one_of(HostState::ALL))]
+    state: Option<HostState>,
+    /// Only the first N, by name
+    #[arg(long, value_name = "N")]
+    limit: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args, Default)]
+pub struct Vms {
+    /// Only the VMs of this name
+    #[arg(long)]
+    name: Option<String>,
+    /// Only the VMs on this host
+    #[arg(long)]
+    host: Option<String>,
+    /// Only the VMs in this state
+    #[arg(long, value_parser = one_of(VmState::ALL))]
+    state: Option<VmState>,
+    /// Only the first N, by name
+    #[arg(long, value_name = "N")]
+    limit: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args, Default)]
+pub struct Migrations {
+    /// Only the migrations of this VM
+    #[arg(long, value_name = "NAME")]
+    vm: Option<String>,
+    /// Only the migrations from or to this host
+    #[arg(long)]
+    host: Option<String>,
+    /// Only the migrations in this phase
+    #[arg(long, value_parser = one_of(Phase::UNDER_WAY.into_iter().chain(ENDS)))]
+    phase: Option<Phase>,
+    /// Only the oldest N
+    #[arg(long, value_name = "N")]
+    limit: Option<NonZeroUsize>,
+}
+
+const ENDS: [Phase; 3] = [Phase::Completed, Phase::Failed, Phase::Cancelled];
+
+impl Hosts {
+    pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Host>, Error> {
+        let Self { rack, state, limit } = self;
+        let query = HostQuery { rack, state, limit, cursor: None };
+        let all = controller.hosts_where(query.clone()).await?;
+        Ok(first(limit, all.into_iter().filter(|host| query.matches(host))))
+    }
+}
+
+impl Vms {
+    pub fn named(name: &str) -> Self {
+        Self { name: Some(name.into()), ..Self::default() }
+    }
+
+    /// The VMs of each name that `NAME` or `NAME@HOST` may mean.
+    pub async fn meant_by(words: &str, controller: &ControllerClient) -> Result<Vec<Vm>, Error> {
+        let mut vms = Vec::new();
+        for name in names_in(words) {
+            vms.extend(Self::named(name).list(controller).await?);
+        }
+        Ok(vms)
+    }
+
+    pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Vm>, Error> {
+        let Self { name, host, state, limit } = self;
+        let query = VmQuery { name, host, state, limit, cursor: None };
+        let all = controller.vms_where(query.clone()).await?;
+        let vms = first(limit, all.into_iter().filter(|vm| query.matches(vm)));
+        // A misspelt host must not pass for an empty one.
+        if let (Some(host), []) = (&query.host, &vms[..]) {
+            controller.host(host).await?;
+        }
+        Ok(vms)
+    }
+}
+
+impl Migrations {
+    /// The migrations of each name that `NAME` or `NAME@HOST` may mean.
+    pub async fn meant_by(
+        words: &str,
+        controller: &ControllerClient,
+    ) -> Result<Vec<Migration>, Error> {
+        let mut migrations = Vec::new();
+        for name in names_in(words) {
+            migrations
+                .extend(Self { vm: Some(name.into()), ..Self::default() }.list(controller).await?);
+        }
+        Ok(migrations)
+    }
+
+    pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Migration>, Error> {
+        let Self { vm, host, phase, limit } = self;
+        let query = MigrationQuery { vm, host, phase, limit, cursor: None };
+        let all = controller.migrations_where(query.clone()).await?;
+        let matches =
+            |it: &Migration| query.matches(&it.vm, [&it.source, &it.destination], it.phase);
+        Ok(first(limit, all.into_iter().filter(matches)))
+    }
+}
+
+/// A name may itself have an `@`.
+fn names_in(words: &str) -> impl Iterator<Item = &str> {
+    [words].into_iter().chain(words.rsplit_once('@').map(|(name, _)| name))
+}
+
+fn first<T>(limit: Option<NonZeroUsize>, all: impl Iterator<Item = T>) -> Vec<T> {
+    all.take(limit.map_or(usize::MAX, NonZeroUsize::get)).collect()
+}
+
+fn one_of<T>(all: impl IntoIterator<Item = T>) -> impl TypedValueParser<Value = T>
+where
+    T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
+{
+    PossibleValuesParser::new(all.into_iter().map(|it| &*word(it).leak()))
+        .try_map(|word| serde_json::from_value(word.into()))
+}
