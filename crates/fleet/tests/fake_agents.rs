@@ -286,8 +286,9 @@ async fn a_watch_ends_with_the_downtime_though_the_destination_reports_first() {
     assert_eq!(tokio::join!(watch, late_report).0.stats.downtime_us, Some(7));
 }
 
-/// The controller shares this test's one thread, so it can do nothing else while it reads reports.
+/// In a process of its own, all of whose threads count.
 #[tokio::test]
+#[test_fork::fork]
 async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controller() {
     let (api, _agents, _store) = start().await;
     let report = Report { host: "c".into(), features: vec!["x".into(); 256], ..Report::default() };
@@ -302,7 +303,7 @@ async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controlle
     let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
     tokio::spawn(async { serve(listener, None, router).await });
 
-    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
     let (started, cpu_before) = (Instant::now(), cpu_time());
     assert!(api.add_host("c", &host).await.unwrap().reachable);
     sleep(Duration::from_secs(4)).await;

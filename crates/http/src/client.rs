@@ -21,7 +21,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::connect::Connector;
 use crate::fencing::TOKEN_HEADER;
-use crate::{PING_INTERVAL, PING_TIMEOUT};
+use crate::{PING_INTERVAL, PING_TIMEOUT, SideRuntime};
 
 /// Ends a request to a server that answers pings but not the request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -66,6 +66,7 @@ pub(crate) struct Client {
     connector: Connector,
     token: Option<String>,
     timeout: Duration,
+    runtime: SideRuntime,
 }
 
 impl Client {
@@ -80,7 +81,17 @@ impl Client {
             // hyper can miss that a connection is no longer idle, and would then never ping.
             .http2_keep_alive_while_idle(true)
             .build(connector.clone());
-        Self { http, connector, token: None, timeout: REQUEST_TIMEOUT }
+        Self {
+            http,
+            connector,
+            token: None,
+            timeout: REQUEST_TIMEOUT,
+            runtime: SideRuntime::default(),
+        }
+    }
+
+    pub fn on(self, runtime: SideRuntime) -> Self {
+        Self { runtime, ..self }
     }
 
     pub fn allowing(self, more: Duration) -> Self {
@@ -122,9 +133,10 @@ impl Client {
             .body(body.into())
             .map_err(|error| self.unanswered(&error))?;
         let started = Instant::now();
-        let outcome = tokio::time::timeout(self.timeout, self.http.request(request))
-            .await
-            .map_err(|error| self.unanswered(&error))?;
+        let outcome =
+            tokio::time::timeout(self.timeout, self.runtime.run(self.http.request(request)))
+                .await
+                .map_err(|error| self.unanswered(&error))?;
         let response = match outcome {
             Ok(response) => response,
             Err(error) if error.is_connect() => return Err(self.failure(innermost(&error), false)),

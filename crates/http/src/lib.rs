@@ -16,6 +16,7 @@ mod reports;
 mod revocations;
 pub mod routes;
 mod server;
+mod side_runtime;
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ pub use reports::{deltas, reports};
 pub use revocations::{revocation_list, revocation_routes};
 pub use routes::{RouterExt, agent::AgentClient, controller::ControllerClient};
 pub use server::{Server, serve};
+pub use side_runtime::SideRuntime;
 
 /// Both ends of a quiet connection ping this often.
 const PING_INTERVAL: Duration = Duration::from_secs(1);

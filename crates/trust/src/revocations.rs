@@ -49,7 +49,12 @@ impl Revocations {
             drop(connections);
             return (connection.on_revoked)();
         }
-        connections.retain(|it| it.owner.strong_count() > 0);
+        // Only when the list is full, so that a leader's thousands of dials do not each go through it.
+        if connections.len() == connections.capacity() {
+            connections.retain(|it| it.owner.strong_count() > 0);
+            let open = connections.len();
+            connections.reserve(open);
+        }
         connections.push(connection);
     }
 

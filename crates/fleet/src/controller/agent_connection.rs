@@ -1,21 +1,24 @@
 //! The leader's connection to one agent: its stream of reports, and fencing tokens for commands.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::ProblemKind;
-use decant_api::agent::{Delta, FencingToken, counter_limit};
-use decant_http::AgentClient;
+use decant_api::agent::{Delta, FencingToken, Pace, counter_limit};
+use decant_http::{AgentClient, Watch};
 use decant_trust::Identity;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::lane::{Elapsed, Lane};
 use super::revocations::CrlSync;
 use super::term::Term;
 
-/// An agent reports every second. After this long without a report, its host is unreachable.
+/// An agent reports every second. After this long without a report, by its lane's clock, its host is
+/// unreachable.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -24,6 +27,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(super) struct AgentConnection {
     host: String,
     pub address: SocketAddr,
+    pub lane: Arc<Lane>,
     client: AgentClient,
     identity: Option<Identity>,
     /// The agent's boot ID and clock reading, and when they were received.
@@ -44,7 +48,7 @@ enum Unreachable {
     #[error(transparent)]
     Call(decant_http::Error),
     #[error("no report came for {REPORT_TIMEOUT:?}")]
-    Timeout(#[from] tokio::time::error::Elapsed),
+    Timeout,
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
     #[error(
@@ -77,11 +81,17 @@ impl From<decant_http::Error> for Unreachable {
 }
 
 impl AgentConnection {
-    pub fn new(host: &str, address: SocketAddr, identity: Option<&Identity>) -> Self {
+    pub fn new(
+        host: &str,
+        address: SocketAddr,
+        identity: Option<&Identity>,
+        lane: Arc<Lane>,
+    ) -> Self {
         Self {
             host: host.into(),
             address,
-            client: AgentClient::new(host, address, identity),
+            client: AgentClient::new(host, address, identity).on(lane.runtime.clone()),
+            lane,
             identity: identity.cloned(),
             clock: Mutex::default(),
             known_us: watch::Sender::new(0),
@@ -113,52 +123,78 @@ impl AgentConnection {
         self.client.fenced(&FencingToken { term, store_revision, boot_id, until_us })
     }
 
-    /// Feeds the agent's reports to the fleet, for ever.
+    /// Feeds the agent's reports to the fleet, for ever. Run it on the connection's lane.
     pub async fn follow(&self, term: &Term) {
-        let (mut backoff, mut store_unchecked) = (MIN_BACKOFF, true);
+        let (mut backoff, mut store_unchecked, mut heard) = (MIN_BACKOFF, true, None);
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
-                // Exchange revocation lists first, so that nothing is taken from a revoked host, or
-                // done for a revoked operator.
                 let mut crl_sync = CrlSync::new(&self.host, &self.client, self.identity.as_ref());
-                timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
-                if store_unchecked {
-                    self.check_store(term).await?;
-                    store_unchecked = false;
-                }
-                let (client, pace) = (self.fenced(term), Default::default());
-                let mut deltas = timeout(REPORT_TIMEOUT, client.deltas(&pace)).await??;
-                let mut whole = true;
+                let dial = async {
+                    heard.get_or_insert(self.lane.now());
+                    // Exchange revocation lists first, so that nothing is taken from a revoked host,
+                    // or done for a revoked operator.
+                    self.in_time(crl_sync.run()).await??;
+                    if store_unchecked {
+                        self.check_store(term).await?;
+                        store_unchecked = false;
+                    }
+                    self.take_whole_report(term, &contact).await
+                };
+                // On the heap, so that a connection does not keep the memory that its dial took.
+                let mut deltas = self.lane.in_turn(Box::pin(dial)).await?;
                 loop {
-                    self.deliver(
-                        term,
-                        &contact,
-                        timeout(REPORT_TIMEOUT, deltas.next()).await??,
-                        whole,
-                    )?;
-                    timeout(REPORT_TIMEOUT, crl_sync.run()).await??;
-                    whole = false;
-                    backoff = MIN_BACKOFF;
+                    (backoff, heard) = (MIN_BACKOFF, Some(self.lane.now()));
+                    let delta = self.in_time(deltas.next()).await??;
+                    self.deliver(term, &contact, delta, false).await?;
+                    if crl_sync.is_due() {
+                        self.in_time(Box::pin(crl_sync.run())).await??;
+                    }
                     // Yield, since a host that always has another report ready would otherwise keep
                     // this thread.
                     tokio::task::yield_now().await;
                 }
             };
-            if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await {
-                self.mark_unreachable(term, &contact, cause);
+            if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await
+                && !heard.is_some_and(|heard| self.is_excused(&cause, heard))
+            {
+                self.mark_unreachable(term, &contact, cause).await;
             }
-            tokio::time::sleep(backoff).await;
+            sleep(backoff).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
+    }
+
+    /// Delivers the first of a new stream of reports, and returns the rest.
+    async fn take_whole_report(
+        &self,
+        term: &Term,
+        contact: &CancellationToken,
+    ) -> Result<Watch<Delta>, Unreachable> {
+        let pace = pace_for(self.lane.lock(&term.fleet).await.host_count() as u64);
+        let mut deltas = self.in_time(self.fenced(term).deltas(&pace)).await??;
+        let whole = self.in_time(deltas.next()).await??;
+        self.deliver(term, contact, whole, true).await.map(|()| deltas)
+    }
+
+    async fn in_time<T>(&self, answer: impl Future<Output = T>) -> Result<T, Unreachable> {
+        self.lane.timeout(REPORT_TIMEOUT, answer).await.map_err(|Elapsed| Unreachable::Timeout)
+    }
+
+    /// Whether to try again before blaming the host, which has had its chance `since` that time. An
+    /// agent hangs up on a controller that does not answer its pings.
+    fn is_excused(&self, cause: &Unreachable, since: Duration) -> bool {
+        matches!(cause, Unreachable::Call(decant_http::Error::Unanswered { .. }))
+            && self.lane.has_stalled()
+            && self.lane.now() < since + REPORT_TIMEOUT
     }
 
     /// Ends the term if the agent has seen a later revision than the store has. The request carries
     /// no fencing token, since that would overwrite what the agent has seen.
     async fn check_store(&self, term: &Term) -> Result<(), Unreachable> {
-        let watermark = timeout(REPORT_TIMEOUT, self.client.watermark()).await??;
+        let watermark = self.in_time(self.client.watermark()).await??;
         if term.leadership.is_behind(&watermark) {
-            self.report_stale_term(term, watermark.term)?;
+            self.report_stale_term(term, watermark.term).await?;
             // While a host has neither reported nor failed to, a new leader plans nothing and
             // answers nobody.
             std::future::pending().await
@@ -167,12 +203,14 @@ impl AgentConnection {
     }
 
     /// Ends the leader's term because the agent has seen the term `seen`, unless that claim is implausible.
-    fn report_stale_term(&self, term: &Term, seen: u64) -> Result<(), Unreachable> {
+    async fn report_stale_term(&self, term: &Term, seen: u64) -> Result<(), Unreachable> {
         let limit = counter_limit(term.steady_ms()).max(term.leadership.term());
         if seen > limit {
             return Err(Unreachable::FalseTerm(seen));
-        } else if term.read(|fleet| fleet.is_witness(&self.host)) {
-            term.update(|fleet| fleet.handle_repeated_claim());
+        }
+        let fleet = self.lane.lock(&term.fleet).await;
+        if fleet.is_witness(&self.host) {
+            term.update_locked(fleet, |fleet| fleet.handle_repeated_claim());
             return Err(Unreachable::RepeatedClaim(seen));
         }
         let _ = term.stale_term.set((seen, self.host.clone()));
@@ -182,25 +220,27 @@ impl AgentConnection {
     /// Afterwards the fleet knows all that the host had done before this call, or holds it to be
     /// unreachable.
     pub async fn refresh(&self, term: &Term) {
-        let contact = self.contact.lock().clone();
-        let catching_up = async {
+        let (contact, asked) = (self.contact.lock().clone(), self.lane.now());
+        let catch_up = || async {
             let earlier_us = *self.known_us.borrow();
-            let now_us = timeout(REPORT_TIMEOUT, self.client.watermark()).await??.clock_us;
+            let now_us = self.in_time(self.client.watermark()).await??.clock_us;
             // A reboot sets the clock back, so the last boot's reports would pass for later ones.
             if now_us < earlier_us {
                 return Err(Unreachable::Rebooted);
             }
             let mut known_us = self.known_us.subscribe();
-            let _ =
-                timeout(REPORT_TIMEOUT, known_us.wait_for(|&known_us| known_us >= now_us)).await?;
+            let _ = self.in_time(known_us.wait_for(|&known_us| known_us >= now_us)).await?;
             Ok(())
         };
-        if let Some(Err(cause)) = contact.run_until_cancelled(catching_up).await {
-            self.mark_unreachable(term, &contact, cause);
+        while let Some(Err(cause)) = contact.run_until_cancelled(catch_up()).await {
+            if !self.is_excused(&cause, asked) {
+                return self.mark_unreachable(term, &contact, cause).await;
+            }
+            sleep(MIN_BACKOFF).await;
         }
     }
 
-    fn deliver(
+    async fn deliver(
         &self,
         term: &Term,
         contact: &CancellationToken,
@@ -217,11 +257,11 @@ impl AgentConnection {
         }
         let watermark = report.watermark;
         if watermark.term > term.leadership.term() {
-            self.report_stale_term(term, watermark.term)?;
+            self.report_stale_term(term, watermark.term).await?;
             return Err(Unreachable::StaleTerm);
         }
         *self.clock.lock() = Some((report.boot_id.clone(), watermark.clock_us, Instant::now()));
-        term.update(|fleet| {
+        term.update_locked(self.lane.lock(&term.fleet).await, |fleet| {
             if !contact.is_cancelled() {
                 if whole {
                     fleet.handle_report(delta.report)
@@ -239,8 +279,8 @@ impl AgentConnection {
         Ok(())
     }
 
-    fn mark_unreachable(&self, term: &Term, contact: &CancellationToken, cause: Unreachable) {
-        term.update(|fleet| {
+    async fn mark_unreachable(&self, term: &Term, contact: &CancellationToken, cause: Unreachable) {
+        term.update_locked(self.lane.lock(&term.fleet).await, |fleet| {
             if contact.is_cancelled() {
                 return;
             }
@@ -254,4 +294,11 @@ impl AgentConnection {
         });
         let _ = self.tried.set(());
     }
+}
+
+/// The more hosts there are, the less often each is to send the figures that always change. At
+/// 4,000 hosts, progress comes every half second and memory statistics every ten seconds.
+fn pace_for(hosts: u64) -> Pace {
+    // The planner waits a second for a move to measure its path.
+    Pace { progress_ms: (hosts / 8).min(500), stats_ms: hosts * 5 / 2 }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use decant_http::SideRuntime;
 use decant_trust::{Identity, Principal};
 use serde::Deserialize;
 
@@ -58,7 +59,7 @@ impl Config {
     pub(super) fn store(&self) -> Result<Store, Error> {
         match (&self.store, &self.etcd) {
             (Some(file), None) => Ok(Store::embedded(file)?),
-            (None, Some(etcd)) => Ok(Store::etcd(etcd)?),
+            (None, Some(etcd)) => Ok(Store::etcd_on(etcd, SideRuntime::start("etcd"))?),
             _ => Err(Error::Config("give either `store` or an `[etcd]` table".into())),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_api::events::{Event, EventKind};
 use decant_api::overview::MigrationSummary;
@@ -11,7 +11,7 @@ use futures_util::{Stream, StreamExt, stream};
 use prometheus::{IntCounterVec, opts};
 use tokio::sync::watch;
 
-use super::leader::Leader;
+use super::leader::{LOOK_FACTOR, Leader, MAX_LOOK_PACE};
 use super::term::now_ms;
 
 const MAX_EVENTS: usize = 4096;
@@ -74,18 +74,22 @@ impl Leader {
     pub async fn keep_publishing(self: Arc<Self>) {
         let events = &self.setup.events;
         events.publish(EventKind::Leading { term: self.term.leadership.term() });
-        let poll =
-            |fleet: &_| Some(self.event_recorder.lock().poll(fleet)).filter(|it| !it.is_empty());
-        while let Ok(batch) = self.until(POLL_INTERVAL, poll).await
+        let poll = |fleet: &_| {
+            let (started, batch) = (Instant::now(), self.event_recorder.lock().poll(fleet));
+            (!batch.is_empty()).then(|| (batch, started.elapsed()))
+        };
+        while let Ok((batch, took)) = self.until(POLL_INTERVAL, poll).await
             && let Ok(batch) = self.once_durable(batch).await
         {
-            for kind in batch {
-                events.publish(kind.clone());
-                if let EventKind::Migration(migration) = kind {
-                    self.update(|fleet| fleet.handle_told(&migration));
+            batch.iter().for_each(|kind| events.publish(kind.clone()));
+            self.update(|fleet| {
+                for kind in &batch {
+                    if let EventKind::Migration(migration) = kind {
+                        fleet.handle_told(migration);
+                    }
                 }
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            });
+            tokio::time::sleep((took * LOOK_FACTOR).clamp(POLL_INTERVAL, MAX_LOOK_PACE)).await;
         }
     }
 }

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::agent_connection::AgentConnection;
 use super::cpu_limit::limit_cpu;
+use super::lane::Lane;
 use super::pages::Pages;
 use super::term::Term;
 use super::{Setup, hook};
@@ -35,6 +36,13 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
 const POST_INTERVAL: Duration = Duration::from_millis(500);
 /// A leader that reaches no agent for this long may be partitioned itself, so it steps down.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The lease waits for no other work. So a leader whose fleet stays locked for this long gives it up.
+const HANG_TIMEOUT: Duration = Duration::from_secs(60);
+/// Whoever waits for a change sleeps this many times as long as each look at the fleet has taken,
+pub(super) const LOOK_FACTOR: u32 = 10;
+/// and at least this long for each host, since each host's every report is a change.
+const LOOK_PACE_PER_HOST: Duration = Duration::from_micros(10);
+pub(super) const MAX_LOOK_PACE: Duration = Duration::from_secs(1);
 
 /// Why a term ended.
 #[derive(Debug)]
@@ -53,6 +61,7 @@ pub(super) struct Leader {
     pub setup: Setup,
     pub event_recorder: Mutex<EventRecorder>,
     pub pages: Pages,
+    lanes: Vec<Arc<Lane>>,
     connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
     /// Cancels every task of this term.
     pub term_ended: CancellationToken,
@@ -67,12 +76,16 @@ impl Leader {
         }
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),
+            lanes: setup.lanes.iter().map(|runtime| Lane::new(runtime.clone()).into()).collect(),
             setup,
             event_recorder: Mutex::default(),
             pages: Pages::default(),
             connections: Mutex::default(),
             term_ended: CancellationToken::new(),
         });
+        for lane in &leader.lanes {
+            leader.spawn_on(lane, leader.clone().keep_time(lane.clone()));
+        }
         for (name, host) in hosts {
             leader.connect(&name, host.address);
         }
@@ -99,6 +112,15 @@ impl Leader {
         // A request that is still being served holds this leader, and must not keep the lease.
         self.term.leadership.resign();
         end
+    }
+
+    async fn keep_time(self: Arc<Self>, lane: Arc<Lane>) {
+        loop {
+            if tokio::time::timeout(HANG_TIMEOUT, lane.tick(&self.term.fleet)).await.is_err() {
+                tracing::error!("the controller has hung for {HANG_TIMEOUT:?}; restart it");
+                self.term.leadership.resign();
+            }
+        }
     }
 
     /// Takes in the ends of the hooks that were ordered on this machine.
@@ -202,6 +224,7 @@ impl Leader {
                     self.replicate_revision().await;
                 }
                 self.update(|fleet| fleet.handle_saved(count));
+                self.term.saved.send_replace(count);
             }
         }
     }
@@ -237,16 +260,19 @@ impl Leader {
     ) -> Result<T, ErrorResponse> {
         let mut changed = self.term.changed.subscribe();
         while !self.term_ended.is_cancelled() {
-            if let Some(found) = self.read(&mut find) {
-                return Ok(found);
-            }
-            if !pace.is_zero() {
-                tokio::time::sleep(pace).await;
+            let (found, pace) = self.read(|fleet| {
+                let (started, found) = (Instant::now(), find(fleet));
+                let for_hosts = LOOK_PACE_PER_HOST * fleet.host_count() as u32;
+                (found, pace.max(for_hosts).max(started.elapsed() * LOOK_FACTOR))
+            });
+            match found {
+                Some(found) => return Ok(found),
+                None if pace >= MIN_SLEEP => tokio::time::sleep(pace.min(MAX_LOOK_PACE)).await,
+                None => {}
             }
             self.term_ended.run_until_cancelled(changed.changed()).await;
         }
-        let message = "the controller lost the lead; repeat the request";
-        Err(ErrorResponse::new(ProblemKind::Unavailable, message))
+        Err(lost_the_lead())
     }
 
     /// Waits until every change so far is safe in the store.
@@ -259,8 +285,9 @@ impl Leader {
         &self,
         count: impl FnOnce(&Fleet) -> u64,
     ) -> Result<(), ErrorResponse> {
-        let count = self.read(count);
-        self.until(Duration::ZERO, |fleet| (fleet.changes_saved() >= count).then_some(())).await
+        let (count, mut saved) = (self.read(count), self.term.saved.subscribe());
+        let is_saved = async { drop(saved.wait_for(|&saved| saved >= count).await) };
+        self.term_ended.run_until_cancelled(is_saved).await.ok_or_else(lost_the_lead)
     }
 
     /// Holds back a view that has just been read until every move and final outcome in it is safe in the store.
@@ -275,13 +302,14 @@ impl Leader {
         {
             return connection;
         }
+        let lane = self.lanes[self.connections.lock().len() % self.lanes.len()].clone();
         let connection =
-            Arc::new(AgentConnection::new(host, address, self.setup.identity.as_ref()));
+            Arc::new(AgentConnection::new(host, address, self.setup.identity.as_ref(), lane));
         if let Some(earlier) = self.connections.lock().insert(host.into(), connection.clone()) {
             earlier.closed.cancel();
         }
         let (leader, follower) = (self.clone(), connection.clone());
-        self.spawn(async move {
+        self.spawn_on(&connection.lane, async move {
             let following = limit_cpu(follower.follow(&leader.term));
             follower.closed.run_until_cancelled(following).await
         });
@@ -301,4 +329,13 @@ impl Leader {
     pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
         tokio::spawn(self.term_ended.clone().run_until_cancelled_owned(task));
     }
+
+    fn spawn_on(&self, lane: &Lane, task: impl Future<Output: Send> + Send + 'static) {
+        // Each poll locks the token, so each task has its own.
+        lane.runtime.spawn(self.term_ended.child_token().run_until_cancelled_owned(task)).detach();
+    }
+}
+
+fn lost_the_lead() -> ErrorResponse {
+    ErrorResponse::new(ProblemKind::Unavailable, "the controller lost the lead; repeat the request")
 }

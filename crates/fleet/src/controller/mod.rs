@@ -5,6 +5,7 @@ mod config;
 mod cpu_limit;
 mod events;
 mod hook;
+mod lane;
 mod leader;
 mod orders;
 mod pages;
@@ -20,6 +21,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use decant_http::SideRuntime;
 use decant_trust::Identity;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -29,6 +31,9 @@ pub use config::Config;
 use events::Events;
 use hook::Hook;
 use leader::{End, Leader};
+
+/// A new leader's handshakes with all hosts can use this many cores. One is enough afterwards.
+const LANES: usize = 4;
 
 /// Why the controller could not start, or go on.
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +73,7 @@ struct Setup {
     identity: Option<Identity>,
     hook: Option<Hook>,
     events: Events,
+    lanes: [SideRuntime; LANES],
 }
 
 /// Holds this controller's [`Leader`] while it leads.
@@ -86,7 +92,8 @@ impl Controller {
         if let Some(hook) = &mut hook {
             hook.courier = etcd.and(courier);
         }
-        let setup = Setup { identity, hook, events: Events::new() };
+        let lanes = [(); LANES].map(|()| SideRuntime::start("lane"));
+        let setup = Setup { identity, hook, events: Events::new(), lanes };
         Ok(Self { listener, setup, store })
     }
 

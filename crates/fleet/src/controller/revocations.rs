@@ -47,14 +47,16 @@ impl<'a> CrlSync<'a> {
         Self { host, agent, identity, last: None }
     }
 
-    /// Exchanges lists if that is due. Fails only if the agent does not answer.
+    pub fn is_due(&self) -> bool {
+        let is_recent =
+            |number| self.last.is_some_and(|it| it.1 == number && it.0.elapsed() < INTERVAL);
+        self.identity.is_some_and(|identity| !is_recent(crl_number(identity)))
+    }
+
+    /// Exchanges lists. Fails only if the agent does not answer.
     pub async fn run(&mut self) -> Result<(), Error> {
         let Some(identity) = self.identity else { return Ok(()) };
-        let number = identity.crl().map_or(0, |crl| crl.number());
-        if self.last.is_some_and(|(at, then)| then == number && at.elapsed() < INTERVAL) {
-            return Ok(());
-        }
-        self.last = Some((Instant::now(), number));
+        self.last = Some((Instant::now(), crl_number(identity)));
         match self.exchange(identity).await {
             // An agent that is too old has no such route, and its next answer says so.
             Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {}
@@ -78,4 +80,8 @@ impl<'a> CrlSync<'a> {
         }
         Ok(())
     }
+}
+
+fn crl_number(identity: &Identity) -> u64 {
+    identity.crl().map_or(0, |crl| crl.number())
 }

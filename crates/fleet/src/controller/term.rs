@@ -2,7 +2,7 @@
 
 use std::time::{Instant, SystemTime};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce, watch};
 
 use crate::state::Fleet;
@@ -18,6 +18,8 @@ pub(super) struct Term {
     pub wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
     pub changed: watch::Sender<()>,
+    /// How many changes are safe in the store.
+    pub saved: watch::Sender<u64>,
     /// Set when an agent shows that our term or store is stale: the agent's term, and its host.
     pub stale_term: SetOnce<(u64, String)>,
 }
@@ -31,6 +33,7 @@ impl Term {
             wake_planner: Notify::new(),
             wake_saver: Notify::new(),
             changed: watch::Sender::new(()),
+            saved: watch::Sender::new(0),
             stale_term: SetOnce::new(),
         }
     }
@@ -47,7 +50,15 @@ impl Term {
 
     /// Changes the fleet, and wakes whoever should know.
     pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
-        let mut fleet = self.fleet.lock();
+        self.update_locked(self.fleet.lock(), update)
+    }
+
+    /// The same, for a caller that has the lock.
+    pub fn update_locked<T>(
+        &self,
+        mut fleet: MutexGuard<Fleet>,
+        update: impl FnOnce(&mut Fleet) -> T,
+    ) -> T {
         let result = update(&mut fleet);
         if fleet.needs_step() {
             self.wake_planner.notify_one();
@@ -55,6 +66,7 @@ impl Term {
         if fleet.changes_made() > fleet.changes_saved() {
             self.wake_saver.notify_one();
         }
+        drop(fleet);
         self.changed.send_replace(());
         result
     }

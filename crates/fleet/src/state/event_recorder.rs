@@ -74,8 +74,12 @@ impl EventRecorder {
     }
 
     fn diff_hosts(&mut self, fleet: &Fleet, events: &mut Vec<EventKind>) {
-        let before = std::mem::take(&mut self.hosts);
-        for host in fleet.host_summaries() {
+        let before = std::mem::replace(&mut self.hosts, HashMap::with_capacity(fleet.hosts.len()));
+        for (host, record) in fleet.host_summaries().zip(fleet.hosts.values()) {
+            // A host that has just been added has yet to be dialled.
+            if !record.reachable && record.unreachable_reason.is_none() {
+                continue;
+            }
             self.hosts.insert(host.host.clone(), host.condition);
             if host.condition != *before.get(&host.host).unwrap_or(&Condition::InService) {
                 events.push(EventKind::Host(host));

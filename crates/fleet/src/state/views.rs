@@ -22,6 +22,11 @@ impl Fleet {
         self.hosts.iter().map(|(name, host)| self.describe(name, host)).collect()
     }
 
+    /// How many hosts are known.
+    pub fn host_count(&self) -> usize {
+        self.hosts.len()
+    }
+
     /// One host.
     pub fn host(&self, name: &str) -> Result<controller::Host, Error> {
         Ok(self.describe(name, self.known(name)?))

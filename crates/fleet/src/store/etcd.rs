@@ -60,8 +60,7 @@ impl Lease {
         }
         let (renewed, expiry) = watch::channel(expiry_from_now());
         let id = gateway.grant(LEASE).await?;
-        let renewer = tokio::spawn(keep_renewing(gateway.clone(), id, renewed));
-        let renewer = AbortOnDropHandle::new(renewer);
+        let renewer = gateway.runtime.spawn(keep_renewing(gateway.clone(), id, renewed));
         let lease = Self { gateway: gateway.clone(), id, writes: Mutex::new(0), expiry, renewer };
         let mark = lease.mark(0);
         let won =

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use decant_http::innermost;
+use decant_http::{SideRuntime, innermost};
 use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{Certificate, ClientBuilder, Identity, StatusCode, Url, dns};
 use serde::Deserialize;
@@ -44,7 +44,7 @@ pub struct EtcdConfig {
 impl EtcdConfig {
     /// Fails unless some member lets a controller read its keys.
     pub async fn check(&self) -> Result<(), Error> {
-        let (gateway, mut causes) = (Gateway::new(self)?, Vec::new());
+        let (gateway, mut causes) = (Gateway::new(self, SideRuntime::default())?, Vec::new());
         for _ in &self.endpoints {
             match gateway.range(LEADER, None).await {
                 Err(Error::Etcd(cause)) => causes.push(cause),
@@ -58,6 +58,8 @@ impl EtcdConfig {
 #[derive(Debug)]
 pub(super) struct Gateway {
     http: reqwest::Client,
+    /// Runs the calls and times them, so that a busy controller does not take etcd for silent.
+    pub runtime: SideRuntime,
     endpoints: Vec<Url>,
     /// The index of the member to call. It advances whenever a call fails.
     current: AtomicUsize,
@@ -83,7 +85,7 @@ pub(super) enum Condition<'a> {
 }
 
 impl Gateway {
-    pub fn new(config: &EtcdConfig) -> Result<Self, Error> {
+    pub fn new(config: &EtcdConfig, runtime: SideRuntime) -> Result<Self, Error> {
         let scheme = if config.certs.is_some() { "https" } else { "http" };
         let parse = |text: &String| Url::parse(text).ok().filter(|url| url.scheme() == scheme);
         let endpoints: Option<Vec<_>> = config.endpoints.iter().map(parse).collect();
@@ -100,6 +102,7 @@ impl Gateway {
         };
         Ok(Self {
             http: builder.build().map_err(failure)?,
+            runtime,
             endpoints,
             current: AtomicUsize::new(0),
             login: Login::of(config)?,
@@ -221,9 +224,11 @@ impl Gateway {
         let timeout = if method == AUTHENTICATE { LOGIN_TIMEOUT } else { REQUEST_TIMEOUT };
         let headers = token.map(|token| (AUTHORIZATION, token)).into_iter().collect();
         let request = self.http.post(url).headers(headers).timeout(timeout).json(body);
-        let unanswered = |error: reqwest::Error| innermost(&error).to_string();
-        let response = request.send().await.map_err(unanswered)?;
-        let (status, bytes) = (response.status(), response.bytes().await.map_err(unanswered)?);
+        let exchange = self.runtime.run(async {
+            let response = request.send().await?;
+            Ok((response.status(), response.bytes().await?))
+        });
+        let (status, bytes) = exchange.await.map_err(unanswered)?;
         match serde_json::from_slice::<Value>(&bytes) {
             Ok(answer) if answer["header"].is_object() || answer["result"].is_object() => {
                 Ok(answer)
@@ -232,6 +237,10 @@ impl Gateway {
             Err(_) => Err(explain_text(status, &String::from_utf8_lossy(&bytes))),
         }
     }
+}
+
+fn unanswered(error: reqwest::Error) -> String {
+    innermost(&error).to_string()
 }
 
 fn explain_refusal(answer: &Value) -> String {

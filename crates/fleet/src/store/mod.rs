@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
+use decant_http::SideRuntime;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::state::{Change, HookEnd, HookRun, HostIntent, Intent};
@@ -93,7 +94,12 @@ impl Store {
 
     /// Connects when first used.
     pub fn etcd(config: &EtcdConfig) -> Result<Self, Error> {
-        Ok(Self(Backend::Etcd(Arc::new(Gateway::new(config)?))))
+        Self::etcd_on(config, SideRuntime::default())
+    }
+
+    /// The same, with the lease renewed on `runtime`, and every call made there.
+    pub fn etcd_on(config: &EtcdConfig, runtime: SideRuntime) -> Result<Self, Error> {
+        Ok(Self(Backend::Etcd(Arc::new(Gateway::new(config, runtime)?))))
     }
 
     /// Waits for the lead, and takes it in a term above every earlier one that is known of.

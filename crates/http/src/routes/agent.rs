@@ -23,6 +23,11 @@ impl AgentClient {
         Self(Client::new(address, Principal::Host(host.into()), identity))
     }
 
+    /// The same client, with its connection on `runtime`.
+    pub fn on(self, runtime: crate::SideRuntime) -> Self {
+        Self(self.0.on(runtime))
+    }
+
     /// A clone that waits so much longer for each answer.
     pub fn allowing(&self, more: std::time::Duration) -> Self {
         Self(self.0.clone().allowing(more))

@@ -1,0 +1,136 @@
+//! A lane is a thread that keeps some of the agents' connections, and does nothing else. It never
+//! blocks on the fleet's lock, so it answers pings whatever the planner or an operator is doing.
+//!
+//! Hosts are timed by their lane's own clock, which runs only while a report could be taken in. So a
+//! controller that is overloaded, or frozen, blames no host.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use decant_http::SideRuntime;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Semaphore;
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
+
+const TICK: Duration = Duration::from_millis(100);
+/// The clock counts at most this much of the time between two ticks.
+const MAX_TICK: Duration = Duration::from_millis(250);
+/// After a tick that takes this long, the connections' own timeouts may be the controller's fault.
+const STALL: Duration = Duration::from_millis(500);
+/// By this long after a stall, each of those timeouts has passed.
+const AFTERMATH: Duration = Duration::from_secs(5);
+/// For how long the thread may wait for a lock before it sees to its connections again.
+const LOCK_WAIT: Duration = Duration::from_millis(1);
+/// With thousands of handshakes at once, none would end in time.
+const MAX_DIALS: usize = 64;
+/// A dial that takes longer than this waits for its host, and no longer counts as one of those.
+const DIAL_TURN: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(super) struct Lane {
+    pub runtime: SideRuntime,
+    clock: Mutex<Clock>,
+    /// Held by the one task that waits for a lock.
+    queue: tokio::sync::Mutex<()>,
+    dials: Semaphore,
+}
+
+#[derive(Debug)]
+struct Clock {
+    /// The clock's reading at the last tick, and when that was.
+    reading: Duration,
+    ticked: Instant,
+    stalled: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(super) struct Elapsed;
+
+impl Lane {
+    pub fn new(runtime: SideRuntime) -> Self {
+        let clock = Clock { reading: Duration::ZERO, ticked: Instant::now(), stalled: None }.into();
+        Self { runtime, clock, queue: Default::default(), dials: Semaphore::new(MAX_DIALS) }
+    }
+
+    /// Waits for a lock, behind this lane's other tasks.
+    pub async fn lock<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
+        let _first = self.queue.lock().await;
+        loop {
+            if let Some(guard) = mutex.try_lock_for(LOCK_WAIT) {
+                return guard;
+            }
+            yield_now().await;
+        }
+    }
+
+    /// Advances the clock, by the way that a report takes to `fleet`. Call it on the lane, in a loop.
+    pub async fn tick<T>(&self, fleet: &Mutex<T>) {
+        sleep(TICK).await;
+        drop(self.lock(fleet).await);
+        let (clock, now) = (&mut *self.clock.lock(), Instant::now());
+        let took = now - std::mem::replace(&mut clock.ticked, now);
+        clock.reading += took.min(MAX_TICK);
+        clock.stalled = (took > STALL).then_some(now).or(clock.stalled);
+    }
+
+    pub fn now(&self) -> Duration {
+        let clock = self.clock.lock();
+        clock.reading + clock.ticked.elapsed().min(MAX_TICK)
+    }
+
+    /// Whether a connection may just have failed through this controller's fault.
+    pub fn has_stalled(&self) -> bool {
+        let clock = self.clock.lock();
+        clock.ticked.elapsed() > STALL || clock.stalled.is_some_and(|at| at.elapsed() < AFTERMATH)
+    }
+
+    /// A timeout by the lane's clock.
+    pub async fn timeout<T>(
+        &self,
+        limit: Duration,
+        task: impl Future<Output = T>,
+    ) -> Result<T, Elapsed> {
+        let (deadline, mut task) = (self.now() + limit, pin!(task));
+        while let Some(left) = deadline.checked_sub(self.now()) {
+            if let Ok(result) = timeout(left.max(TICK / 10), &mut task).await {
+                return Ok(result);
+            }
+        }
+        Err(Elapsed)
+    }
+
+    /// Runs a dial once it is its turn.
+    pub async fn in_turn<T>(&self, dial: impl Future<Output = T>) -> T {
+        let (turn, mut dial) = (self.dials.acquire().await, pin!(dial));
+        let quick = self.timeout(DIAL_TURN, &mut dial).await;
+        drop(turn);
+        match quick {
+            Ok(result) => result,
+            Err(Elapsed) => dial.await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]
+    async fn no_host_times_out_while_the_fleet_is_locked() {
+        let (lane, fleet) = (Lane::new(SideRuntime::default()), Mutex::new(()));
+        let mut silence = pin!(async {
+            tokio::select! {
+                () = async { loop { lane.tick(&fleet).await } } => {}
+                _ = lane.timeout(2 * MAX_TICK, pending::<()>()) => {}
+            }
+        });
+        let busy = fleet.lock();
+        assert!(timeout(6 * MAX_TICK, &mut silence).await.is_err() && lane.has_stalled());
+        drop(busy);
+        timeout(Duration::from_secs(60), silence).await.expect("the clock has not gone on");
+    }
+}
