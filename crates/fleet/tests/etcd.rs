@@ -1,9 +1,11 @@
 //! The store against one real etcd, over mutual TLS. The lab's tests put three under real
 //! controllers.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::pin::pin;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -14,6 +16,8 @@ use decant_fleet::state::{Change, HostIntent};
 use decant_fleet::store::{EtcdConfig, LEASE, Store};
 use decant_http::{ControllerClient, revocation_routes, serve};
 use decant_trust::{Authority, Identity, Principal};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -66,9 +70,7 @@ impl Etcd {
         );
         fs::write(dir.path().join("etcd.yml"), file).unwrap();
         fs::write(dir.path().join("jwt.key"), "what signs the tokens").unwrap();
-        let mut command = Command::new("etcd");
-        command.args(["--config-file", "etcd.yml"]).current_dir(&dir).stderr(Stdio::null());
-        let process = command.spawn().expect("install etcd-server");
+        let process = Self::spawn_from_file(dir.path());
         let endpoints = vec![format!("http://{clients}")];
         let config = EtcdConfig { endpoints, certs: None, user: None, password_file: None };
         let etcd = Self { process, config, dir };
@@ -80,6 +82,27 @@ impl Etcd {
         };
         timeout(PATIENCE, started).await.expect("etcd does not start");
         etcd
+    }
+
+    fn spawn_from_file(dir: &Path) -> Child {
+        let mut command = Command::new("etcd");
+        command.args(["--config-file", "etcd.yml"]).current_dir(dir).stderr(Stdio::null());
+        command.spawn().expect("install etcd-server")
+    }
+
+    /// Starts one that was set up by a file again, with an empty disk.
+    fn wipe(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+        fs::remove_dir_all(self.dir.path().join("default.etcd")).unwrap();
+        self.process = Self::spawn_from_file(self.dir.path());
+    }
+
+    /// How many bytes it has sent to its clients.
+    async fn bytes_sent(&self) -> f64 {
+        let answer = http().get(format!("{}/metrics", self.config.endpoints[0])).send().await;
+        let text = answer.unwrap().text().await.unwrap();
+        let metric = |line| str::strip_prefix(line, "etcd_network_client_grpc_sent_bytes_total ");
+        text.lines().find_map(metric).unwrap().parse().unwrap()
     }
 
     async fn administer(&self, method: &str, request: Value) {
@@ -134,18 +157,75 @@ fn a_successor_sees_all_that_was_saved_and_its_predecessor_can_save_no_more() {
 
     // More than fits one transaction or one page, with one key twice.
     let (first, _) = old.block_on(patiently(&old_store));
-    let changes = (0..250).map(host).chain([Change::Host("249".into(), None)]);
+    let changes = (0..650).map(host).chain([Change::Host("649".into(), None)]);
     old.block_on(first.save(changes.collect())).unwrap();
 
     // While nothing drives its runtime, the first leader is frozen.
     let (second, intent) = new.block_on(patiently(&new_store));
-    assert_eq!((second.term(), intent.hosts.len()), (first.term() + 1, 249));
+    assert_eq!((second.term(), intent.hosts.len()), (first.term() + 1, 649));
     assert!(first.certain_for().is_zero() && second.certain_for() <= LEASE);
     assert!(old.block_on(first.save(vec![host("late")])).is_err());
     new.block_on(second.save(vec![host("new")])).unwrap();
 }
 
 const PATIENCE: Duration = Duration::from_secs(90);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_takes_over_with_every_write_and_without_reading_the_store_again() {
+    let etcd = Etcd::from_file("enable-grpc-gateway: true").await;
+    let [old, new] = [(); 2].map(|()| Store::etcd(&etcd.config).unwrap());
+    let (leader, _) = timeout(PATIENCE, old.lead()).await.unwrap().unwrap();
+    let (mut random, mut hosts) = (StdRng::seed_from_u64(1), BTreeMap::new());
+    let mut draw = |count| {
+        let change = |_| {
+            let name = random.random_range(0..3000).to_string();
+            let host = HostIntent::new(([0; 4], random.random()).into(), None);
+            let host = random.random_bool(0.7).then_some(host);
+            hosts.insert(name.clone(), host.clone());
+            Change::Host(name, host)
+        };
+        Vec::from_iter((0..count).map(change))
+    };
+    leader.save(draw(3000)).await.unwrap();
+
+    // Writes go on while the follower loads the store, and afterwards, with a pause that ends its watch.
+    const STORE_BYTES: f64 = 100e3;
+    let sent_before = etcd.bytes_sent().await;
+    let follower = tokio::spawn(async move { new.lead().await });
+    while etcd.bytes_sent().await < sent_before + 4.0 * STORE_BYTES {
+        leader.save(draw(20)).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    sleep(Duration::from_secs(3)).await;
+    leader.save(draw(20)).await.unwrap();
+
+    let sent_before = etcd.bytes_sent().await;
+    drop(leader);
+    let (_, intent) = timeout(PATIENCE, follower).await.unwrap().unwrap().unwrap();
+    assert!(intent.hosts.into_iter().eq(hosts.into_iter().filter_map(|it| Some((it.0, it.1?)))));
+    assert!(etcd.bytes_sent().await < sent_before + STORE_BYTES);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_does_not_take_a_new_etcd_for_the_one_that_it_has_followed() {
+    let mut etcd = Etcd::from_file("enable-grpc-gateway: true").await;
+    let [first, follower, second] = [(); 3].map(|()| Store::etcd(&etcd.config).unwrap());
+    let (leader, _) = timeout(PATIENCE, first.lead()).await.unwrap().unwrap();
+    leader.save(vec![host("lost")]).await.unwrap();
+    let mut following = pin!(follower.lead());
+    assert!(timeout(Duration::from_secs(2), &mut following).await.is_err());
+
+    // The follower is frozen until the new etcd has got past the old one's revision.
+    drop(leader);
+    etcd.wipe();
+    let (leader, _) = timeout(PATIENCE, second.lead()).await.unwrap().unwrap();
+    for name in ["a", "b", "c", "d"] {
+        leader.save(vec![host(name)]).await.unwrap();
+    }
+    drop(leader);
+    let (_, intent) = timeout(PATIENCE, following).await.unwrap().unwrap();
+    assert_eq!(Vec::from_iter(intent.hosts.keys()), ["a", "b", "c", "d"]);
+}
 
 async fn start_controller(etcd: &Etcd, certs: Option<&Path>) -> SocketAddr {
     let config = Config {

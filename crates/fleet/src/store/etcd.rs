@@ -5,6 +5,7 @@
 //! deposed leader can write nothing, and a write that timed out cannot land after a later one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,9 +14,10 @@ use tokio::time::{sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::gateway::{Condition, Gateway, LEADER};
-use super::{Entry, Error, LEASE, Record};
+use super::scan::{Scan, keys_under};
+use super::{Contents, Entry, Error, LEASE, Record};
 
-const RECORDS: &str = "decant/records/";
+pub(super) const RECORDS: &str = "decant/records/";
 /// How often a follower checks for a leader, and a leader renews its lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before trying the next member.
@@ -55,7 +57,7 @@ impl Lease {
     }
 
     async fn campaign(gateway: &Arc<Gateway>) -> Result<Option<Self>, Error> {
-        if !gateway.range(LEADER, None).await?.is_empty() {
+        if gateway.get(LEADER).await?.is_some() {
             return Ok(None);
         }
         let (renewed, expiry) = watch::channel(expiry_from_now());
@@ -82,16 +84,8 @@ impl Lease {
     }
 
     /// Reads every record, in several requests. Only the leader writes, so they are consistent.
-    pub async fn load(&self) -> Result<Vec<Entry>, Error> {
-        let mut entries: Vec<Entry> = Vec::new();
-        loop {
-            let last = entries.last().map(|(key, _)| format!("{RECORDS}{key}"));
-            let page = self.retry(|| self.gateway.range(RECORDS, last.as_deref())).await?;
-            if page.is_empty() {
-                return Ok(entries);
-            }
-            entries.extend(page.into_iter().map(without_prefix));
-        }
+    pub async fn load(&self) -> Result<Contents, Error> {
+        load(|range| self.retry(move || self.gateway.range(range.clone()))).await
     }
 
     pub async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
@@ -114,7 +108,7 @@ impl Lease {
         Ok(())
     }
 
-    fn mark(&self, writes: u64) -> String {
+    pub fn mark(&self, writes: u64) -> String {
         format!("{:x}/{writes}", self.id)
     }
 
@@ -136,9 +130,25 @@ impl Lease {
     }
 }
 
+/// Reads every record, page by page.
+pub(super) async fn load<F>(read_page: impl Fn(Range<Vec<u8>>) -> F) -> Result<Contents, Error>
+where
+    F: Future<Output = Result<Vec<Entry>, Error>>,
+{
+    let (mut contents, mut scan) = (Contents::default(), Scan::of(RECORDS));
+    while let Some(range) = scan.next_range() {
+        let page = read_page(range).await?;
+        scan.advance(&Vec::from_iter(page.iter().map(|(key, _)| key.as_bytes())));
+        for (key, value) in page.into_iter().map(without_prefix) {
+            contents.apply((key, Some(value)))?;
+        }
+    }
+    Ok(contents)
+}
+
 /// The first records whose keys start with `prefix`. It needs no lease.
 pub(super) async fn first_page(gateway: &Gateway, prefix: &str) -> Result<Vec<Entry>, Error> {
-    let page = gateway.range(&format!("{RECORDS}{prefix}"), None).await?;
+    let page = gateway.range(keys_under([RECORDS, prefix].concat())).await?;
     Ok(page.into_iter().map(without_prefix).collect())
 }
 

@@ -2,6 +2,7 @@
 //! `journal/etcd-without-protoc.md`.
 
 use std::net::ToSocketAddrs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,11 +10,14 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use decant_http::{SideRuntime, innermost};
 use reqwest::header::{AUTHORIZATION, HeaderValue};
-use reqwest::{Certificate, ClientBuilder, Identity, StatusCode, Url, dns};
+use reqwest::{
+    Certificate, ClientBuilder, Identity, RequestBuilder, Response, StatusCode, Url, dns,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::login::{Login, wants_token};
+use super::scan::{PAGE, keys_under};
 use super::{Entry, Error, Record};
 
 /// The key that the leader holds. Every controller may read it.
@@ -24,8 +28,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd hashes a password slowly, on purpose.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 const AUTHENTICATE: &str = "auth/authenticate";
-/// The most entries in one answer. A big fleet's would not all come within [`REQUEST_TIMEOUT`].
-const PAGE: usize = 200;
 
 /// Where etcd is.
 #[derive(Clone, Debug, Deserialize)]
@@ -46,7 +48,7 @@ impl EtcdConfig {
     pub async fn check(&self) -> Result<(), Error> {
         let (gateway, mut causes) = (Gateway::new(self, SideRuntime::default())?, Vec::new());
         for _ in &self.endpoints {
-            match gateway.range(LEADER, None).await {
+            match gateway.get(LEADER).await {
                 Err(Error::Etcd(cause)) => causes.push(cause),
                 outcome => return outcome.map(drop),
             }
@@ -94,8 +96,7 @@ impl Gateway {
                 "give `endpoints` like `http://IP:2379`; or `https://...`, with `certs`".into(),
             )
         })?;
-        let builder =
-            ClientBuilder::new().no_proxy().dns_resolver(Resolver).timeout(REQUEST_TIMEOUT);
+        let builder = ClientBuilder::new().no_proxy().dns_resolver(Resolver);
         let builder = match &config.certs {
             Some(dir) => with_certs(builder, dir)?,
             None => builder.tls_certs_only([]),
@@ -110,17 +111,33 @@ impl Gateway {
         })
     }
 
-    /// The first few entries whose keys start with `prefix` and come after `after`. The read goes
-    /// through the quorum, so a member that lags cannot mislead.
-    pub async fn range(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Entry>, Error> {
-        let (start, end) =
-            (after.map_or(prefix.into(), |key| format!("{key}\0")), format!("{prefix}\u{7f}"));
-        let range = json!({ "key": encode(start), "range_end": encode(end), "limit": PAGE });
+    /// The first [`PAGE`] of the entries in a range. The read goes through the quorum, so a member that
+    /// lags cannot mislead.
+    pub async fn range(&self, keys: Range<Vec<u8>>) -> Result<Vec<Entry>, Error> {
+        let range =
+            json!({ "key": encode(keys.start), "range_end": encode(keys.end), "limit": PAGE });
         let answer = self.call("kv/range", range).await?;
-        let entry = |kv: &Value| {
-            Ok((String::from_utf8(decode(&kv["key"])?).map_err(failure)?, decode(&kv["value"])?))
-        };
         answer["kvs"].as_array().into_iter().flatten().map(entry).collect()
+    }
+
+    /// The revision at which a key was last written, and its value; also through the quorum.
+    pub async fn get(&self, key: &str) -> Result<Option<(i64, Vec<u8>)>, Error> {
+        let answer = self.call("kv/range", json!({ "key": encode(key) })).await?;
+        answer["kvs"].get(0).map(|kv| Ok((revision(kv)?, entry(kv)?.1))).transpose()
+    }
+
+    /// Watches the keys that start with `prefix`, from a revision on. `None` if the member refuses, or
+    /// does not answer.
+    pub async fn watch(&self, prefix: &str, revision: i64) -> Option<Watch> {
+        let (key, end) = (encode(prefix), encode(keys_under(prefix).end));
+        let watch = json!({ "key": key, "range_end": end, "start_revision": revision.to_string() });
+        let member = &self.endpoints[self.current.load(Relaxed) % self.endpoints.len()];
+        let token = self.token.lock().await.clone();
+        let request = self.request(member, "watch", &json!({ "create_request": watch }), token);
+        let sent =
+            self.runtime.run(async { tokio::time::timeout(REQUEST_TIMEOUT, request.send()).await });
+        let response = sent.await.ok()?.and_then(Response::error_for_status).ok()?;
+        Some(Watch { response, unread: Vec::new(), lines: 0 })
     }
 
     /// If `key` meets the condition, sets it to `value` under `lease` and writes the records, all
@@ -212,6 +229,19 @@ impl Gateway {
         Ok(token.clone())
     }
 
+    fn request(
+        &self,
+        member: &Url,
+        method: &str,
+        body: &Value,
+        token: Option<HeaderValue>,
+    ) -> RequestBuilder {
+        let mut url = member.clone();
+        url.set_path(&format!("v3/{method}"));
+        let headers = token.map(|token| (AUTHORIZATION, token)).into_iter().collect();
+        self.http.post(url).headers(headers).json(body)
+    }
+
     async fn post(
         &self,
         member: &Url,
@@ -219,11 +249,8 @@ impl Gateway {
         body: &Value,
         token: Option<HeaderValue>,
     ) -> Result<Value, String> {
-        let mut url = member.clone();
-        url.set_path(&format!("v3/{method}"));
         let timeout = if method == AUTHENTICATE { LOGIN_TIMEOUT } else { REQUEST_TIMEOUT };
-        let headers = token.map(|token| (AUTHORIZATION, token)).into_iter().collect();
-        let request = self.http.post(url).headers(headers).timeout(timeout).json(body);
+        let request = self.request(member, method, body, token).timeout(timeout);
         let exchange = self.runtime.run(async {
             let response = request.send().await?;
             Ok((response.status(), response.bytes().await?))
@@ -237,6 +264,62 @@ impl Gateway {
             Err(_) => Err(explain_text(status, &String::from_utf8_lossy(&bytes))),
         }
     }
+}
+
+/// A stream of the writes to some keys, in their order.
+pub(super) struct Watch {
+    response: Response,
+    unread: Vec<u8>,
+    /// How many whole lines `unread` has.
+    lines: usize,
+}
+
+/// A write of a key, or with no value its removal.
+pub(super) struct Event {
+    pub revision: i64,
+    pub key: String,
+    pub value: Option<Vec<u8>>,
+}
+
+impl Watch {
+    /// The writes of the next few revisions; `None` if the watch has ended, and an error if no watch
+    /// can have those revisions. Dropping the future loses none.
+    pub async fn next(&mut self) -> Result<Option<Vec<Event>>, Error> {
+        while self.lines == 0 {
+            let Ok(Some(chunk)) = self.response.chunk().await else { return Ok(None) };
+            self.lines = chunk.iter().filter(|&&byte| byte == b'\n').count();
+            self.unread.extend_from_slice(&chunk);
+        }
+        let end = self.unread.iter().position(|&byte| byte == b'\n').expect("there is a line");
+        let line: Value = serde_json::from_slice(&self.unread[..end]).map_err(failure)?;
+        self.unread.drain(..=end);
+        self.lines -= 1;
+        let result = &line["result"];
+        if result["compact_revision"].is_string() {
+            return Err(failure("the revision has been compacted"));
+        } else if !result.is_object() || result["canceled"] == true {
+            return Ok(None);
+        }
+        let event = |it: &Value| {
+            let (revision, (key, value)) = (revision(&it["kv"])?, entry(&it["kv"])?);
+            Ok(Event { revision, key, value: Some(value).filter(|_| it["type"] != "DELETE") })
+        };
+        result["events"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(event)
+            .collect::<Result<_, _>>()
+            .map(Some)
+    }
+}
+
+fn entry(kv: &Value) -> Result<Entry, Error> {
+    Ok((String::from_utf8(decode(&kv["key"])?).map_err(failure)?, decode(&kv["value"])?))
+}
+
+fn revision(kv: &Value) -> Result<i64, Error> {
+    kv["mod_revision"].as_str().unwrap_or_default().parse().map_err(failure)
 }
 
 fn unanswered(error: reqwest::Error) -> String {

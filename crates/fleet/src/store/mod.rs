@@ -8,6 +8,8 @@ mod etcd;
 mod gateway;
 mod lineage;
 mod login;
+mod replica;
+mod scan;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -18,7 +20,7 @@ use std::time::Duration;
 use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
 use decant_http::SideRuntime;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 use crate::state::{Change, HookEnd, HookRun, HostIntent, Intent};
 use embedded::Embedded;
@@ -26,6 +28,7 @@ use etcd::Lease;
 pub use gateway::EtcdConfig;
 use gateway::Gateway;
 use lineage::{Gaps, Position};
+use replica::Replica;
 
 const TERM: &str = "term";
 const STORE_REVISION: &str = "saves";
@@ -104,14 +107,14 @@ impl Store {
 
     /// Waits for the lead, and takes it in a term above every earlier one that is known of.
     pub async fn lead(&self) -> Result<(Leadership, Intent), Error> {
-        let (records, backend) = match &self.0 {
-            Backend::Embedded(file) => (file.load()?, Backend::Embedded(file.clone())),
+        let (contents, backend) = match &self.0 {
+            Backend::Embedded(file) => (decode(file.load()?)?, Backend::Embedded(file.clone())),
             Backend::Etcd(gateway) => {
-                let lease = Lease::win(gateway).await;
-                (lease.load().await?, Backend::Etcd(lease))
+                let (lease, contents) = win(gateway).await?;
+                (contents, Backend::Etcd(lease))
             }
         };
-        let (last, mut gaps, intent) = decode(records)?;
+        let Contents { position: last, mut gaps, intent } = contents;
         let floor = intent.witnesses.values().copied().max();
         let term = last.0.max(floor.unwrap_or(0)).saturating_add(1);
         let revision = lineage::first_revision();
@@ -134,9 +137,29 @@ impl Store {
     pub async fn some_hosts(&self) -> Result<BTreeMap<String, HostIntent>, Error> {
         match &self.0 {
             Backend::Embedded(_) => Ok(BTreeMap::new()),
-            Backend::Etcd(gateway) => Ok(decode(etcd::first_page(gateway, HOSTS).await?)?.2.hosts),
+            Backend::Etcd(gateway) => {
+                Ok(decode(etcd::first_page(gateway, HOSTS).await?)?.intent.hosts)
+            }
         }
     }
+}
+
+/// Follows the records until this controller has the lease, and returns them as they are then.
+async fn win(gateway: &Arc<Gateway>) -> Result<(Lease, Contents), Error> {
+    let mut replica = None;
+    let lease = tokio::select! {
+        lease = Lease::win(gateway) => lease,
+        never = Replica::keep(gateway, &mut replica) => never,
+    };
+    let caught_up = async { replica?.catch_up(gateway, &lease.mark(0)).await };
+    let contents = match caught_up.await {
+        Some(contents) => contents,
+        None => {
+            tracing::info!("reading the whole store");
+            lease.load().await?
+        }
+    };
+    Ok((lease, contents))
 }
 
 /// The right to write to the store and to command agents.
@@ -206,7 +229,7 @@ impl Leadership {
     /// Some of the ends that were [posted](Store::post_hook_end), and not removed since.
     pub async fn posted_hook_ends(&self) -> Result<Vec<(HookRun, HookEnd)>, Error> {
         let Backend::Etcd(lease) = &self.backend else { return Ok(Vec::new()) };
-        let posts = lease.gateway.range(HOOK_ENDS, None).await?;
+        let posts = lease.gateway.range(scan::keys_under(HOOK_ENDS)).await?;
         Ok(posts.iter().filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect())
     }
 
@@ -244,39 +267,51 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("intent can be written as JSON")
 }
 
-/// Parses the store's records into its position, its gaps and the intent.
-fn decode(records: Vec<Entry>) -> Result<(Position, Gaps, Intent), Error> {
-    fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Error> {
-        serde_json::from_slice(value).map_err(|cause| Error::Corrupt { key: key.into(), cause })
+/// The store's records, parsed.
+#[derive(Debug, Default)]
+struct Contents {
+    position: Position,
+    gaps: Gaps,
+    intent: Intent,
+}
+
+impl Contents {
+    /// Takes in a record that was written or removed.
+    fn apply(&mut self, (key, value): Record) -> Result<(), Error> {
+        self.parse(&key, value.as_deref()).map_err(|cause| Error::Corrupt { key, cause })
     }
-    let (mut term, mut store_revision, mut intent) = (0, 0, Intent::default());
-    let mut gaps = Gaps::default();
-    for (key, value) in records {
-        if key == TERM {
-            term = parse(&key, &value)?;
-        } else if key == STORE_REVISION {
-            store_revision = parse(&key, &value)?;
-        } else if key == GAPS {
-            gaps = parse(&key, &value)?;
-        } else if key == WITNESSES {
-            intent.witnesses = parse(&key, &value)?;
-        } else if key == ROLLOUT {
-            intent.rollout = Some(parse(&key, &value)?);
-        } else if let Some(name) = key.strip_prefix(HOSTS) {
-            intent.hosts.insert(name.into(), parse(&key, &value)?);
-        } else if let Some(name) = key.strip_prefix(VMS) {
-            let Stored(vm) = parse(&key, &value)?;
-            intent.vms.insert(name.into(), vm);
-        } else if let Some(vm) = key.strip_prefix(RULES) {
-            let Stored(rules) = parse(&key, &value)?;
-            intent.rules.insert(vm.into(), rules);
-        } else if let Some(id) = key.strip_prefix(ORDERS) {
-            intent.orders.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
-        } else if let Some(id) = key.strip_prefix(OUTCOMES) {
-            intent.outcomes.insert(parse(&key, &encode(&id))?, parse(&key, &value)?);
+
+    fn parse(&mut self, key: &str, value: Option<&[u8]>) -> serde_json::Result<()> {
+        use serde_json::from_slice;
+        let (json, intent) = (value.unwrap_or(b"null"), &mut self.intent);
+        let (kind, name) = key.split_at(key.find('/').map_or(key.len(), |at| at + 1));
+        match kind {
+            TERM => self.position.0 = from_slice(json)?,
+            STORE_REVISION => self.position.1 = from_slice(json)?,
+            GAPS => self.gaps = from_slice(json)?,
+            WITNESSES => intent.apply(Change::Witnesses(from_slice(json)?)),
+            ROLLOUT => intent.apply(Change::Rollout(from_slice(json)?)),
+            HOSTS => intent.apply(Change::Host(name.into(), from_slice(json)?)),
+            VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),
+            RULES => intent.apply(Change::Rules(name.into(), boxed(from_slice(json)?))),
+            ORDERS => intent.apply(Change::Order(from_slice(&encode(&name))?, from_slice(json)?)),
+            OUTCOMES => {
+                intent.apply(Change::Outcome(from_slice(&encode(&name))?, from_slice(json)?))
+            }
+            _ => {}
         }
+        Ok(())
     }
-    Ok(((term, store_revision), gaps, intent))
+}
+
+fn boxed<T>(stored: Option<Stored<T>>) -> Option<Box<T>> {
+    stored.map(|Stored(it)| it.into())
+}
+
+fn decode(entries: Vec<Entry>) -> Result<Contents, Error> {
+    let mut contents = Contents::default();
+    entries.into_iter().try_for_each(|(key, value)| contents.apply((key, Some(value))))?;
+    Ok(contents)
 }
 
 #[cfg(test)]
@@ -413,7 +448,7 @@ mod tests {
             },
         });
         let entries = old.as_object().unwrap().iter().map(|(key, it)| (key.clone(), encode(it)));
-        let (counters, _, intent) =
+        let Contents { position: counters, intent, .. } =
             decode(entries.chain([("saves".into(), encode(&5))]).collect()).unwrap();
         assert_eq!(counters, (0, 5));
 
