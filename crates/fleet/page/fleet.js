@@ -1,6 +1,6 @@
 // The grid of hosts, and the list of what needs an operator.
 
-import { count, faint, make, mebibytes, row, show, word } from "./show.js";
+import { count, faint, make, mebibytes, row, show, table, word } from "./show.js";
 
 // In the order of the legend.
 const SIGNS = {
@@ -60,12 +60,12 @@ function showHost() {
 function showTrouble(hosts, vms) {
   const why = ({ vm, reason }) => make("div", {}, vm ? `${vm} cannot leave: ${reason}` : reason);
   const rows = [
-    ...vms.map((it) => row({}, it.state === "unknown" ? `VM ${it.vm}` : `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? "")),
+    ...vms.map((it) => [it.state === "unknown" ? `VM ${it.vm}` : `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? ""]),
     ...hosts
       .filter((it) => it.blockers.length)
-      .map((it) => row({}, `host ${it.host}`, word(it.condition), make("div", {}, ...it.blockers.map(why)))),
+      .map((it) => [`host ${it.host}`, word(it.condition), make("div", {}, ...it.blockers.map(why))]),
   ];
-  show("trouble", rows.length ? make("table", {}, ...rows) : faint("Nothing."));
+  show("trouble", rows.length ? table(rows, (cells) => row({}, ...cells), "`decant vm list` and `decant host list`") : faint("Nothing."));
 }
 
 const grid = document.getElementById("grid");

@@ -5,6 +5,8 @@ import { showMigration, showMigrations } from "./migration.js";
 import { showRollout } from "./rollout.js";
 
 const INTERVAL_MS = 500;
+// A big fleet takes long to draw, so the page then rests this many times as long as a refresh took.
+const REST_FACTOR = 4;
 const PATIENCE_MS = 5000;
 
 async function get(path) {
@@ -35,6 +37,7 @@ async function story(path) {
 
 const outage = document.getElementById("outage");
 for (;;) {
+  const started = performance.now();
   try {
     if (!document.hidden) await refresh();
     outage.hidden = true;
@@ -44,5 +47,6 @@ for (;;) {
     outage.hidden = false;
     if (!error.kind) console.warn(error);
   }
-  await new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));
+  const rest = Math.min(REST_FACTOR * (performance.now() - started), PATIENCE_MS);
+  await new Promise((resolve) => setTimeout(resolve, Math.max(INTERVAL_MS, rest)));
 }

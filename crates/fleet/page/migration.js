@@ -1,6 +1,6 @@
 // The list of migrations, and the plot of one.
 
-import { bytes, count, faint, make, rate, row, show, time, word } from "./show.js";
+import { bytes, count, faint, make, rate, row, show, table, time, word } from "./show.js";
 
 const [WIDTH, HEIGHT] = [520, 300];
 const [LEFT, RIGHT] = [74, WIDTH - 8];
@@ -31,7 +31,7 @@ export function showMigrations(migrations, chosen) {
     const attributes = { class: migration === chosen ? "chosen" : "" };
     return row(attributes, link, `${source} → ${destination}`, bytes(total_bytes), `by ${engine}`, word(phase));
   };
-  show("migrations", migrations.length ? make("table", {}, ...migrations.map(line)) : faint("None."));
+  show("migrations", migrations.length ? table(migrations, line, "`decant migration list`") : faint("None."));
 }
 
 export function showMigration(migration, samples) {

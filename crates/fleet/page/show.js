@@ -1,5 +1,6 @@
 // Elements and units. Text only ever enters the page as text nodes.
 
+const MAX_ROWS = 200;
 const SVG = new Set(["svg", "line", "polyline", "rect", "text"]);
 
 export function make(tag, { style = {}, ...attributes }, ...children) {
@@ -32,6 +33,12 @@ export const faint = (text) => make("p", { class: "faint" }, text);
 export const word = (name, text = name) => make("span", { class: `word ${name}` }, text);
 export const row = (attributes, ...cells) => make("tr", attributes, ...cells.map((cell) => make("td", {}, cell)));
 export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+
+// A table of the first items, and how many more there are.
+export function table(items, toRow, command) {
+  const more = items.length > MAX_ROWS ? [faint(`${items.length - MAX_ROWS} more are in ${command}.`)] : [];
+  return make("div", {}, make("table", {}, ...items.slice(0, MAX_ROWS).map(toRow)), ...more);
+}
 
 const digits = (number) => Number(number.toPrecision(3));
 
