@@ -185,6 +185,20 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Roll out over thousands of stand-ins for agents, and measure the real controllers
+    Scale {
+        #[command(flatten)]
+        settings: decant_lab::scale::Settings,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test [default: the `decant` beside this one]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+        /// Keep the daemons' logs in this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        logs: Option<PathBuf>,
+    },
     /// One run of `chaos`
     #[command(hide = true)]
     ChaosRun {

@@ -23,6 +23,7 @@ pub mod qemu;
 pub mod rollout;
 pub mod run;
 pub mod sandbox;
+pub mod scale;
 pub mod soak;
 pub mod testbed;
 pub mod up;

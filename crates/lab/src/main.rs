@@ -72,6 +72,12 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = rollout::run(hosts as usize, seed, testbed.options()?)?;
             print(&report, report.ok, json)
         }
+        Command::Scale { settings, json, decant, logs } => {
+            let mut options = Subject { plaintext: false, decant }.options()?;
+            options.logs = logs.unwrap_or(options.logs);
+            let report = decant_lab::scale::run(settings, options)?;
+            print(&report, report.ok, json)
+        }
         Command::Soak(Soak::Local { seed, seconds, compressible, json, testbed }) => {
             let report = soak::local::run(seed, seconds.into(), compressible, testbed.options()?)?;
             print(&report, report.is_ok(), json)

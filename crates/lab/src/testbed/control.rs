@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Result;
 use decant_trust::Principal;
 
-use super::link::{Heal, ROUTER, drop_packets};
+use super::link::{Heal, ROUTER, become_router, drop_packets};
 use super::{Daemon, Options, Store, Trust};
 use crate::sandbox::DIRECTORY;
 
@@ -40,6 +40,14 @@ impl Control {
         };
         control.daemons().try_for_each(|(_, daemon)| daemon.start())?;
         Ok(control)
+    }
+
+    /// Starts a control plane with no testbed round it. The calling thread joins its network.
+    pub(crate) fn start_alone(options: &Options) -> Result<(Self, Trust)> {
+        become_router()?;
+        std::fs::create_dir_all(&options.logs)?;
+        let trust = Trust::new(options.plaintext)?;
+        Ok((Self::start(options, &trust)?, trust))
     }
 
     /// A controller's API, for threads that the testbed's starter starts.

@@ -85,6 +85,11 @@ impl Daemon {
         Ok(true)
     }
 
+    /// The file that it logs to.
+    pub fn log(&self) -> &Path {
+        &self.log
+    }
+
     /// Its process, if it runs.
     pub fn pid(&self) -> Option<u32> {
         self.state.lock().child.as_ref().map(Child::id)
@@ -102,7 +107,7 @@ impl Daemon {
     }
 
     /// Samples the daemon's memory. If it has died by itself, returns the cause, once.
-    pub(super) fn supervise(&self) -> Option<String> {
+    pub(crate) fn supervise(&self) -> Option<String> {
         let mut state = self.state.lock();
         let child = state.child.as_mut()?;
         let Some(status) = child.try_wait().ok()? else {

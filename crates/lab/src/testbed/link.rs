@@ -355,7 +355,7 @@ impl Link {
 }
 
 /// Gives the router a table with these chains of `nft`.
-pub(super) fn drop_packets(chains: &str) -> Result<Heal<'static>> {
+pub(crate) fn drop_packets(chains: &str) -> Result<Heal<'static>> {
     let table = format!("ip cut{}", serial());
     nft(&format!("table {table} {{\n{chains}\n}}\n"))?;
     Ok(Box::new(move || nft(&format!("delete table {table}\n"))))

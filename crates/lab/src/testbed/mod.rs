@@ -37,6 +37,7 @@ pub use debian::Debian;
 pub(crate) use debian::unpacked;
 pub use host::{Host, Injected, Records};
 pub use libvirtd::{Libvirtd, QEMU_UID};
+pub(crate) use link::drop_packets;
 pub use link::{Flows, Heal, Link};
 pub use machine::Machine;
 pub(crate) use netns::{ip, tool};

@@ -23,6 +23,7 @@ mod resources;
 mod rewind;
 mod rollout;
 mod sabotage;
+mod scale;
 mod simulator;
 mod soak;
 mod stores;
