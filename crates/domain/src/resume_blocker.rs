@@ -82,8 +82,7 @@ fn blocker() -> Value {
 
 /// Keeps QEMU from saving or migrating the guest, until [`lower`]. Its devices can still be saved.
 pub(crate) fn anchor(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    let image = write_anchor_image(domain)
-        .map_err(|error| Error::Monitor(format!("cannot write an empty image for it: {error}")))?;
+    let image = write_anchor_image(domain)?;
     let file = json!({ "driver": "file", "filename": image, "locking": "off" });
     let node = json!({ "driver": "vdi", "node-name": ANCHOR, "read-only": true, "file": file });
     connection.qmp(domain, "blockdev-add", node).map(drop)
@@ -110,9 +109,8 @@ fn remove_nodes(connection: &mut Connection, domain: &Domain, names: &[&str]) ->
     Ok(())
 }
 
-/// Writes a VDI image of no size into QEMU's own directory. AppArmor and SELinux let QEMU read it
-/// there, and libvirt removes it with the domain.
-fn write_anchor_image(domain: &Domain) -> io::Result<PathBuf> {
+/// Writes a VDI image of no size.
+fn write_anchor_image(domain: &Domain) -> Result<PathBuf, Error> {
     const SECTOR_BYTES: u32 = 512;
     let fields = [
         (0x40, 0xbeda_107f),   // signature
@@ -125,13 +123,22 @@ fn write_anchor_image(domain: &Domain) -> io::Result<PathBuf> {
     for (offset, value) in fields {
         header[offset..offset + 4].copy_from_slice(&value.to_le_bytes());
     }
-    let qemu = find_qemu(domain)?.ok_or(io::ErrorKind::NotFound)?;
-    let path = private_directory(&qemu)?.join("decant-anchor.vdi");
-    // QEMU may write in that directory, so only a new file is sure to be no link.
-    _ = fs::remove_file(&path);
-    let mut file = File::create_new(&path)?;
-    file.set_permissions(Permissions::from_mode(0o644))?;
-    file.write_all(&header).map(|()| path)
+    give_file(domain, "decant-anchor.vdi", &header)
+}
+
+/// Writes a file into QEMU's own directory. AppArmor and SELinux let QEMU read it there, and libvirt
+/// removes it with the domain.
+pub(crate) fn give_file(domain: &Domain, name: &str, bytes: &[u8]) -> Result<PathBuf, Error> {
+    let write = || {
+        let qemu = find_qemu(domain)?.ok_or(io::ErrorKind::NotFound)?;
+        let path = private_directory(&qemu)?.join(name);
+        // QEMU may write in that directory, so only a new file is sure to be no link.
+        _ = fs::remove_file(&path);
+        let mut file = File::create_new(&path)?;
+        file.set_permissions(Permissions::from_mode(0o644))?;
+        file.write_all(bytes).map(|()| path)
+    };
+    write().map_err(|error| Error::Monitor(format!("cannot write `{name}` for it: {error}")))
 }
 
 /// `query-named-block-nodes` would read the guest's disks, and fail or hang with them.

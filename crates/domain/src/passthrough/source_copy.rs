@@ -9,6 +9,7 @@ use serde_json::json;
 use super::{Error, Here, Record};
 use crate::definition::{self, Stamp};
 use crate::job::{JOB, Job};
+use crate::workarounds::stuck_migration;
 use crate::{DomainQemu, Libvirt, resume_blocker};
 
 /// How long an event may come after the state that it announces.
@@ -102,7 +103,10 @@ impl SourceCopy {
             Ok::<_, Error>(reply["status"].as_str().unwrap_or_default().to_owned())
         };
         match &*status("query-status")? {
-            "finish-migrate" => Err(Error::StillSending),
+            "finish-migrate" => {
+                let has_failed = stuck_migration::is_stuck(&mut self.connection, &self.domain)?;
+                if has_failed { Ok(false) } else { Err(Error::StillSending) }
+            }
             "postmigrate" => Ok(true),
             // A reset turns `postmigrate` into this, but a domain that was started paused has it too.
             "prelaunch" => Ok(status("query-migrate")? == "completed"),
@@ -121,6 +125,7 @@ impl SourceCopy {
             return Ok(());
         }
         resume_blocker::lower(connection, domain)?;
+        stuck_migration::release(connection, domain, record.was_running)?;
         let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
         if matches!(connection.state(domain)?, State::Paused(why) if is_ours(why) && record.was_running)
         {

@@ -4,3 +4,4 @@ pub mod interrupts;
 pub(crate) mod stuck_prepare;
 pub(crate) mod taps;
 pub mod tpm_placeholder;
+pub(crate) mod stuck_migration;
