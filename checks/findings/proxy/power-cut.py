@@ -2,6 +2,7 @@
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
 It takes a way. With `kept`, the caller has asked to keep the definition. With `copied`, it has a local disk copied.
+With `only`, the destination has lost its definition meanwhile, so the source's must stay.
 With `destination`, that host loses power as it resumes the guest, and the source's copy is resumed."""
 from rig import *
 
@@ -37,6 +38,11 @@ def test():
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
     a.power_off()
     open(f"{a.dir}/agent.toml", "w").write(config)
+    if "only" in sys.argv:
+        b.virsh("undefine web")
+        a.boot()
+        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 30, "the passage's end")
+        return ["the only definition is gone"] * (a.state() == "undefined")
     a.boot()
     if is_kept:
         wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-leaving"), 30, "the agent to ask")

@@ -139,6 +139,12 @@ impl Virsh {
         state(uuid, |command| self.run(uri, command, ""))
     }
 
+    /// Whether the domain has a definition at `uri`.
+    pub fn is_defined(self, uri: &str, uuid: &str) -> Result<bool, VirshError> {
+        let listed = self.run(uri, "list --all --persistent --uuid", "")?;
+        Ok(listed.split_whitespace().any(|it| it == uuid))
+    }
+
     /// The XML of each domain at `uri`, as it runs and as it is defined.
     pub fn domains(self, uri: &str) -> Result<Vec<String>, VirshError> {
         const END: &str = "\n</domain>";

@@ -462,6 +462,9 @@ pub struct GrantedArrival {
 pub struct DomainState {
     /// Such as `paused (user)`. `None` if libvirt knows no such domain.
     pub state: Option<String>,
+    /// Whether it has a definition here.
+    #[serde(default)]
+    pub is_defined: bool,
     /// The watched migration whose QEMU has ended here without running the guest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub never_ran: Option<MigrationId>,

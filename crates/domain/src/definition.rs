@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use decant_libvirt::{Connection, Domain};
 use rustix::fs::getxattr;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use decant_vmm::Error;
 
@@ -40,6 +41,14 @@ impl Stamp {
             Err(error) => Err(Error::failed("read its definition", error)),
         }
     }
+}
+
+/// A hash of the definition's text, which may hold passwords. `None` if there is no definition.
+pub fn digest(
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<Option<u64>, decant_libvirt::Error> {
+    Ok(connection.definition(domain)?.map(|xml| xxh3_64(xml.as_bytes())))
 }
 
 /// Whether `stamp` is of a definition that release 0.1 wrote before the guest ran, and marked as its own.

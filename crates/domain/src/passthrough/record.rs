@@ -38,6 +38,13 @@ pub struct Record {
     pub undefines: bool,
     /// Of that definition.
     pub stamp: Stamp,
+    /// Its [`digest`](crate::definition::digest), if the call copies disks. libvirt then writes the same
+    /// text again, so the stamp would pass for an operator's edit.
+    #[serde(default)]
+    pub digest: Option<u64>,
+    /// Whether the destination is to get a definition.
+    #[serde(default)]
+    pub persists: bool,
     /// Whether the domain started with this host.
     pub autostart: bool,
     /// The XML of each of its checkpoints, which libvirt does not send.

@@ -136,10 +136,10 @@ impl SourceCopy {
 
     /// Ends the sent copy. Its definition goes too if the caller asked, and the guest `is_elsewhere`.
     pub fn end(&mut self, is_elsewhere: bool) -> Result<(), Error> {
+        let stamp = self.latest_stamp()?;
         let Self { libvirt, domain, record, .. } = self;
-        let undefines = is_elsewhere
-            && record.undefines
-            && definition::lock_unchanged(domain, Some(record.stamp))?;
+        let undefines =
+            is_elsewhere && record.undefines && definition::lock_unchanged(domain, Some(stamp))?;
         let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
         let ended =
             Job::begin_again(libvirt, domain).and_then(|mut it| it.confirm(domain, flags, false));
@@ -148,14 +148,33 @@ impl SourceCopy {
     }
 
     /// Leaves the definition as the caller asked, once the destination has the guest.
-    pub fn retire_definition(&mut self) -> Result<(), Error> {
+    ///
+    /// One with the same text may have come back with the guest, and be its only one by now. So unless it
+    /// `is_spare`, only the very file that the call found is removed.
+    pub fn retire_definition(&mut self, is_spare: bool) -> Result<(), Error> {
+        let latest = self.latest_stamp()?;
         let Self { connection, domain, record, .. } = self;
-        if record.autostart && definition::is_unchanged(domain, Some(record.stamp))? {
+        if record.autostart && definition::is_unchanged(domain, Some(latest))? {
             definition::set_autostart(connection, domain, false)?;
         }
         if record.undefines {
-            definition::undefine_inactive(connection, domain, Some(record.stamp))?;
+            let stamp = if is_spare { latest } else { record.stamp };
+            definition::undefine_inactive(connection, domain, Some(stamp))?;
         }
         Ok(())
+    }
+
+    /// Whether the definition that the call found has been written again, unchanged.
+    pub fn is_rewritten(&mut self) -> Result<bool, Error> {
+        Ok(self.latest_stamp()? != self.record.stamp)
+    }
+
+    /// Of the last writing of the definition that the call found. See [`Record::digest`].
+    fn latest_stamp(&mut self) -> Result<Stamp, Error> {
+        let Self { connection, domain, record, .. } = self;
+        let now = Stamp::of(domain)?;
+        let is_same =
+            record.digest.is_some() && definition::digest(connection, domain)? == record.digest;
+        Ok(if is_same { now } else { record.stamp })
     }
 }

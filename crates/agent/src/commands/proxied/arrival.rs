@@ -134,6 +134,8 @@ impl Agent {
         let state = peers.virsh.state(&uri, &uuid.to_string()).map_err(internal)?;
         let has_no_qemu = state.as_ref().is_none_or(|it| it.starts_with("shut off"));
         Ok(DomainState {
+            is_defined: state.is_some()
+                && peers.virsh.is_defined(&uri, &uuid.to_string()).map_err(internal)?,
             state,
             never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
         })

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use decant_api::MigrationId;
 use decant_api::agent::GrantedDisks;
 use decant_api::disks::REFUSAL;
-use decant_api::proxy::Unserved;
-use decant_domain::definition::Stamp;
+use decant_api::proxy::{Copies, Unserved};
+use decant_domain::definition::{self, Stamp};
 use decant_domain::passthrough::{self, Passage, Record};
 use decant_domain::{Definition, DomainQemu};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
@@ -146,6 +146,11 @@ impl Admission<'_> {
             is_blocked: true,
             undefines: call.undefines_source,
             stamp: Stamp::of(domain)?,
+            digest: match call.copies {
+                Copies::None => None,
+                _ => definition::digest(connection, domain)?,
+            },
+            persists: call.persists,
             autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
             checkpoints,
             unlocked_files,

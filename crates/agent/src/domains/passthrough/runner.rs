@@ -25,6 +25,8 @@ enum StepError {
     Source(#[from] Error),
     #[error(transparent)]
     Destination(#[from] PeerError),
+    #[error(transparent)]
+    DestinationsLibvirt(#[from] grant::VirshError),
 }
 
 struct Runner {
@@ -140,7 +142,10 @@ impl Runner {
             }
             Action::HandOver => {
                 self.hand_over(false)?;
-                copy.retire_definition()?;
+                let is_spare = matches!(there, There::Runs | There::Waits)
+                    && copy.is_rewritten()?
+                    && (!record.persists || self.is_defined_there()?);
+                copy.retire_definition(is_spare)?;
             }
         }
         if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
@@ -199,6 +204,16 @@ impl Runner {
             },
             there => there,
         }
+    }
+
+    fn is_defined_there(&self) -> Result<bool, StepError> {
+        let Record { uuid, uri, host, destination, .. } = &self.open.record;
+        let peers = &self.passages.peers;
+        let ask = async |peer: AgentClient| peer.domain_state(uuid).await;
+        Ok(match uri {
+            Some(uri) => peers.virsh.is_defined(uri, uuid)?,
+            None => peers.ask(destination, host, None, ask)?.is_defined,
+        })
     }
 
     /// Has the destination stop waiting for a guest that has stayed, and discard any paused copy.
