@@ -50,6 +50,9 @@ pub enum Error {
     /// This host's libvirt runs an arriving domain in a way that the engine is not known to move.
     #[error("as this host runs it, {0}")]
     Untested(String),
+    /// A VMM that waits for a guest has opened other storage than what was proven to be the guest's.
+    #[error("the VMM could not be prepared: {0}")]
+    Unproven(String),
 }
 
 impl Error {

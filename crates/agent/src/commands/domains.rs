@@ -195,7 +195,13 @@ impl Agent {
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
-            let arrival: Arc<dyn Mover> = arrival.map_err(internal)?;
+            let arrival: Arc<dyn Mover> = arrival.map_err(|error| match error {
+                // libvirt's own migration would open the same, and nothing would check that.
+                decant_vmm::Error::Unproven(_) if chooser == Chooser::Caller => {
+                    Problem::new(ProblemKind::Conflict, error)
+                }
+                _ => internal(error),
+            })?;
             self.host.lock().attach_mover(name, arrival.clone());
             let guest = Guest { vmm: arrival.clone(), ram: file.into() };
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;

@@ -109,7 +109,8 @@ impl Arrival {
         }
         // Before the copies get other names.
         let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;
-        prepared.proven = Some(disks.after_prepare(job, process.pid()).map_err(failed)?);
+        let proven = disks.after_prepare(job, process.pid());
+        prepared.proven = Some(proven.map_err(|why| Error::Unproven(why.to_string()))?);
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;
         let taps =
             DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();

@@ -278,7 +278,8 @@ impl SetUp<'_> {
                     Err(decant_http::Error::Refused(Problem { kind, message })) => {
                         let problem =
                             Problem::new(kind, format!("{destination} refuses: {message}"));
-                        return Err(match was_sent || is_final(kind, &incoming.offer) {
+                        // A conflict is of disks or files, which no other way to move would mend.
+                        return Err(match was_sent || kind == ProblemKind::Conflict {
                             true => StartError::Failed(problem),
                             false => StartError::Declined(problem),
                         });
@@ -296,17 +297,6 @@ impl SetUp<'_> {
             };
         }
         Err(StartError::NoAgent(last))
-    }
-}
-
-/// Whether a destination's refusal of that kind also rules out any other way to make the move.
-fn is_final(kind: ProblemKind, offer: &Offer) -> bool {
-    match kind {
-        // Its disks or files are not the source's, or are another domain's.
-        ProblemKind::Conflict => true,
-        // Prepare has failed, or its QEMU has opened what nothing has proven. libvirt's own would too.
-        ProblemKind::Internal => offer.stream.is_some(),
-        _ => false,
     }
 }
 
