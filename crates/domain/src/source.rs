@@ -358,6 +358,8 @@ impl Departure {
                     false => resume_blocker::anchor(job, domain),
                 })
                 .map_err(failed),
+            Step::RaiseLateBar => resume_blocker::raise_after_stream(job, domain).map_err(failed),
+            Step::CheckSent => resume_blocker::check_sent(job, domain).map_err(failed),
             Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
             Step::AbortStream => self.abort_stream(job),
             Step::LowerBar => resume_blocker::allow_resume(job, domain).map_err(failed),

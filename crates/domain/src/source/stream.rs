@@ -16,7 +16,7 @@ use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
 use crate::resume_blocker;
-use crate::steps::{SEND, Step};
+use crate::steps::{SEND, SEND_WITH_LATE_BAR};
 
 /// How often libvirt is asked to abort a stream that goes on.
 const ABORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -118,8 +118,8 @@ impl StreamSender for Departure {
         let sockets = sockets.map_err(|error| self.copy.blame(ACTION, error))?;
         let is_late = resume_blocker::follows_stream(job, domain);
         let is_late = is_late.map_err(|error| self.copy.blame(ACTION, error))?;
-        let steps = SEND.into_iter().filter(|step| !(is_late && *step == Step::RaiseBar));
-        self.take_steps(ACTION, job, &Vec::from_iter(steps))?;
+        let steps = if is_late { SEND_WITH_LATE_BAR } else { SEND };
+        self.take_steps(ACTION, job, steps.before)?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
         let began = Instant::now();
         let performed =
@@ -133,11 +133,7 @@ impl StreamSender for Departure {
                 return Err(self.copy.blame(ACTION, error));
             }
         };
-        // Nothing is committed yet, so libvirt may safely resume the guest if the job ends before this.
-        if is_late {
-            let raised = resume_blocker::raise_after_stream(job, domain);
-            raised.map_err(|error| self.copy.blame(ACTION, error))?;
-        }
+        self.take_steps(ACTION, job, steps.after)?;
         let statistics = cookie_statistics(&cookie);
         let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));
         let paused_for = paused_at.elapsed().ok().filter(|it| *it <= began.elapsed());

@@ -15,6 +15,10 @@ pub enum Step {
     /// Or a reboot of this host would start a second copy.
     RemoveAutostart,
     RaiseBar,
+    /// Adds the bar as a node that is inactive from the start.
+    RaiseLateBar,
+    /// Fails if the guest has run since QEMU's stream sent it.
+    CheckSent,
     Suspend,
     /// Ends QEMU's own stream, if one may still be running.
     AbortStream,
@@ -30,9 +34,22 @@ pub enum Step {
 pub const STOP: [Step; 4] =
     [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
 
-/// Comes before QEMU's own stream, which pauses the guest whenever it sees fit. A QEMU after 10.0 gets
-/// its bar [just after that stream](crate::resume_blocker::follows_stream) instead.
-pub const SEND: [Step; 2] = [Step::Record(Pause::Asked), Step::RaiseBar];
+/// What comes before and after QEMU's own stream, which pauses the guest whenever it sees fit.
+#[derive(Clone, Copy, Debug)]
+pub struct AroundStream<'a> {
+    pub before: &'a [Step],
+    /// Nothing is committed until these are done, so libvirt may safely resume the guest meanwhile.
+    pub after: &'a [Step],
+}
+
+pub const SEND: AroundStream =
+    AroundStream { before: &[Step::Record(Pause::Asked), Step::RaiseBar], after: &[] };
+
+/// For a QEMU whose bar must [follow its stream](crate::resume_blocker::follows_stream).
+pub const SEND_WITH_LATE_BAR: AroundStream = AroundStream {
+    before: &[Step::Record(Pause::Asked)],
+    after: &[Step::RaiseLateBar, Step::CheckSent],
+};
 
 /// Takes the place of [`STOP`] after that stream. A source that loses power before it keeps autostart.
 pub const SENT: [Step; 1] = [Step::RemoveAutostart];

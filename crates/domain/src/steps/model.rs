@@ -1,21 +1,27 @@
 //! Every state that a source's steps reach under the real handover, while its agent and libvirtd die
 //! at any point, and anyone tries to resume the guest whenever no job forbids it. QEMU's own stream goes
-//! on without its caller.
+//! on without its caller, and may fail in its pause.
 
 use std::collections::HashSet;
 
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step as Handover};
 
-use super::{Pause, RUN_AGAIN, SEND, SENT, STOP, Step};
+use super::{AroundStream, Pause, RUN_AGAIN, SEND, SEND_WITH_LATE_BAR, SENT, STOP, Step};
 
 #[derive(Clone, Copy)]
 struct Plan<'a> {
-    /// What comes before QEMU's own stream, if that is the carrier.
-    send: Option<&'a [Step]>,
+    /// `None` if the engine is the carrier.
+    send: Option<AroundStream<'a>>,
+    /// Whether QEMU is one after 10.0, which a bar keeps in the pause of a stream that fails.
+    can_stick: bool,
     stop: &'a [Step],
     run_again: &'a [Step],
 }
+
+const ENGINE: Plan = Plan { send: None, can_stick: false, stop: &STOP, run_again: &RUN_AGAIN };
+const STREAM: Plan = Plan { send: Some(SEND), stop: &SENT, ..ENGINE };
+const NEWER_STREAM: Plan = Plan { send: Some(SEND_WITH_LATE_BAR), can_stick: true, ..STREAM };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stream {
@@ -36,6 +42,7 @@ struct Source {
     /// Whether its disks are active.
     has_disks: bool,
     is_running: bool,
+    is_stuck: bool,
     autostarts: bool,
     has_job: bool,
     /// What the agent has yet to do.
@@ -54,7 +61,7 @@ impl Source {
     }
 
     /// Does the next step, or the first half of one that takes two calls.
-    fn advance(&self) -> Self {
+    fn advance(&self, plan: Plan<'_>) -> Self {
         let mut next = self.clone();
         let step = self.to_do[0];
         match step {
@@ -65,6 +72,9 @@ impl Source {
             Step::RemoveAutostart => next.autostarts = false,
             Step::RestoreAutostart => next.autostarts = true,
             Step::RaiseBar => (next.nodes, next.is_anchored) = ((self.nodes + 1).min(2), true),
+            Step::RaiseLateBar => (next.nodes, next.is_anchored) = (2, true),
+            Step::CheckSent if self.is_running => return self.on(Event::Abort, plan),
+            Step::CheckSent => {}
             Step::RemoveAnchor => next.is_anchored = false,
             Step::LowerBar => next.nodes = self.nodes.saturating_sub(1),
             Step::Suspend => next.is_running = false,
@@ -78,8 +88,19 @@ impl Source {
     }
 
     fn cont(&self) -> Self {
-        let is_running = self.is_running || self.nodes < 2;
+        let is_running = self.is_running || self.nodes < 2 && !self.is_stuck;
         Self { is_running, has_disks: self.has_disks || is_running, ..self.clone() }
+    }
+
+    /// It has sent the guest, or has failed in its pause. Only an agent that still waits hears of that.
+    fn ends_of_stream(&self, plan: Plan<'_>) -> [Self; 2] {
+        let sent = Self { stream: Stream::Over, is_running: false, ..self.clone() };
+        let is_stuck = plan.can_stick && self.nodes > 0;
+        let failed = Self { is_running: !is_stuck, is_stuck, has_job: false, ..sent.clone() };
+        match plan.send.filter(|_| self.handover == Handover::Precopy) {
+            Some(send) => [Self { to_do: send.after.into(), ..sent }, failed.on(Event::Abort, plan)],
+            None => [sent, failed],
+        }
     }
 
     fn successors(&self, plan: Plan<'_>) -> Vec<Self> {
@@ -87,7 +108,7 @@ impl Source {
         let mut all = vec![without_job.on(Event::Restarted { guest: true }, plan)];
         all.extend((!self.has_job).then(|| self.cont()));
         if self.stream == Stream::Running {
-            all.push(Self { stream: Stream::Over, is_running: false, ..self.clone() });
+            all.extend(self.ends_of_stream(plan));
         }
         if self.to_do.is_empty() {
             if (self.handover, self.stream) == (Handover::Precopy, Stream::Unstarted) {
@@ -100,7 +121,7 @@ impl Source {
             all.extend(events.map(|event| self.on(event, plan)));
             all.push(without_job);
         } else {
-            all.push(self.advance());
+            all.push(self.advance(plan));
             // libvirtd dies. That fails a pause, and a resume is tried again from its start.
             let is_pausing = !self.handover.is_over();
             let event = if is_pausing { Event::Abort } else { Event::Restarted { guest: true } };
@@ -134,9 +155,10 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
         is_anchored: false,
         has_disks: true,
         is_running: true,
+        is_stuck: false,
         autostarts: true,
         has_job: true,
-        to_do: plan.send.unwrap_or_default().to_vec(),
+        to_do: plan.send.map(|it| it.before).unwrap_or_default().to_vec(),
     }];
     let mut seen = HashSet::new();
     while let Some(source) = open.pop() {
@@ -149,22 +171,35 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
 
 #[test]
 fn no_death_lets_a_second_copy_run_or_leaves_the_guest_paused() {
-    for (send, stop) in [(None, &STOP[..]), (Some(&SEND[..]), &SENT)] {
-        assert_eq!(check(Plan { send, stop, run_again: &RUN_AGAIN }), HashSet::new());
+    for plan in [ENGINE, STREAM, NEWER_STREAM] {
+        assert_eq!(check(plan), HashSet::new());
     }
 }
 
 #[test]
 fn the_model_catches_a_stream_that_is_unrecorded_unbarred_or_left_running() {
-    let ([record, bar], [asked, _, lower, resume, anchor, restore, done]) = (SEND, RUN_AGAIN);
+    let [asked, _, lower, resume, anchor, restore, done] = RUN_AGAIN;
     let faulty: [(&[Step], &[Step], _); 3] = [
-        (&[bar], &RUN_AGAIN, "the guest is left paused"),
-        (&[record], &RUN_AGAIN, "a second copy runs"),
-        (&SEND, &[asked, lower, resume, anchor, restore, done], "the guest is left paused"),
+        (&[Step::RaiseBar], &RUN_AGAIN, "the guest is left paused"),
+        (&[asked], &RUN_AGAIN, "a second copy runs"),
+        (SEND.before, &[asked, lower, resume, anchor, restore, done], "the guest is left paused"),
     ];
-    for (send, run_again, promise) in faulty {
-        let broken = check(Plan { send: Some(send), stop: &SENT, run_again });
-        assert!(broken.contains(promise), "{send:?} {run_again:?}");
+    for (before, run_again, promise) in faulty {
+        let broken = check(Plan { send: Some(AroundStream { before, ..SEND }), run_again, ..STREAM });
+        assert!(broken.contains(promise), "{before:?} {run_again:?}");
+    }
+}
+
+#[test]
+fn the_model_catches_a_newer_qemus_bar_that_is_early_missing_or_unchecked() {
+    let with = |after| AroundStream { after, ..SEND_WITH_LATE_BAR };
+    for (send, promise) in [
+        (SEND, "the guest is left paused"),
+        (with(&[Step::CheckSent]), "a second copy runs"),
+        (with(&[Step::RaiseLateBar]), "a second copy runs"),
+        (with(&[Step::CheckSent, Step::RaiseLateBar]), "a second copy runs"),
+    ] {
+        assert!(check(Plan { send: Some(send), ..NEWER_STREAM }).contains(promise), "{send:?}");
     }
 }
 
@@ -187,7 +222,7 @@ fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
     ];
     for (stop, run_again, promise) in faulty {
         assert!(
-            check(Plan { send: None, stop, run_again }).contains(promise),
+            check(Plan { stop, run_again, ..ENGINE }).contains(promise),
             "{stop:?} {run_again:?}"
         );
     }

@@ -1,4 +1,4 @@
-//! The engine under the oldest and the newest QEMU and libvirt: Debian 12's 7.2 and 9.0, and testing's.
+//! Both carriers under the oldest and the newest QEMU and libvirt: Debian 12's 7.2 and 9.0, and testing's.
 //!
 //! The rows for the source's daemons run with every test, since they lean most on what differs.
 
@@ -57,6 +57,18 @@ macro_rules! rows {
             fn $name() {
                 run_under($suite, |it| Table::start(MigrationEngine::Decant, $victim, it)?.run());
             })*
+
+            /// QEMU 11 gets its resume blocker only after its stream.
+            mod by_qemus_stream {
+                use super::*;
+
+                $(#[test]
+                $(#[$attribute])?
+                fn $name() {
+                    let carrier = MigrationEngine::Libvirt;
+                    run_under($suite, |it| Table::start(carrier, $victim, it)?.run());
+                })*
+            }
         }
     };
 }
