@@ -9,7 +9,8 @@ from rig import *
 def test():
     a, b = Host("a"), Host("b", agent=False, proxy=False, libvirtd_conf="auth_unix_rw = 'none'\nkeepalive_interval = -1\n")
     def take_socket(message, send, _):
-        taken.extend(sh(f"rm -f {path}") for path in glob.glob(f"{b.dir}/var/lib/libvirt/qemu/decant-*.sock"))
+        # The stream's QEMU, which comes second, has a socket of that name too.
+        taken or taken.extend(sh(f"rm -f {path}") for path in glob.glob(f"{b.dir}/var/lib/libvirt/qemu/decant-*.sock"))
         send()
     b.relay(take_socket, passes_hang_ups=False)
     b.start("agent")
