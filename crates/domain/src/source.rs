@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use self::stream::Sending;
 use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
-use crate::carrier::saver::Saver;
+use crate::carrier::saver::{Saver, private_directory};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
@@ -515,7 +515,8 @@ impl Vmm for Departure {
 
     fn whereabouts(&self) -> Option<Whereabouts> {
         let (socket, uuid) = (self.copy.libvirt.socket.clone(), self.copy.domain.uuid.to_string());
-        Some(Whereabouts::Domain { socket, uuid })
+        let directory = self.copy.process().ok().and_then(|it| private_directory(it).ok());
+        Some(Whereabouts::Domain { socket, uuid, directory })
     }
 
     /// A guest that was never asked to pause needs no job, as a rule.

@@ -33,6 +33,8 @@ pub enum Whereabouts {
         socket: PathBuf,
         /// The domain's UUID.
         uuid: String,
+        /// Its QEMU's own directory, in which the agent listens for the streams that it relays.
+        directory: Option<PathBuf>,
     },
 }
 
@@ -70,8 +72,13 @@ impl Whereabouts {
             Self::Launched(_, directory) => socket
                 .peer_addr()
                 .is_ok_and(|peer| peer.as_pathname().and_then(Path::parent) == Some(directory)),
-            Self::Domain { uuid, .. } => socket.local_addr().is_ok_and(|own| {
-                own.as_abstract_name().is_some_and(|it| it.starts_with(job_label(uuid).as_bytes()))
+            Self::Domain { uuid, directory, .. } => socket.local_addr().is_ok_and(|own| {
+                // In its stream's pause, a QEMU that waits to write answers no command.
+                let is_relayed =
+                    own.as_pathname().is_some_and(|it| it.parent() == directory.as_deref());
+                let label = job_label(uuid);
+                is_relayed
+                    || own.as_abstract_name().is_some_and(|it| it.starts_with(label.as_bytes()))
             }),
         }
     }

@@ -98,7 +98,9 @@ impl Source {
         let is_stuck = plan.can_stick && self.nodes > 0;
         let failed = Self { is_running: !is_stuck, is_stuck, has_job: false, ..sent.clone() };
         match plan.send.filter(|_| self.handover == Handover::Precopy) {
-            Some(send) => [Self { to_do: send.after.into(), ..sent }, failed.on(Event::Abort, plan)],
+            Some(send) => {
+                [Self { to_do: send.after.into(), ..sent }, failed.on(Event::Abort, plan)]
+            }
             None => [sent, failed],
         }
     }
@@ -185,7 +187,8 @@ fn the_model_catches_a_stream_that_is_unrecorded_unbarred_or_left_running() {
         (SEND.before, &[asked, lower, resume, anchor, restore, done], "the guest is left paused"),
     ];
     for (before, run_again, promise) in faulty {
-        let broken = check(Plan { send: Some(AroundStream { before, ..SEND }), run_again, ..STREAM });
+        let broken =
+            check(Plan { send: Some(AroundStream { before, ..SEND }), run_again, ..STREAM });
         assert!(broken.contains(promise), "{before:?} {run_again:?}");
     }
 }

@@ -1,7 +1,7 @@
 //! One module for each bug of libvirt, QEMU or a switch that a move must work round.
 
 pub mod interrupts;
+pub(crate) mod stuck_migration;
 pub(crate) mod stuck_prepare;
 pub(crate) mod taps;
 pub mod tpm_placeholder;
-pub(crate) mod stuck_migration;
