@@ -383,7 +383,7 @@ impl Departure {
         }
         interrupts::repeat(job, domain)?;
         match self.copy.is_streamed() {
-            true => qemu::reset_throttle_limit(job, domain),
+            true => qemu::reset_throttling(job, domain),
             false => Ok(()),
         }
     }

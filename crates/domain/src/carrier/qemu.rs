@@ -13,14 +13,19 @@ use decant_api::agent::Offer;
 use decant_api::stream::{Stream, StreamValue};
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::{Invitation, Service};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::sockets::Sockets;
 use crate::Libvirt;
 
 /// QEMU's defaults for auto-converge, in percent.
 const INITIAL_THROTTLE: u8 = 20;
+const THROTTLE_INCREMENT: u8 = 10;
 const MAX_THROTTLE: u8 = 99;
+
+/// QEMU throttles a guest until it dirties half of what is sent. One that keeps up with the stream
+/// needs at least this.
+const FIRST_THROTTLE: u8 = 50;
 
 /// The first QEMU that survives a failed multifd migration. An earlier one reports the failure before
 /// it has cleaned up, and aborts with its guest if libvirt turns multifd off in between. See
@@ -199,10 +204,7 @@ pub fn perform(
     address: IpAddr,
 ) -> Result<String, Error> {
     stream.max_downtime_ms.map(|ms| job.set_max_downtime(domain, ms)).transpose()?;
-    // With a limit of 0 there is no auto-converge.
-    if let Some(limit) = stream.max_throttle_percent.filter(|it| (1..MAX_THROTTLE).contains(it)) {
-        set_throttle_limit(job, domain, limit)?;
-    }
+    throttling(stream).map(|it| job.qmp(domain, "migrate-set-parameters", it)).transpose()?;
     let mut named = parameters(stream);
     let uri = stream.migrate_uri.as_ref().map(|it| uri_to(it, address, invitation.port));
     named.extend(uri.map(|it| ("migrate_uri", Parameter::Text(it))));
@@ -210,16 +212,33 @@ pub fn perform(
     job.perform_phase(domain, &named, &invitation.cookie, flags(stream) | flags::CHANGE_PROTECTION)
 }
 
-/// Keeps a failed move's limit from binding the domain's next migration.
-pub fn reset_throttle_limit(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    set_throttle_limit(connection, domain, MAX_THROTTLE)
+/// Keeps a failed move's [`throttling`] from binding the domain's next migration.
+pub fn reset_throttling(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let defaults = json!({
+        "cpu-throttle-initial": INITIAL_THROTTLE,
+        "cpu-throttle-increment": THROTTLE_INCREMENT,
+        "cpu-throttle-tailslow": false,
+        "max-cpu-throttle": MAX_THROTTLE,
+    });
+    connection.qmp(domain, "migrate-set-parameters", defaults).map(drop)
 }
 
-/// libvirt has no parameter for it. QEMU's first step ignores the maximum.
-fn set_throttle_limit(libvirt: &mut Connection, domain: &Domain, percent: u8) -> Result<(), Error> {
-    let initial = percent.min(INITIAL_THROTTLE);
-    let limits = json!({ "cpu-throttle-initial": initial, "max-cpu-throttle": percent });
-    libvirt.qmp(domain, "migrate-set-parameters", limits).map(drop)
+/// QEMU's parameters for auto-converge, unless there is none, or the proxy's caller has its own.
+///
+/// By default QEMU adds 10% for every two passes over the dirty pages. With `tailslow` and no bound on
+/// the step, it goes straight to the throttle that the dirty rate calls for. See `journal/relay.md`.
+fn throttling(stream: &Stream) -> Option<Value> {
+    let has_own = stream.parameters.iter().any(|(name, _)| name.starts_with("auto_converge."));
+    let limit = stream.max_throttle_percent.unwrap_or(MAX_THROTTLE).clamp(1, MAX_THROTTLE);
+    (stream.flags & flags::AUTO_CONVERGE != 0 && !has_own).then(|| {
+        json!({
+            // The first step ignores the maximum.
+            "cpu-throttle-initial": limit.min(FIRST_THROTTLE),
+            "cpu-throttle-increment": MAX_THROTTLE,
+            "cpu-throttle-tailslow": true,
+            "max-cpu-throttle": limit,
+        })
+    })
 }
 
 /// Only the port is the destination's to choose.
@@ -281,6 +300,17 @@ mod tests {
         assert_eq!((single.flags, &*single.parameters), (flags::UNSAFE, &asked.parameters[..1]));
         let unnumbered = Stream { flags, ..Stream::default() };
         assert_eq!([&asked, &unnumbered, &single].map(connections), [3, 2, 1]);
+    }
+
+    #[test]
+    fn the_throttle_follows_the_dirty_rate_up_to_its_limit_unless_a_caller_has_its_own_steps() {
+        let stream = Stream { flags: flags::AUTO_CONVERGE, ..Stream::default() };
+        let set = throttling(&Stream { max_throttle_percent: Some(15), ..stream.clone() }).unwrap();
+        assert_eq!([&set["cpu-throttle-initial"], &set["max-cpu-throttle"]], [15, 15]);
+        assert_eq!(throttling(&stream).unwrap()["cpu-throttle-tailslow"], true);
+        let parameters = vec![("auto_converge.initial".into(), StreamValue::Int(5))];
+        assert_eq!(throttling(&Stream { parameters, ..stream }), None);
+        assert_eq!(throttling(&Stream::default()), None);
     }
 
     #[test]
