@@ -208,7 +208,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
 - [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
 - [L37](bug-l37-multifd-aborts-the-source.md). A failed multifd migration aborted the source's QEMU.
-- [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause. *Open under the proxy.*
+- [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause.
 - [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare. *Open.*
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
@@ -259,7 +259,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
-- [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk can leave its source's definition. *Open.*
+- [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk left its source's definition.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.

@@ -27,5 +27,14 @@ It now gets the link back, unless its log says that it had left.
 **Second reader, of that.** A domain that ended in precopy while its agent was down lost its autostart too (`left-behind.py ended`, which failed before).
 It now gets it back if its log shows no migration that ended it, and the destination's agent vouches that the guest never ran there.
 
-**Still open.** That agent cannot vouch after a restart, or after 10 minutes (`left-behind.py unvouched`). Nothing on the source says whether the guest was sent whole before it ended, so it may have run there and moved on,
-and autostart could boot a second copy. It stays off, and the agent logs how to turn it on.
+**Still open.** If no agent saw either QEMU end (`left-behind.py doubted`), nothing says whether the guest was sent whole first. It may have run on the destination and moved on,
+and autostart could boot a second copy. It stays off, and the agent logs how to turn it on. These were considered, and not built:
+
+| evidence | why not |
+| --- | --- |
+| libvirt's reason for the shut-off | A copy that was sent can be destroyed too. |
+| The completed job's statistics | The first to read them removes them. |
+| One more process that follows the events, such as the proxy | It leaves the same doubt after a power cut. |
+| A qcow2 node whose dirty bit QEMU clears as it hands its disks over | By QEMU's source, an orderly exit clears it too. |
+
+Only a step at the pause ends this, as decant's own moves have. So it shrinks as the proxy passes fewer calls on.

@@ -15,13 +15,19 @@ A QEMU after 10.0 gets its blocker just after Perform, as a node that is inactiv
 The commit comes later, under the same job, so a resume by libvirt before the blocker is up is a guest that stays. The engine does not use QEMU's migration, and is not affected.
 
 `libvirt/blocker-after-stream.sh` shows that such a blocker holds after the commit, though the source's agent and libvirtd die.
-The model of libvirt's calls still has only the earlier order, and the table of kills runs only QEMU 10.0.
+The model of libvirt's calls (`domain/src/steps/model.rs`) has both orders, and finds this bug if a newer QEMU is given the earlier one. The table of kills runs the stream under QEMU 7.2, 10.0 and 11.
 
-## What is left
+## Calls that the proxy passes on
 
-In a call that the proxy passes on, libvirt makes every step itself, so there is no moment after the stream at which to raise the blocker. It is still raised first, and the guest still freezes.
-`proxy/fails-in-the-pause.sh` shows it, with 39a7c91 too. With `virsh` alone the guest runs on, so the harm is decant's.
+There libvirt makes every step itself, so there is no moment after the stream at which to raise the blocker. It is still raised first, and the guest froze, with 39a7c91 too.
 
-The guest can be had back by hand, as was tried once. With `virsh qemu-monitor-command`, remove the blocker by `blockdev-del '{"node-name":"decant-bar-2"}'`, and then run
-`migrate '{"uri":"file:PATH"}'` to a file that QEMU may write. That takes QEMU out of `finish-migrate`, and the agent resumes the guest. The file holds the guest's RAM, so delete it.
-A fix could do the same into a pipe.
+| option | verdict |
+| --- | --- |
+| Raise it when libvirt's event says that the guest is sent | A dead or slow agent would let a second copy run. |
+| Migrate the stuck guest into a file or a pipe | It works, as tried once by hand. But it reads all the RAM, and by QEMU's source a failure of that migration before its pause aborts QEMU. |
+| `stop`, `system_reset`, `savevm`, a dump | By the source, none leaves `finish-migrate`. |
+| **The debugger's `continue`** | It calls `vm_start`, the very call that QEMU has skipped, and takes a few monitor commands at any size. |
+
+The agent lowers the blocker, activates the disks, and gives QEMU's GDB stub a file with that one packet (`workarounds/stuck_migration.rs`). No socket is opened, and the stub is turned off again.
+A paused guest gets an interrupt in the same read, so none of its vCPUs runs; libvirt then no longer knows why it is paused.
+It costs time that stock libvirt does not: while the source's agent is down, such a guest waits for it. `proxy/fails-in-the-pause.sh` has each case. AppArmor and SELinux were not run with it.
