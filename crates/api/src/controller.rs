@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::rules::Labels;
 use crate::{MigrationEngine, Parameters, VmSpec};
 
 /// A host, as the controller sees it.
@@ -19,6 +20,13 @@ pub struct Host {
     pub address: SocketAddr,
     /// The host's rack.
     pub rack: Option<String>,
+    /// The host's labels. The one called `pool` is its pool.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
+    /// The version of the QEMU that the host's libvirt would start, if its agent has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub qemu_version: Option<String>,
     /// The agent's release, once it has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
@@ -29,6 +37,9 @@ pub struct Host {
     pub unreachable_reason: Option<String>,
     /// Whether the host is closed to further VMs.
     pub cordoned: bool,
+    /// Whether the host is being emptied to gather spare memory. It then opens again by itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub consolidating: bool,
     /// How it is known that a cloud places VMs on the host. The controller then puts none there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
@@ -81,6 +92,25 @@ pub struct DrainPlan {
     /// The moves that their hosts would refuse, and that the plan avoids.
     #[serde(default)]
     pub refusals: Vec<Refusal>,
+}
+
+/// Gathers the spare memory that is scattered over the hosts onto a few, by emptying those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Consolidate {
+    /// The most hosts to empty. With `null`, as many as the gaps on the others allow.
+    pub max_hosts: Option<usize>,
+}
+
+/// The plan of a consolidation, by the hosts' reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Consolidation {
+    /// The hosts to empty, by name.
+    pub hosts: Vec<String>,
+    /// How many moves that takes, those that only make room included.
+    pub moves: usize,
+    /// The memory of the VMs that move.
+    pub moved_mib: u64,
 }
 
 /// A move that one of its hosts has said, in a dry run, that it would refuse.

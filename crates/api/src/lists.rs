@@ -81,7 +81,7 @@ list_query! {
     }
 }
 
-/// A word in a host's state. A host is one of the first five, and may be `unreachable` too.
+/// A word in a host's state. A host is one of the first six, and may be `unreachable` too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum HostState {
@@ -89,6 +89,8 @@ pub enum HostState {
     Open,
     /// The host takes no further VM, and has no drain.
     Cordoned,
+    /// The host is being emptied to gather spare memory, and then opens again.
+    Consolidating,
     /// The host's VMs are leaving.
     Draining,
     /// The host's drain cannot go on.
@@ -101,9 +103,9 @@ pub enum HostState {
 
 impl HostState {
     /// Every state.
-    pub const ALL: [Self; 6] = {
+    pub const ALL: [Self; 7] = {
         use HostState::*;
-        [Open, Cordoned, Draining, Blocked, Drained, Unreachable]
+        [Open, Cordoned, Consolidating, Draining, Blocked, Drained, Unreachable]
     };
 
     /// A host's state, whether or not it answers.
@@ -112,6 +114,7 @@ impl HostState {
             Some(Drain::Draining) => Self::Draining,
             Some(Drain::Blocked { .. }) => Self::Blocked,
             Some(Drain::Drained) => Self::Drained,
+            None if host.consolidating => Self::Consolidating,
             None if host.cordoned => Self::Cordoned,
             None => Self::Open,
         }

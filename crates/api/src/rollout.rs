@@ -201,6 +201,30 @@ pub struct Forecast {
     pub refusals: Vec<crate::controller::Refusal>,
 }
 
+/// How far a dry run has come. Its watch ends with `done` or `failed`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum DryRunProgress {
+    /// The rollout is being simulated. That begins again if a host refuses a move.
+    Simulating {
+        /// The hosts that the simulation has patched.
+        done: usize,
+        /// The hosts of the rollout.
+        total: usize,
+    },
+    /// The hosts of each move are being asked whether they would allow it.
+    Asking {
+        /// The moves that have been asked about.
+        done: usize,
+        /// The moves to ask about.
+        total: usize,
+    },
+    /// The result.
+    Done(Forecast),
+    /// Why there is no result.
+    Failed(crate::Problem),
+}
+
 /// When one host would be patched. Times count from the rollout's start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PlannedPatch {

@@ -35,6 +35,7 @@ pub struct VmRules {
     /// Replaces the group that the VM was booted with.
     pub anti_affinity_group: Option<String>,
     /// The labels that a host must have for the VM to be moved there.
+    #[schema(value_type = BTreeMap<String, String>)]
     pub host_selector: Labels,
     /// Replaces the migration parameters that the VM was booted with, or a domain's defaults.
     pub parameters: Option<Parameters>,
@@ -56,6 +57,7 @@ pub struct SetVmRules {
     /// The VM's anti-affinity group. An empty name unsets it.
     pub anti_affinity_group: Option<String>,
     /// Replaces the VM's whole selector. An empty one unsets it.
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
     pub host_selector: Option<Labels>,
     /// Replaces all the VM's migration parameters.
     pub parameters: Option<Parameters>,

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use decant_lab::soak::{local, multi_host};
 use decant_lab::testbed::Options;
-use decant_lab::{bench, chaos, libvirt, openstack, qemu};
+use decant_lab::{bench, chaos, libvirt, night, openstack, qemu};
 
 /// Runs real agents, a controller and page-checking guests on one machine. Needs root.
 #[derive(Parser)]
@@ -172,9 +172,18 @@ pub enum Command {
     },
     /// Simulate a full-size patch night, with the real controller and modelled migrations
     Night {
-        /// The size of the fleet
-        #[arg(long, value_parser = clap::value_parser!(u32).range(20..=100_000))]
-        hosts: u32,
+        /// The size of the fleet [default with --zone: 4000]
+        #[arg(long, required_unless_present = "zone", value_parser = clap::value_parser!(u32).range(20..=100_000))]
+        hosts: Option<u32>,
+        /// Simulate a zone: 40 domains a host, racks, three CPU generations, anti-affinity, churn and deaths
+        // Chooses the harder of two nights, and gains nothing. Off because it takes minutes. Use it
+        // after changing the planner. See journal/a-zone-in-a-night.md.
+        #[arg(long)]
+        zone: bool,
+        /// Give the zone 5% of spare memory and patches of 10 minutes, not 10% and 15
+        // Off for the same reason as `zone`.
+        #[arg(long, requires = "zone")]
+        tight: bool,
         /// The share of each 25 Gbit link that migrations get
         #[arg(long, default_value_t = 1.0)]
         link_share: f64,
@@ -383,6 +392,16 @@ pub struct Domains {
 
 #[derive(Subcommand)]
 pub enum Bench {
+    /// Drain real KVM domains, and compare the time with the model of `night --zone`
+    Model {
+        #[command(flatten)]
+        sample: night::calibration::Sample,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
     Stalls {
         /// The VM's RAM, of which the guest uses 256 MiB

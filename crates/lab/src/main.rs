@@ -53,8 +53,13 @@ fn execute(command: Command) -> Result<ExitCode> {
             let summary = decant_simulator::simulate(seeds, threads, max_violations.get());
             print(&summary, summary.ok, json)
         }
-        Command::Night { hosts, link_share, seed, json } => {
-            let report = night::simulate(hosts as usize, link_share, seed)?;
+        Command::Night { hosts, zone, tight, link_share, seed, json } => {
+            let kind = match (zone, tight) {
+                (false, _) => night::Kind::Uniform,
+                (true, false) => night::Kind::Zone,
+                (true, true) => night::Kind::TightZone,
+            };
+            let report = night::simulate(kind, hosts.unwrap_or(4000) as usize, link_share, seed)?;
             print(&report, report.ok, json)
         }
         Command::Run { file, predict: true, .. } => {
@@ -117,6 +122,10 @@ fn execute(command: Command) -> Result<ExitCode> {
         } => {
             let summary = openstack::faults::run(&parts, &victims, testbed.options()?)?;
             print(&summary, summary.ok, json)
+        }
+        Command::Bench { other: Some(Bench::Model { sample, json, testbed }), .. } => {
+            let comparison = night::calibration::compare(sample, testbed.options()?)?;
+            print(&comparison, comparison.ok, json)
         }
         Command::Bench {
             other: Some(Bench::Stalls { memory_gib, repeats, json, testbed }),

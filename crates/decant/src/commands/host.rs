@@ -78,6 +78,8 @@ pub enum Command {
         #[command(flatten)]
         wait: Wait,
     },
+    #[command(flatten)]
+    Placement(super::host_placement::Command),
 }
 
 impl Command {
@@ -108,6 +110,7 @@ impl Command {
                 output.result(&hosts.list(controller).await?, |hosts| list(hosts));
                 return Ok(());
             }
+            Self::Placement(command) => return command.run(session).await,
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return dry_run(session, &name).await,
@@ -214,12 +217,17 @@ fn list(hosts: &[Host]) -> String {
             host.rack.clone().unwrap_or("-".into()),
             host.address.to_string(),
             host.version.clone().unwrap_or("-".into()),
+            host.qemu_version.clone().unwrap_or("-".into()),
+            show::labels(&host.labels),
             (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
                 .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
                 .unwrap_or_default(),
         ]
     };
-    let head = ["NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "VERSION", "NOTE"];
+    let head = [
+        "NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "VERSION", "QEMU", "LABELS",
+        "NOTE",
+    ];
     table(head, hosts.iter().map(row))
 }
 

@@ -3,9 +3,12 @@
 pub mod certs;
 pub mod events;
 pub mod host;
+mod host_placement;
 mod lists;
 pub mod migration;
+mod parameters;
 mod revoke;
 pub mod rollout;
 pub mod vm;
 mod vm_check;
+mod vm_rules;

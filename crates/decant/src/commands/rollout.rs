@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 
-use decant_api::rollout::{DryRun, Policy, Rollout, Stage, StartRollout, State};
+use decant_api::ProblemKind;
+use decant_api::rollout::{
+    DryRun, DryRunProgress, Forecast, Policy, Rollout, Stage, StartRollout, State,
+};
 
 use crate::session::{Session, Wait};
 use crate::show::rollout::{forecast, headline, stage, status};
@@ -118,7 +121,7 @@ impl Start {
         let rollout = StartRollout { policy: self.policy(), hosts: self.hosts };
         if self.dry_run {
             let request = DryRun { rollout, link_rate: self.link, patch_ms: self.patch_time };
-            let plan = controller.dry_run(&request).await?;
+            let plan = dry_run(session, &request).await?;
             output.result(&plan, |it| forecast(it, &request));
             return match plan.blocked.len() {
                 0 => crate::show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
@@ -154,6 +157,33 @@ impl Start {
             links_per_uplink: self.rack_uplink.map(|it| (it / self.link.max(1)).max(1) as usize),
             headroom_mib: self.headroom,
         }
+    }
+}
+
+/// Prints a dry run's progress, until it has its result.
+async fn dry_run(
+    Session { controller, .. }: &Session,
+    request: &DryRun,
+) -> Result<Forecast, Error> {
+    use decant_http::Error::Refused;
+    let mut watch = match controller.watch_dry_run(request).await {
+        // A controller of 39a7c91 tells no progress.
+        Err(Refused(problem)) if problem.kind == ProblemKind::NotFound => {
+            return Ok(controller.dry_run(request).await?);
+        }
+        watch => watch?,
+    };
+    loop {
+        crate::show::note(match watch.next().await? {
+            DryRunProgress::Simulating { done, total } => {
+                format!("simulated {done} of {total} hosts")
+            }
+            DryRunProgress::Asking { done, total } => {
+                format!("asked the hosts of {done} of {total} moves")
+            }
+            DryRunProgress::Done(forecast) => return Ok(forecast),
+            DryRunProgress::Failed(problem) => return Err(Refused(problem).into()),
+        });
     }
 }
 

@@ -4,12 +4,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
 use decant_api::{MigrationEngine, Parameters, Postcopy, Vm, VmSpec, VmState};
 
 use super::lists::Vms;
 use super::migration::watch_to_end;
+use super::parameters::ParameterArgs;
 use crate::session::{Session, SessionArgs, Wait};
 use crate::show::{planned, table, word};
 use crate::{Error, units};
@@ -100,6 +100,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE", num_args = 0..=1, require_equals = true, default_missing_value = crate::doctor::AGENT_CONFIG)]
         local: Option<PathBuf>,
     },
+    #[command(flatten)]
+    Rules(super::vm_rules::Command),
 }
 
 #[derive(clap::Args)]
@@ -126,56 +128,6 @@ pub struct Start {
     parameters: ParameterArgs,
 }
 
-/// Each replaces one of a VM's migration parameters.
-#[derive(clap::Args)]
-pub struct ParameterArgs {
-    /// Whether the guest may resume before all its pages have arrived [a new VM's: auto]
-    // `force` and `never` are off by default: see `Postcopy` in crates/api/src/migration.rs.
-    #[arg(long, value_name = "WHEN", value_parser = postcopy_parser())]
-    postcopy: Option<Postcopy>,
-    /// With `--postcopy never`, the longest downtime to aim for. In any mode, a paused guest
-    /// waits this long for a silent destination, but from 1 to 10 s [a new VM's: 50ms]
-    #[arg(long, alias = "max-pause", value_name = "TIME", value_parser = units::parse_ms)]
-    max_downtime: Option<u64>,
-    /// With `--postcopy never`, the auto-converge limit: the most that a guest whose dirty rate outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
-    #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
-    max_throttle: Option<u8>,
-    /// The longest that the guest should wait on pages after the pause, or `none` for the shortest move [a new VM's: 100ms]
-    // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
-    #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
-    max_brownout: Option<u64>,
-    /// How long a VM in postcopy waits for a source that nobody hears, before it is killed; or `forever` [a new VM's: 10m]
-    // `forever` is off by default: see `Parameters` in crates/api/src/migration.rs.
-    #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
-    postcopy_timeout: Option<PostcopyTimeout>,
-    /// How many parallel connections carry its pages [a new VM's: 16]
-    #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
-    streams: Option<u8>,
-    /// A bandwidth limit on its precopy, such as 10gbit; it is lifted at the pause
-    // Off by default: see `Parameters` in crates/api/src/migration.rs.
-    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
-    bandwidth: Option<u64>,
-}
-
-#[derive(Clone, Copy)]
-struct PostcopyTimeout(Option<u64>);
-
-impl ParameterArgs {
-    fn over(&self, parameters: Parameters) -> Parameters {
-        Parameters {
-            postcopy: self.postcopy.unwrap_or(parameters.postcopy),
-            max_downtime_ms: self.max_downtime.unwrap_or(parameters.max_downtime_ms),
-            max_throttle_percent: self.max_throttle.unwrap_or(parameters.max_throttle_percent),
-            max_brownout_ms: self.max_brownout.unwrap_or(parameters.max_brownout_ms),
-            postcopy_timeout_ms: self
-                .postcopy_timeout
-                .map_or(parameters.postcopy_timeout_ms, |postcopy_timeout| postcopy_timeout.0),
-            streams: self.streams.unwrap_or(parameters.streams),
-            bandwidth: self.bandwidth.or(parameters.bandwidth),
-        }
-    }
-}
-
 impl Command {
     pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
         if let Self::Resolve { name, resume, local: Some(config), .. } = self {
@@ -189,6 +141,7 @@ impl Command {
         let session @ Session { controller, output } = &session.open()?;
         match self {
             Self::Check { .. } => unreachable!("it needs no session"),
+            Self::Rules(command) => command.run(session).await?,
             Self::Start(start) => {
                 let vm = controller.start_vm(&start.into()).await?;
                 output.result(&vm, |vm| format!("{} runs on {}", vm.spec.name, vm.host));
@@ -296,21 +249,6 @@ fn list(vms: &[Vm]) -> String {
         ]
     };
     table(["NAME", "HOST", "STATE", "MEMORY", "VMM", "NOTE"], vms.iter().map(row))
-}
-
-fn postcopy_parser() -> impl TypedValueParser<Value = Postcopy> {
-    PossibleValuesParser::new(["auto", "force", "never"])
-        .try_map(|word| serde_json::from_value(word.into()))
-}
-
-fn parse_throttle(text: &str) -> Result<u8, String> {
-    let percent = text.strip_suffix('%').unwrap_or(text).parse().ok();
-    (percent.filter(|&percent| percent <= Parameters::MAX_THROTTLE_PERCENT))
-        .ok_or(format!("give a whole percentage from 0% to {}%", Parameters::MAX_THROTTLE_PERCENT))
-}
-
-fn parse_postcopy_timeout(text: &str) -> Result<PostcopyTimeout, String> {
-    (text != "forever").then(|| units::parse_ms(text)).transpose().map(PostcopyTimeout)
 }
 
 fn parse_settings(text: &str) -> Result<serde_json::Value, String> {

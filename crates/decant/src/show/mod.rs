@@ -136,3 +136,9 @@ pub fn unbelieved_room(Host { name, address, claimed_mib, .. }: &Host) -> Option
         "it now claims {claimed}; if that is true, say `decant host add {name} {address}`"
     ))
 }
+
+/// Labels as kubectl shows them, or a dash.
+pub fn labels(labels: &decant_api::rules::Labels) -> String {
+    let pairs = Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}={value}")));
+    if pairs.is_empty() { "-".into() } else { pairs.join(",") }
+}

@@ -1,6 +1,6 @@
 //! Formats rollouts and their forecasts for people.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
@@ -54,9 +54,13 @@ pub fn stage(Member { stage, waits_for, .. }: &Member) -> String {
 
 pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     let time = |ms| units::time(Duration::from_millis(ms));
+    let mut sent_to = BTreeMap::<_, Vec<_>>::new();
+    for planned in &forecast.moves {
+        sent_to.entry(&planned.source).or_default().push(&*planned.destination);
+    }
     let row = |PlannedPatch { host, drained_ms, back_ms }: &PlannedPatch| {
-        let moves: Vec<_> = forecast.moves.iter().filter(|it| it.source == *host).collect();
-        let destinations: BTreeSet<_> = moves.iter().map(|it| &*it.destination).collect();
+        let moves = sent_to.get(host).map_or(&[][..], Vec::as_slice);
+        let destinations = BTreeSet::from_iter(moves.iter().copied());
         let destinations = Vec::from_iter(destinations).join(" ");
         [host.clone(), time(*drained_ms), time(*back_ms), moves.len().to_string(), destinations]
     };

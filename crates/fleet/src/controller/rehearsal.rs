@@ -8,10 +8,11 @@ use std::time::Duration;
 use decant_api::agent::Rehearsal;
 use decant_api::controller::{DrainPlan, ProposedMove, Refusal};
 use decant_api::disks::{Expected, Image};
-use decant_api::rollout::{DryRun, Forecast};
+use decant_api::rollout::{DryRun, DryRunProgress, Forecast};
 use decant_api::{MigrationId, ProblemKind, VmSpec};
 use decant_http::{Error, ErrorResponse};
 use futures_util::{StreamExt, stream};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::leader::Leader;
@@ -19,9 +20,29 @@ use crate::planner::{Refusals, fall_back};
 use crate::simulator::forecast_with;
 use crate::state::{self, Fleet};
 
-/// Half of what a caller waits.
+/// How long hosts are asked for. It is half of what a caller waits.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// A rollout's dry run stops asking so that it ends within this time, simulations included.
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(110);
+/// So many moves are asked about at once. In a big plan, it is one for each `SOURCES_PER_QUESTION`.
 const MOVES_AT_ONCE: usize = 16;
+const SOURCES_PER_QUESTION: usize = 16;
+
+/// Where a rollout's dry run notes how far it has come. It ends if the receiver is dropped.
+#[derive(Clone)]
+pub(super) struct Progress(watch::Sender<DryRunProgress>);
+
+impl Progress {
+    pub fn channel() -> (Self, watch::Receiver<DryRunProgress>) {
+        let (sender, receiver) = watch::channel(DryRunProgress::Simulating { done: 0, total: 0 });
+        (Self(sender), receiver)
+    }
+
+    /// Says whether anyone still waits.
+    fn note(&self, progress: DryRunProgress) -> bool {
+        self.0.send(progress).is_ok()
+    }
+}
 
 /// A VM, the host that it is on now, and a destination.
 type Question = (String, String, String);
@@ -36,6 +57,7 @@ enum Answer {
 struct Inquiry<'a> {
     leader: &'a Arc<Leader>,
     deadline: Instant,
+    progress: Option<Progress>,
     /// Each question that has been put, and the doubt that is left.
     doubts: BTreeMap<Question, Option<String>>,
     refusals: Refusals,
@@ -79,17 +101,23 @@ impl Leader {
         }
     }
 
-    pub async fn rehearse_rollout(
+    pub(super) async fn rehearse_rollout(
         self: &Arc<Self>,
         request: DryRun,
+        progress: Progress,
     ) -> Result<Forecast, ErrorResponse> {
-        let mut inquiry = Inquiry::new(self);
+        let mut inquiry = Inquiry { progress: Some(progress.clone()), ..Inquiry::new(self) };
+        let end = Instant::now() + ROLLOUT_TIMEOUT;
         loop {
+            let (began, progress) = (Instant::now(), progress.clone());
             let (intent, reports) = self.read(Fleet::at_rest);
             let (request, refusals) = (request.clone(), inquiry.refusals.clone());
-            let simulate = || forecast_with(intent, reports, request, refusals);
+            let note = move |done, total| progress.note(DryRunProgress::Simulating { done, total });
+            let simulate = || forecast_with(intent, reports, request, refusals, note);
             let mut forecast = (decant_http::blocking("dry-run", simulate).await)
                 .map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??;
+            // A refusal costs one more simulation, so leave the time for that.
+            inquiry.deadline = (inquiry.deadline + began.elapsed()).min(end - began.elapsed());
             // For a VM's second move, only the host that it is on now can be asked.
             let mut origins = BTreeMap::new();
             let questions = Vec::from_iter(forecast.moves.iter().map(|it| {
@@ -175,7 +203,14 @@ impl Leader {
 impl<'a> Inquiry<'a> {
     fn new(leader: &'a Arc<Leader>) -> Self {
         let (doubts, refusals, copies) = Default::default();
-        Self { leader, deadline: Instant::now() + TIMEOUT, doubts, refusals, copies }
+        Self {
+            leader,
+            deadline: Instant::now() + TIMEOUT,
+            progress: None,
+            doubts,
+            refusals,
+            copies,
+        }
     }
 
     /// Puts the questions that are new, and says whether the plan must be made again.
@@ -190,7 +225,13 @@ impl<'a> Inquiry<'a> {
         questions.retain(|it| !self.doubts.contains_key(it));
         let this = &*self;
         let ask = async |it: Question| (it.clone(), this.ask(it).await);
-        let answers = stream::iter(questions).map(ask).buffer_unordered(MOVES_AT_ONCE);
+        let (questions, sources) = by_turns(questions);
+        let (total, mut done) = (questions.len(), 0);
+        let at_once = MOVES_AT_ONCE.max(sources / SOURCES_PER_QUESTION);
+        let answers = stream::iter(questions).map(ask).buffer_unordered(at_once).inspect(|_| {
+            done += 1;
+            this.progress.iter().for_each(|it| _ = it.note(DryRunProgress::Asking { done, total }));
+        });
         let mut has_found = false;
         for (question, answer) in answers.collect::<Vec<_>>().await {
             let doubt = match answer {
@@ -208,7 +249,8 @@ impl<'a> Inquiry<'a> {
     }
 
     async fn ask(&self, question: Question) -> Answer {
-        let late = || Answer::Doubt(format!("its hosts had not answered after {TIMEOUT:?}"));
+        let late =
+            || Answer::Doubt("the dry run's time ran out before its hosts had answered".into());
         if question.1 == question.2 {
             return Answer::Consent;
         } else if Instant::now() >= self.deadline {
@@ -228,6 +270,15 @@ impl<'a> Inquiry<'a> {
     fn into_refusals(self) -> Vec<Refusal> {
         self.refusals.into_values().flatten().collect()
     }
+}
+
+/// Orders the questions so that the sources take turns: no host gets many at once, and each is asked
+/// something before time runs out. Also counts the sources.
+fn by_turns(questions: BTreeSet<Question>) -> (Vec<Question>, usize) {
+    let (mut questions, mut turns) = (Vec::from_iter(questions), BTreeMap::<_, usize>::new());
+    questions
+        .sort_by_cached_key(|it| *turns.entry(it.1.clone()).and_modify(|it| *it += 1).or_default());
+    (questions, turns.len())
 }
 
 fn question(planned: &ProposedMove) -> Question {

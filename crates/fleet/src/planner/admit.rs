@@ -4,8 +4,10 @@
 //! waits for capacity. Racks take turns, so that the drains share out the uplinks.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::collections::{BinaryHeap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use rustc_hash::FxHashMap;
 
 use super::capacity::{CapacityTable, Fit, VmToPlace};
 use super::generations::Reach;
@@ -36,7 +38,7 @@ const TRIES_WHEN_STALLED: usize = 64;
 #[derive(Debug)]
 struct Admission<'a> {
     limits: Limits,
-    reaches: HashMap<usize, Reach>,
+    reaches: FxHashMap<usize, Reach>,
     /// The hosts that may be taken out.
     ready: Vec<usize>,
     admitted: Vec<usize>,

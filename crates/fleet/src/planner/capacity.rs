@@ -1,13 +1,14 @@
 //! The capacity table: each host's free and reserved memory, indexed by classes of like hosts.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::ptr::from_ref;
 
 use decant_api::traits::{Names, TraitKind};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::occupancy::{Mobility, Vm, address};
-use super::snapshot::{Host, Patch, Snapshot};
+use super::occupancy::{Key, Mobility, Vm, address};
+use super::snapshot::{Host, Patch, Snapshot, Transfer};
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +113,9 @@ pub(super) enum Fit {
 pub(super) struct CapacityTable<'a> {
     pub snapshot: &'a Snapshot<'a>,
     hosts: Vec<HostCapacity<'a>>,
-    by_name: HashMap<&'a str, usize>,
+    by_key: FxHashMap<Key, usize>,
+    /// The moves under way, each with its VM and hosts.
+    transfers: Vec<(Assignment<'a>, &'a Transfer<'a>)>,
     /// In the order of [`Class::rank`].
     pub classes: Vec<Class<'a>>,
     /// The classes whose room is kept for VMs of other CPU generations, while one host's are placed.
@@ -120,10 +123,10 @@ pub(super) struct CapacityTable<'a> {
     /// How many racks there are.
     pub racks: usize,
     /// What a host lacks of a VM's CPU features, by the addresses of the two sets.
-    missing_features: RefCell<HashMap<(usize, usize), Option<&'a str>>>,
+    missing_features: RefCell<FxHashMap<(usize, usize), Option<&'a str>>>,
     reservations: Vec<Assignment<'a>>,
     /// By address, since VMs on two hosts may share a name.
-    reserved_vms: HashSet<*const Vm>,
+    reserved_vms: FxHashSet<*const Vm>,
     /// The reservations whose purpose is to measure a path's rate.
     pub probes: Vec<Assignment<'a>>,
 }
@@ -133,12 +136,13 @@ impl<'a> CapacityTable<'a> {
         let mut hosts = Vec::from_iter(snapshot.hosts.iter().map(HostCapacity::of));
         let racks = number_racks(snapshot, &mut hosts);
         let classes = classify(snapshot, &mut hosts);
-        let by_name = snapshot.hosts.iter().map(|host| host.name).zip(0..).collect();
+        let by_key = snapshot.hosts.iter().map(|host| host.key).zip(0..).collect();
         let (withheld, missing_features, reservations, reserved_vms, probes) = Default::default();
         let mut this = Self {
             snapshot,
             hosts,
-            by_name,
+            by_key,
+            transfers: Vec::new(),
             classes,
             withheld,
             racks,
@@ -147,15 +151,30 @@ impl<'a> CapacityTable<'a> {
             reserved_vms,
             probes,
         };
-        let copying = this.transfers().map(|it| it.0).filter(|it| !it.vm.disks.is_empty());
-        for route in Vec::from_iter(copying) {
-            this.hosts[route.destination].copying_in.push(route.vm);
+        for transfer in &snapshot.transfers {
+            let Some(route) = this.route_of(transfer) else { continue };
+            this.transfers.push((route, transfer));
+            if !route.vm.disks.is_empty() {
+                this.hosts[route.destination].copying_in.push(route.vm);
+            }
         }
         this
     }
 
-    pub fn find(&self, host: &str) -> Option<usize> {
-        self.by_name.get(host).copied()
+    fn route_of(&self, transfer: &Transfer) -> Option<Assignment<'a>> {
+        let source = self.find(Key::of(transfer.source))?;
+        let destination = self.find(Key::of(transfer.destination))?;
+        let vm = self.snapshot.hosts[source].occupancy.find(Key::of(transfer.vm))?;
+        let route = Assignment { vm, source, destination, purpose: source };
+        (vm.mobility == Mobility::Leaving).then_some(route)
+    }
+
+    pub fn transfers(&self) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> {
+        self.transfers.iter().copied()
+    }
+
+    pub fn find(&self, host: Key) -> Option<usize> {
+        self.by_key.get(&host).copied()
     }
 
     /// Withdraws a host from the candidates, or restores it if it takes VMs at all. Says whether
@@ -260,7 +279,7 @@ impl<'a> CapacityTable<'a> {
 
 /// Returns how many racks there are.
 fn number_racks(snapshot: &Snapshot, hosts: &mut [HostCapacity]) -> usize {
-    let mut racks: HashMap<&str, (usize, usize)> = HashMap::new();
+    let mut racks: FxHashMap<&str, (usize, usize)> = FxHashMap::default();
     for (host, capacity) in snapshot.hosts.iter().zip(hosts) {
         let (Some(rack), next) = (host.rack, racks.len()) else { continue };
         let (number, size) = racks.entry(rack).or_insert((next, 0));
@@ -271,7 +290,7 @@ fn number_racks(snapshot: &Snapshot, hosts: &mut [HostCapacity]) -> usize {
 }
 
 fn classify<'a>(snapshot: &'a Snapshot<'a>, hosts: &mut [HostCapacity]) -> Vec<Class<'a>> {
-    let mut members: HashMap<_, Vec<usize>> = HashMap::new();
+    let mut members: FxHashMap<_, Vec<usize>> = FxHashMap::default();
     for (index, host) in snapshot.hosts.iter().enumerate() {
         members.entry(Class::key(host)).or_default().push(index);
     }

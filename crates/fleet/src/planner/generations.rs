@@ -5,9 +5,8 @@
 //! room is withheld from a host if a VM that has yet to move could use that room, and could not use
 //! the host. Where every VM has a CPU model that all hosts can run, nothing is withheld.
 
-use std::collections::{HashMap, HashSet};
-
 use decant_api::traits::{Names, TraitKind};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::capacity::CapacityTable;
 use super::occupancy::address;
@@ -24,7 +23,7 @@ pub(super) struct Reach {
 
 impl<'a> CapacityTable<'a> {
     /// The reach of each class that has hosts which a rollout has yet to empty.
-    pub(super) fn reaches(&self) -> HashMap<usize, Reach> {
+    pub(super) fn reaches(&self) -> FxHashMap<usize, Reach> {
         let demands = self.demands();
         let host_of = |class: usize| self.classes[class].example;
         let runs = |class, cpu| self.missing(TraitKind::CpuFeature, cpu, host_of(class)).is_none();
@@ -41,8 +40,8 @@ impl<'a> CapacityTable<'a> {
     }
 
     /// The sets of CPU features that the VMs which have yet to move need, by their hosts' class.
-    fn demands(&self) -> HashMap<usize, Vec<Option<&'a Names>>> {
-        let (mut demands, mut seen) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+    fn demands(&self) -> FxHashMap<usize, Vec<Option<&'a Names>>> {
+        let (mut demands, mut seen) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::default());
         for (index, host) in self.snapshot.hosts.iter().enumerate() {
             // A host that cannot be emptied must not keep room idle.
             if host.patch == Patch::Done || !host.reachable || host.occupancy.has_stuck() {

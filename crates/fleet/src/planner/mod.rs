@@ -23,14 +23,15 @@ mod tests;
 mod timing;
 mod uplinks;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::ptr::from_ref;
 
-use decant_api::controller::{Blocker, DrainPlan, ProposedMove};
+use decant_api::controller::{Blocker, Consolidation, DrainPlan, ProposedMove};
+use rustc_hash::FxHashSet;
 
 pub use blockers::why_pinned;
 use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
-pub use occupancy::{Mobility, Occupancy, Vm};
+pub use occupancy::{Key, Mobility, Occupancy, Vm};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
     Compatibility, Engines, FailedMoves, Host, Limits, Patch, Refusals, Service, Snapshot,
@@ -40,27 +41,37 @@ use suitability::{Strictness, Unsuitable};
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the
 /// oldest, and the others fill that one's gaps.
-const MOVES_OUT: usize = 4;
+pub(crate) const MOVES_OUT: usize = 4;
 
 /// Memory set aside on a destination, for a move that has not started.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reservation {
+    vm: Key,
+    source: Key,
+    destination: Key,
+    /// The draining host that the move serves: the source, unless the VM is making room for
+    /// another.
+    purpose: Key,
+}
+
+/// A move to start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Start {
     /// The VM.
     pub vm: String,
     /// The host that the VM is on.
     pub source: String,
     /// The host that the VM will go to.
     pub destination: String,
-    /// The draining host that the move serves: the source, unless the VM is making room for
-    /// another.
-    pub purpose: String,
+    /// What to hand to the next plan, if the move has to wait after all.
+    pub reservation: Reservation,
 }
 
 /// What to do now.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// Moves to start, in this order.
-    pub starts: Vec<Reservation>,
+    pub starts: Vec<Start>,
     /// VMs whose moves should be cancelled, so that a later plan can send them down a faster path.
     pub redirects: Vec<String>,
     /// Moves that must wait their turn. Hand these to the next plan.
@@ -109,6 +120,39 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
     }
 }
 
+/// Chooses up to `max_hosts` hosts to empty into the gaps on the others, as a rollout of them all
+/// would. Hosts that are being emptied so already count, and are listed again. Also returns the
+/// reservations for the next plan.
+pub fn consolidate(
+    mut snapshot: Snapshot,
+    earlier: &[Reservation],
+    max_hosts: usize,
+) -> (Consolidation, Vec<Reservation>) {
+    for host in snapshot.hosts.iter_mut().filter(|host| host.service == Service::Open) {
+        match host.vms() {
+            [] => host.service = Service::Cordoned,
+            _ => host.patch = Patch::Due,
+        }
+    }
+    let mut table = CapacityTable::new(&snapshot);
+    let mut emptied = table.reserve_drains(earlier);
+    emptied.retain(|&host| snapshot.hosts[host].patch == Patch::Out);
+    let limits = Limits {
+        max_unavailable: max_hosts,
+        max_unavailable_per_rack: usize::MAX,
+        ..Limits::default()
+    };
+    emptied.extend(table.admit(limits));
+    emptied.sort_unstable();
+    let moves = table.reservations().iter().filter(|it| emptied.binary_search(&it.purpose).is_ok());
+    let plan = Consolidation {
+        hosts: emptied.iter().map(|&host| snapshot.hosts[host].name.into()).collect(),
+        moves: moves.clone().count(),
+        moved_mib: moves.map(|it| it.vm.mib() as u64).sum(),
+    };
+    (plan, table.reservations().iter().map(|it| table.reservation(it)).collect())
+}
+
 /// Chooses a host for one VM, or checks the `wanted` one. `source` is where it runs, if it does.
 ///
 /// This is for an operator's request, so the backoff from earlier failures does not apply, and a
@@ -122,12 +166,12 @@ pub fn choose<'a>(
     wanted: Option<&str>,
 ) -> Result<&'a str, String> {
     let mut table = CapacityTable::new(snapshot);
-    let is_out = |name| table.find(name).is_some_and(|it| snapshot.hosts[it].patch == Patch::Out);
-    let booked = earlier
-        .iter()
-        .filter(|it| is_out(&it.purpose) && (Some(&*it.source), &it.vm) != (source, &vm.name));
-    table.keep(Vec::from_iter(booked));
-    let source = source.and_then(|name| table.find(name));
+    let is_out = |key| table.find(key).is_some_and(|it| snapshot.hosts[it].patch == Patch::Out);
+    let source = source.map(Key::of);
+    let is_booked =
+        |it: &&Reservation| is_out(it.purpose) && (Some(it.source), it.vm) != (source, vm.key);
+    table.keep(Vec::from_iter(earlier.iter().filter(is_booked)));
+    let source = source.and_then(|key| table.find(key));
     let subject =
         VmToPlace { vm, source, is_requested: true, is_destination_named: wanted.is_some() };
     // In a rollout a new VM fills a gap, so that the spare memory stays in one piece.
@@ -140,7 +184,7 @@ pub fn choose<'a>(
     };
     let host = match wanted {
         Some(name) => {
-            let host = table.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
+            let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
             table.why_not(subject, host).map_or(Ok(host), Err)?
         }
         None => best(Strictness::KnownGood)
@@ -177,10 +221,10 @@ impl<'a> CapacityTable<'a> {
 
     fn renewal(&self, reservation: &Reservation) -> Option<Assignment<'a>> {
         let snapshot = self.snapshot;
-        let source = self.find(&reservation.source)?;
-        let destination = self.find(&reservation.destination)?;
-        let purpose = self.find(&reservation.purpose)?;
-        let vm = snapshot.hosts[source].vms().iter().find(|vm| vm.name == reservation.vm)?;
+        let source = self.find(reservation.source)?;
+        let destination = self.find(reservation.destination)?;
+        let purpose = self.find(reservation.purpose)?;
+        let vm = snapshot.hosts[source].occupancy.find(reservation.vm)?;
         let suitability = self.check_host(VmToPlace::on(source, vm), destination, Strictness::Any);
         let suits = if snapshot.hosts[purpose].patch == Patch::Out {
             // A rollout has no capacity to spare, so it keeps a reservation through a short outage.
@@ -191,6 +235,7 @@ impl<'a> CapacityTable<'a> {
         };
         let valid = suits
             && vm.mobility == Mobility::Movable
+            && !self.is_reserved(vm)
             && snapshot.hosts[purpose].service == Service::Draining
             && self.capacity(destination).free_soon_mib() >= vm.mib();
         valid.then_some(Assignment { vm, source, destination, purpose })
@@ -326,18 +371,23 @@ impl<'a> CapacityTable<'a> {
     }
 
     /// Splits the reservations into those that can start now and the rest.
-    fn schedule(&self, on_hold: &[usize]) -> (Vec<Reservation>, Vec<Reservation>) {
-        let hosts = &self.snapshot.hosts;
+    fn schedule(&self, on_hold: &[usize]) -> (Vec<Start>, Vec<Reservation>) {
         let awaits_probes = self.awaits_probes();
         let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
-        let started: HashSet<_> = starts.iter().map(|it| from_ref(it.vm)).collect();
+        let started: FxHashSet<_> = starts.iter().map(|it| from_ref(it.vm)).collect();
         let later = self.reservations().iter().filter(|it| !started.contains(&from_ref(it.vm)));
-        let named = |assignment: &Assignment| Reservation {
+        let start = |assignment: &Assignment| Start {
             vm: assignment.vm.name.clone(),
-            source: hosts[assignment.source].name.into(),
-            destination: hosts[assignment.destination].name.into(),
-            purpose: hosts[assignment.purpose].name.into(),
+            source: self.snapshot.hosts[assignment.source].name.into(),
+            destination: self.snapshot.hosts[assignment.destination].name.into(),
+            reservation: self.reservation(assignment),
         };
-        (starts.iter().map(named).collect(), later.map(named).collect())
+        (starts.iter().map(start).collect(), later.map(|it| self.reservation(it)).collect())
+    }
+
+    fn reservation(&self, assignment: &Assignment) -> Reservation {
+        let hosts = [assignment.source, assignment.destination, assignment.purpose];
+        let [source, destination, purpose] = hosts.map(|it| self.snapshot.hosts[it].key);
+        Reservation { vm: assignment.vm.key, source, destination, purpose }
     }
 }

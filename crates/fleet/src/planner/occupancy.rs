@@ -1,6 +1,6 @@
 //! A host's VMs, as the planner sees them.
 //!
-//! The controller keeps each host's [`Occupancy`] until its VMs change. So a plan reads a few sums of
+//! The controller updates each host's [`Occupancy`] as its VMs change. So a plan reads a few sums of
 //! most hosts, and the VMs of only those that it moves something from or to.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -9,6 +9,17 @@ use std::sync::Arc;
 use decant_api::rules::{Labels, VmRules};
 use decant_api::traits::{Names, NeededDisk, TraitKind};
 use decant_api::{LIBVIRT, MigrationEngine, Postcopy, VmSpec};
+
+/// The hash of a name. A plan compares thousands of names, and reading each would take most of its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key(u64);
+
+impl Key {
+    /// The key of a host's, a VM's or a group's name.
+    pub fn of(name: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(name))
+    }
+}
 
 /// Whether a copy may be moved, or why not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +48,12 @@ impl Mobility {
 }
 
 /// A copy of a VM.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Vm {
     /// The VM's name.
     pub name: String,
+    /// The key of that name.
+    pub key: Key,
     /// Whether the VM may be moved.
     pub mobility: Mobility,
     /// The traits that the VM needs, indexed by their kind.
@@ -55,8 +68,7 @@ pub struct Vm {
     pub(super) postcopy: Postcopy,
     pub(super) max_brownout_ms: u64,
     memory_mib: u64,
-    /// Hashes of the name and the group, so that most hosts are passed without reading their VMs.
-    hashes: (u64, Option<u64>),
+    group_key: Option<Key>,
 }
 
 impl Vm {
@@ -66,7 +78,6 @@ impl Vm {
         let group = group.or(spec.anti_affinity_group.as_ref());
         let parameters = rules.and_then(|it| it.parameters).unwrap_or(spec.parameters);
         let is_pinned = mobility == Mobility::Movable && rules.is_some_and(|it| it.pinned);
-        let hash = |text| BuildHasherDefault::<DefaultHasher>::new().hash_one(text);
         Self {
             name: spec.name.clone(),
             mobility: if is_pinned { Mobility::Pinned } else { mobility },
@@ -79,7 +90,8 @@ impl Vm {
             postcopy: parameters.postcopy,
             max_brownout_ms: parameters.max_brownout_ms,
             memory_mib: spec.memory_mib,
-            hashes: (hash(&spec.name), group.map(hash)),
+            key: Key::of(&spec.name),
+            group_key: group.map(|it| Key::of(it)),
         }
     }
 
@@ -93,8 +105,10 @@ impl Vm {
 
     /// Whether the two have one name or one anti-affinity group, and so cannot share a host.
     pub(super) fn clashes_with(&self, other: &Self) -> bool {
-        self.hashes.0 == other.hashes.0 && self.name == other.name
-            || self.group.is_some() && self.group == other.group
+        self.key == other.key && self.name == other.name
+            || self.group_key.is_some()
+                && self.group_key == other.group_key
+                && self.group == other.group
     }
 }
 
@@ -109,7 +123,9 @@ pub(super) struct Tally {
 #[derive(Clone, Debug, Default)]
 pub struct Occupancy {
     vms: Vec<Vm>,
-    hashes: Vec<u64>,
+    /// The keys of `vms`, in their order, and those of their groups.
+    keys: Vec<Key>,
+    group_keys: Vec<Key>,
     has_stuck: bool,
     pub(super) used_mib: i64,
     pub(super) biggest_mib: i64,
@@ -123,11 +139,10 @@ pub struct Occupancy {
 
 impl Occupancy {
     /// Sums up a host's VMs.
-    pub fn new(mut vms: Vec<Vm>) -> Self {
-        vms.shrink_to_fit();
+    pub fn new(vms: Vec<Vm>) -> Self {
         let mut this = Self::default();
         for vm in &vms {
-            this.hashes.extend([vm.hashes.0].into_iter().chain(vm.hashes.1));
+            this.group_keys.extend(vm.group_key);
             this.has_stuck |= vm.mobility.is_stuck();
             this.used_mib += vm.mib();
             this.biggest_mib = this.biggest_mib.max(vm.mib());
@@ -142,12 +157,22 @@ impl Occupancy {
             };
             *tally = Tally { count: tally.count + 1, mib: tally.mib + vm.mib() };
         }
-        Self { vms, ..this }
+        Self { keys: vms.iter().map(|vm| vm.key).collect(), vms, ..this }
     }
 
     /// The VMs.
     pub fn vms(&self) -> &[Vm] {
         &self.vms
+    }
+
+    /// The VMs, to be changed and summed up again.
+    pub fn into_vms(self) -> Vec<Vm> {
+        self.vms
+    }
+
+    /// The VM whose name has this key.
+    pub fn find(&self, key: Key) -> Option<&Vm> {
+        self.keys.iter().position(|&it| it == key).map(|index| &self.vms[index])
     }
 
     /// Whether a VM cannot be moved until something outside the plan changes.
@@ -162,9 +187,8 @@ impl Occupancy {
 
     /// A VM here that `vm` cannot share a host with.
     pub(super) fn clash(&self, vm: &Vm) -> Option<&Vm> {
-        let (name, group) = vm.hashes;
-        let may_clash =
-            self.hashes.contains(&name) || group.is_some_and(|it| self.hashes.contains(&it));
+        let may_clash = self.keys.contains(&vm.key)
+            || vm.group_key.is_some_and(|it| self.group_keys.contains(&it));
         may_clash.then(|| self.vms.iter().find(|it| vm.clashes_with(it)))?
     }
 }

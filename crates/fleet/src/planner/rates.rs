@@ -2,7 +2,9 @@
 //!
 //! Nothing is stored: a new controller learns the rates again from its first moves.
 
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
+
+use super::occupancy::Key;
 
 /// The rate assumed for a source that has measured nothing: 10 Gbit/s. Its paths then all count as
 /// equal.
@@ -21,11 +23,11 @@ const EXPIRY_MS: u64 = 3_600_000;
 
 /// What is known of the paths from every source. Rates are in bytes a second.
 #[derive(Debug, Default)]
-pub struct PathRates(HashMap<String, Source>);
+pub struct PathRates(FxHashMap<Key, Source>);
 
 #[derive(Debug, Default)]
 struct Source {
-    paths: HashMap<String, Path>,
+    paths: FxHashMap<Key, Path>,
     /// The highest rate among `paths`, or 0.
     best: f64,
     /// Whether two of the paths are at full speed.
@@ -76,8 +78,8 @@ impl PathEstimate {
 impl PathRates {
     /// Notes that a move has used a path, and what it showed.
     pub fn observe(&mut self, source: &str, destination: &str, reading: Reading, now_ms: u64) {
-        let source = self.0.entry(source.into()).or_default();
-        let path = source.paths.entry(destination.into()).or_default();
+        let source = self.0.entry(Key::of(source)).or_default();
+        let path = source.paths.entry(Key::of(destination)).or_default();
         path.used_ms = now_ms;
         let Reading { path_rate, inflow } = reading;
         if path_rate > 0 {
@@ -102,13 +104,13 @@ impl PathRates {
 
     /// Whether two paths from `source` have reached its best rate. That is then likely the rate of
     /// its own link, and no untried path will be faster.
-    pub(super) fn is_confirmed(&self, source: &str) -> bool {
-        self.0.get(source).is_some_and(|source| source.is_confirmed)
+    pub(super) fn is_confirmed(&self, source: Key) -> bool {
+        self.0.get(&source).is_some_and(|source| source.is_confirmed)
     }
 
-    pub(super) fn estimate(&self, source: &str, destination: &str) -> PathEstimate {
-        let source = self.0.get(source);
-        let known = source.and_then(|source| source.paths.get(destination));
+    pub(super) fn estimate(&self, source: Key, destination: Key) -> PathEstimate {
+        let source = self.0.get(&source);
+        let known = source.and_then(|source| source.paths.get(&destination));
         let path = known.copied().unwrap_or_default();
         let best = source.map(|it| it.best).filter(|&best| best > 0.0).unwrap_or(DEFAULT_RATE);
         let may_be_faster = source.is_some_and(|it| it.best > 0.0 && !it.is_confirmed);

@@ -10,7 +10,7 @@ use decant_api::traits::{Names, TraitKind};
 use decant_api::{MigrationEngine, Postcopy, VmSpec};
 
 use super::PathRates;
-use super::occupancy::{Occupancy, Vm};
+use super::occupancy::{Key, Occupancy, Vm};
 
 /// The fleet at one moment.
 #[derive(Clone, Debug)]
@@ -78,6 +78,8 @@ impl<'a> Snapshot<'a> {
 pub struct Host<'a> {
     /// The host's name.
     pub name: &'a str,
+    /// The key of that name.
+    pub key: Key,
     /// Whether the host's agent answers.
     pub reachable: bool,
     /// Whether the host is open, cordoned or draining.

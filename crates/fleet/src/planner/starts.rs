@@ -4,10 +4,12 @@
 //! keep every path supplied. The rest stay unstarted, where changing their destination is free.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::MOVES_OUT;
 use super::capacity::{Assignment, CapacityTable};
+use super::rates::PathEstimate;
 use super::snapshot::Host;
 use super::uplinks::{Crossing, Uplinks};
 
@@ -20,10 +22,10 @@ const MOVES_ON_SLOW_PATH: usize = 2;
 #[derive(Debug, Default)]
 struct Outflow {
     /// How many go to each destination.
-    on_path: HashMap<usize, usize>,
+    on_path: FxHashMap<usize, usize>,
     on_slow_paths: usize,
     /// The destinations to which a move is sending, at a measured rate.
-    sending_to: HashSet<usize>,
+    sending_to: FxHashSet<usize>,
 }
 
 impl Outflow {
@@ -42,15 +44,14 @@ impl<'a> CapacityTable<'a> {
         let (mut leaving, mut arriving): (Vec<_>, Vec<_>) = counts.unzip();
         let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
         let (mut outflows, mut uplinks) = (self.outflows(), self.uplinks());
-        let has_spare_link: HashSet<_> =
+        let has_spare_link: FxHashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
         let mut queue = self.in_starting_order();
-        queue.retain(|assignment| {
+        queue.retain(|(assignment, path)| {
             let &Assignment { vm, source, destination, .. } = assignment;
             let outflow = outflows.entry(source).or_default();
             let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
-            let path = self.path(source, destination);
             let is_slow = path.is_slow();
             let is_wanted = if is_slow {
                 on_path < MOVES_ON_SLOW_PATH
@@ -78,15 +79,15 @@ impl<'a> CapacityTable<'a> {
             }
             can_start
         });
-        queue
+        queue.into_iter().map(|(assignment, _)| assignment).collect()
     }
 
     /// The slowest paths first, since they need the most time; then the biggest VMs.
-    fn in_starting_order(&self) -> Vec<Assignment<'a>> {
-        let mut queue = self.reservations().to_vec();
-        queue.retain(|assignment| self.is_connected(assignment));
-        queue.sort_by_cached_key(|assignment| {
-            let path = self.path(assignment.source, assignment.destination);
+    fn in_starting_order(&self) -> Vec<(Assignment<'a>, PathEstimate)> {
+        let connected = self.reservations().iter().filter(|it| self.is_connected(it));
+        let mut queue =
+            Vec::from_iter(connected.map(|&it| (it, self.path(it.source, it.destination))));
+        queue.sort_by_cached_key(|(assignment, path)| {
             ((path.rate / path.best).min(1.0).to_bits(), Reverse(assignment.vm.mib()))
         });
         queue
@@ -105,8 +106,8 @@ impl<'a> CapacityTable<'a> {
         Crossing { source, from: self.capacity(source).rack, to: self.capacity(destination).rack }
     }
 
-    fn outflows(&self) -> HashMap<usize, Outflow> {
-        let mut outflows: HashMap<usize, Outflow> = HashMap::new();
+    fn outflows(&self) -> FxHashMap<usize, Outflow> {
+        let mut outflows: FxHashMap<usize, Outflow> = FxHashMap::default();
         for (Assignment { source, destination, .. }, transfer) in self.transfers() {
             let outflow = outflows.entry(source).or_default();
             *outflow.on_path.entry(destination).or_default() += 1;

@@ -63,6 +63,7 @@ impl HostCapacity {
             hindrance: None,
             is_clearing: false,
             name: &machine.name,
+            key: Key::of(&machine.name),
             reachable: true,
             service: machine.service,
             patch: Patch::Done,
@@ -117,7 +118,7 @@ impl HostCapacity {
 
     /// Runs moves until none is left, checking every rule on the way. Returns them and the last
     /// plan.
-    fn play(&mut self) -> (Vec<Reservation>, Plan) {
+    fn play(&mut self) -> (Vec<Start>, Plan) {
         let (mut moves, mut finished, mut plan) = (Vec::new(), 0, Plan::default());
         loop {
             plan = self.plan(&plan.reservations);
@@ -131,7 +132,7 @@ impl HostCapacity {
         }
     }
 
-    fn start(&mut self, Reservation { vm, source, destination, .. }: &Reservation) {
+    fn start(&mut self, Start { vm, source, destination, .. }: &Start) {
         let (spec, mobility) = self.vm(source, vm);
         assert_eq!(std::mem::replace(mobility, Mobility::Leaving), Mobility::Movable);
         let spec = spec.clone();
@@ -153,7 +154,7 @@ fn spec(name: String, memory_mib: u64) -> VmSpec {
     VmSpec::new(&name, memory_mib, "vmm")
 }
 
-fn routes(moves: &[Reservation]) -> Vec<String> {
+fn routes(moves: &[Start]) -> Vec<String> {
     moves.iter().map(|it| format!("{}>{}", it.vm, it.destination)).collect()
 }
 
@@ -166,7 +167,8 @@ fn the_biggest_start_first_and_spread_out() {
     let plan =
         HostCapacity::new(&[(99, &[1, 2, 8, 4, 3]), (500, &[]), (50, &[]), (40, &[])]).plan(&[]);
     assert_eq!(routes(&plan.starts), ["a2>b", "a3>c", "a4>d", "a1>d"]);
-    assert_eq!(routes(&plan.reservations), ["a0>c"]);
+    let [vm, source, destination] = ["a0", "a", "c"].map(Key::of);
+    assert_eq!(plan.reservations, [Reservation { vm, source, destination, purpose: source }]);
 }
 
 #[test]

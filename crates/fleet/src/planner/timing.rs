@@ -52,7 +52,7 @@ pub(super) fn overload(load: Load, rate: f64) -> f64 {
 impl<'a> CapacityTable<'a> {
     pub(super) fn path(&self, source: usize, destination: usize) -> PathEstimate {
         let hosts = &self.snapshot.hosts;
-        self.snapshot.rates.estimate(hosts[source].name, hosts[destination].name)
+        self.snapshot.rates.estimate(hosts[source].key, hosts[destination].key)
     }
 
     pub(super) fn load(&self, vm: &Vm, source: usize) -> Load {
@@ -60,7 +60,7 @@ impl<'a> CapacityTable<'a> {
     }
 
     pub(super) fn is_confirmed(&self, source: usize) -> bool {
-        self.snapshot.rates.is_confirmed(self.snapshot.hosts[source].name)
+        self.snapshot.rates.is_confirmed(self.snapshot.hosts[source].key)
     }
 
     /// Whether a VM dirties so much that even a moderately slow path would hurt it.
@@ -146,19 +146,6 @@ impl<'a> CapacityTable<'a> {
             .chain(assignment)
     }
 
-    /// The moves under way, each with its VM and hosts.
-    pub(super) fn transfers(&self) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> {
-        let snapshot = self.snapshot;
-        snapshot.transfers.iter().filter_map(move |transfer| {
-            let source = self.find(transfer.source)?;
-            let destination = self.find(transfer.destination)?;
-            let mut leaving = snapshot.hosts[source].vms().iter();
-            let vm =
-                leaving.find(|vm| vm.mobility == Mobility::Leaving && vm.name == transfer.vm)?;
-            Some((Assignment { vm, source, destination, purpose: source }, transfer))
-        })
-    }
-
     fn timetable(&self, cancelled: Option<&str>) -> Timetable {
         let mut timetable = Timetable::default();
         for (Assignment { vm, source, destination, .. }, bytes) in self.moves(cancelled) {
@@ -186,7 +173,7 @@ impl<'a> CapacityTable<'a> {
     pub(super) fn is_redirecting(&self, source: usize) -> bool {
         let snapshot = self.snapshot;
         let has_copy = |vm: &Vm| {
-            let left = snapshot.redirected_from(vm).and_then(|name| self.find(name));
+            let left = snapshot.redirected_from(vm).and_then(|name| snapshot.find(name));
             let left = left.map(|host| &snapshot.hosts[host]).filter(|host| host.reachable);
             left.is_some_and(|host| host.vms().iter().any(|it| it.name == vm.name))
         };

@@ -4,7 +4,7 @@
 //! its hosts that has a move to another rack, and receives each source's link in proportion to the
 //! moves that it gets from that source.
 
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 
 /// Sums of shares are not exact.
 const TOLERANCE: f64 = 1e-6;
@@ -16,7 +16,7 @@ pub(super) struct Uplinks {
     sending: Vec<usize>,
     receiving: Vec<f64>,
     /// Where each source's moves that leave its rack go.
-    targets: HashMap<usize, Vec<Option<usize>>>,
+    targets: FxHashMap<usize, Vec<Option<usize>>>,
 }
 
 /// A move: its source, and the racks of its two hosts.
@@ -33,7 +33,7 @@ impl Uplinks {
             limit,
             sending: vec![0; racks],
             receiving: vec![0.0; racks],
-            targets: HashMap::new(),
+            targets: FxHashMap::default(),
         }
     }
 

@@ -8,28 +8,34 @@ use decant_api::agent::{Attempt, Report};
 use decant_api::rollout::{DryRun, Forecast, PlannedMove, PlannedPatch, Stage};
 
 use super::{FleetSimulator, Work};
-use crate::planner::Refusals;
+use crate::planner::{MOVES_OUT, Refusals};
 use crate::state::{Error, Intent, Order};
 
 /// A tick is about this fraction of one host's turn, which bounds both the error and the number of
 /// plans.
 const TICKS_PER_TURN: u64 = 200;
+/// A plan's cost grows with the fleet. So a tick is as much longer for each so many hosts, up to
+/// `MAX_STRIDE` times, and as many more moves start in it.
+const HOSTS_PER_STRIDE: usize = 1000;
+const MAX_STRIDE: usize = 4;
 /// A year, which keeps the simulated clock from wrapping.
 const MAX_PATCH_MS: u64 = 365 * 86_400_000;
-/// A dry run cannot be cancelled, and its caller has gone by then.
-const TIMEOUT: Duration = Duration::from_secs(120);
+/// A dry run keeps a core of the controller busy, so it must end even if its caller waits for ever.
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Simulates a rollout from the state that [`Fleet::at_rest`](crate::state::Fleet::at_rest) gives.
 pub fn forecast(intent: Intent, reports: Vec<Report>, request: DryRun) -> Result<Forecast, Error> {
-    forecast_with(intent, reports, request, Refusals::new())
+    forecast_with(intent, reports, request, Refusals::new(), |_, _| true)
 }
 
-/// The same, once hosts have refused these moves.
+/// The same, once hosts have refused these moves. `progress` is told, at each tick, how many hosts
+/// have been patched and how many are to be. It ends the dry run by returning `false`.
 pub fn forecast_with(
     intent: Intent,
     reports: Vec<Report>,
     request: DryRun,
     refusals: Refusals,
+    mut progress: impl FnMut(usize, usize) -> bool,
 ) -> Result<Forecast, Error> {
     let DryRun { mut rollout, link_rate, patch_ms } = request;
     if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms.min(MAX_PATCH_MS) {
@@ -38,22 +44,37 @@ pub fn forecast_with(
     }
     let used = |report: &Report| report.vms.iter().map(|vm| vm.spec.memory_mib << 20).sum::<u64>();
     let drain_ms = reports.iter().map(used).max().unwrap_or(0) / (link_rate / 1000);
-    let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1);
+    let stride = (reports.len() / HOSTS_PER_STRIDE).clamp(1, MAX_STRIDE);
+    let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1) * stride as u64;
+    if stride > 1 {
+        let moves = rollout.policy.moves_per_host.unwrap_or(MOVES_OUT);
+        rollout.policy.moves_per_host = Some(moves.saturating_mul(stride));
+    }
     rollout.policy.patch_timeout_ms = u64::MAX;
 
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut simulator = FleetSimulator::new(intent, reports, link_rate, once);
     simulator.fleet.refusals = refusals;
+    simulator.store = None;
+    if let Some(links) = rollout.policy.links_per_uplink {
+        simulator.set_uplink_rate(link_rate.saturating_mul(links as u64));
+    }
     simulator.fleet.start_rollout(rollout, 0)?;
-    play(simulator, tick_ms, patch_ms)
+    let total = simulator.fleet.rollout()?.hosts.len();
+    play(simulator, tick_ms, patch_ms, |patched| progress(patched, total))
 }
 
 /// Patches each host that is handed over, until nothing is left to happen.
-fn play(mut simulator: FleetSimulator, tick_ms: u64, patch_ms: u64) -> Result<Forecast, Error> {
+fn play(
+    mut simulator: FleetSimulator,
+    tick_ms: u64,
+    patch_ms: u64,
+    mut goes_on: impl FnMut(usize) -> bool,
+) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
     let mut patching: VecDeque<PlannedPatch> = VecDeque::new();
     let started = Instant::now();
-    while started.elapsed() < TIMEOUT {
+    while started.elapsed() < TIMEOUT && goes_on(forecast.patches.len()) {
         let now_ms = simulator.now_ms();
         while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
             simulator.set_reachable(&turn.host, true);

@@ -3,39 +3,49 @@
 //! A dry run uses it to find the plan and its length. The lab's simulated night adds busy guests
 //! and failures.
 
+mod agent;
 #[cfg(test)]
 mod drain_tests;
 mod forecast;
 mod hosts;
+mod links;
 #[cfg(test)]
 mod network_tests;
 #[cfg(test)]
+mod placement_tests;
+#[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::Report;
-use decant_api::{Vm, VmSpec};
+use decant_api::agent::{MemoryStats, Report};
+use decant_api::controller::StartVm;
+use decant_api::traits::{DomainNeeds, TraitKind};
+use decant_api::{Migration, Phase, Vm, VmSpec, VmState};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::state::{Fleet, Intent, Order, Repair};
+use crate::state::{self, Fleet, Intent, Order, Repair};
+use agent::{Agent, Message};
 pub use forecast::{forecast, forecast_with};
 use hosts::Hosts;
-pub use hosts::Work;
+pub use links::Work;
 
 /// When nothing changes, the fleet is given a step this often, or after this many short ticks.
 const IDLE_STEP_MS: u64 = 5_000;
 const IDLE_STEP_TICKS: u64 = 25;
 
-/// What a VM's move takes, on a path of so many bytes a second.
-type Model<'a> = dyn Fn(&VmSpec, u64) -> Work + 'a;
+const SILENCE: &str = "it is off, or cut off";
 
 /// A controller and its simulated hosts.
 pub struct FleetSimulator<'a> {
     /// The controller. Its store never fails, and takes no time.
     pub fleet: Fleet,
-    hosts: Hosts,
-    work: Box<Model<'a>>,
+    hosts: Hosts<'a>,
+    /// What the controller has saved. A dry run, which loses no leader, keeps none.
+    store: Option<Intent>,
+    has_leader: bool,
+    refused_moves: usize,
     now_ms: u64,
     stepped_ms: u64,
     slowest_step: Duration,
@@ -50,19 +60,17 @@ impl<'a> FleetSimulator<'a> {
         link_rate: u64,
         work: impl Fn(&VmSpec, u64) -> Work + 'a,
     ) -> Self {
-        let names: Vec<_> = intent.hosts.keys().cloned().collect();
-        let mut fleet = Fleet::new(intent, StdRng::seed_from_u64(0));
-        names.iter().for_each(|name| fleet.handle_unreachable(name, "it is off, or cut off"));
-        let hosts = Hosts::new(reports, link_rate);
         let mut this = Self {
-            fleet,
-            hosts,
-            work: Box::new(work),
+            hosts: Hosts::new(&intent, reports, link_rate, Box::new(work)),
+            fleet: Fleet::new(Intent::default(), StdRng::seed_from_u64(0)),
+            store: Some(intent),
+            has_leader: false,
+            refused_moves: 0,
             now_ms: 0,
             stepped_ms: 0,
             slowest_step: Duration::ZERO,
         };
-        this.deliver_reports();
+        this.elect_leader();
         this
     }
 
@@ -74,66 +82,145 @@ impl<'a> FleetSimulator<'a> {
     /// Lets the controller act, and then time pass. Returns its orders. The moves among them have
     /// been started, but the caller must do the patching.
     pub fn tick(&mut self, ms: u64) -> Vec<Order> {
-        let mut orders = Vec::new();
-        let idle_step_ms = IDLE_STEP_MS.min(ms * IDLE_STEP_TICKS);
-        while self.fleet.needs_step() || self.now_ms >= self.stepped_ms + idle_step_ms {
-            self.stepped_ms = self.now_ms;
-            let started = Instant::now();
-            orders.extend(self.fleet.step(self.now_ms));
-            self.slowest_step = self.slowest_step.max(started.elapsed());
-            // The modelled hosts' reports are never out of date.
-            for order in orders.extract_if(.., |it| matches!(it, Order::Refresh { .. })) {
-                self.fleet.finished(&order, None);
-            }
-            let (_, count) = self.fleet.take_changes();
-            self.fleet.handle_saved(count);
-        }
+        let orders = if self.has_leader { self.step(ms) } else { Vec::new() };
+        let mut refusals = Vec::new();
         for order in &orders {
-            match order {
-                Order::Move(outgoing) => {
-                    let attempt = &outgoing.attempt;
-                    let rate = self.hosts.path_rate(&attempt.source, &attempt.destination);
-                    self.hosts.start(attempt, (self.work)(&attempt.vm, rate));
+            refusals.push(match order {
+                Order::Move(outgoing) => self.hosts.start(&outgoing.attempt).err(),
+                Order::Repair { repair: Repair::Cancel(id), .. } => {
+                    self.hosts.cancel(*id);
+                    None
                 }
-                Order::Repair { repair: Repair::Cancel(id), .. } => self.hosts.cancel(*id),
-                Order::Repair { .. } | Order::Refresh { .. } | Order::Patch { .. } => {}
-            }
+                Order::Repair { .. } | Order::Refresh { .. } | Order::Patch { .. } => None,
+            });
         }
+        self.refused_moves += refusals.iter().flatten().count();
         self.hosts.pass(ms);
         self.now_ms += ms;
         self.deliver_reports();
-        // These repairs are not modelled. Called done, they would be ordered again at every tick.
-        let is_done = |order: &&Order| {
-            !matches!(order, Order::Repair { repair: Repair::Resolve(..) | Repair::Tidy(..), .. })
-        };
-        orders.iter().filter(is_done).for_each(|order| self.fleet.finished(order, None));
+        for (order, refusal) in orders.iter().zip(refusals) {
+            // These repairs are not modelled. Called done, they would be ordered again at every tick.
+            if !matches!(
+                order,
+                Order::Repair { repair: Repair::Resolve(..) | Repair::Tidy(..), .. }
+            ) {
+                self.fleet.finished(order, refusal);
+            }
+        }
         orders
+    }
+
+    /// Plans at most once. A handover needs no plan, only saves and fresh reports, which take no
+    /// time here.
+    fn step(&mut self, tick_ms: u64) -> Vec<Order> {
+        let idle_step_ms = IDLE_STEP_MS.min(tick_ms * IDLE_STEP_TICKS);
+        if !self.fleet.needs_step() && self.now_ms < self.stepped_ms + idle_step_ms {
+            return Vec::new();
+        }
+        let started = Instant::now();
+        let mut orders = self.fleet.step(self.now_ms);
+        (self.stepped_ms, self.slowest_step) =
+            (self.now_ms, self.slowest_step.max(started.elapsed()));
+        loop {
+            let refreshes = orders.extract_if(.., |it| matches!(it, Order::Refresh { .. }));
+            let refreshed = refreshes.map(|order| self.fleet.finished(&order, None)).count();
+            let (changes, count) = self.fleet.take_changes();
+            if refreshed == 0 && changes.is_empty() {
+                return orders;
+            }
+            if let Some(store) = &mut self.store {
+                changes.into_iter().for_each(|change| store.apply(change));
+            }
+            self.fleet.handle_saved(count);
+            orders.extend(self.fleet.advance_rollout(self.now_ms));
+        }
+    }
+
+    /// The controller dies, with all that it has not saved. Moves go on. Until
+    /// [the next is elected](Self::elect_leader), nothing may be asked of [`Self::fleet`].
+    pub fn kill_leader(&mut self) {
+        self.has_leader = false;
+    }
+
+    /// A new controller reads the store, and hears every host or fails to.
+    pub fn elect_leader(&mut self) {
+        let intent = self.store.clone().expect("only a dry run has no store");
+        let mut silent = BTreeSet::from_iter(intent.hosts.keys().cloned());
+        (self.fleet, self.has_leader) =
+            (Fleet::new(intent, StdRng::seed_from_u64(self.now_ms)), true);
+        for agent in &mut self.hosts.agents {
+            agent.reconnect();
+            if agent.is_reachable {
+                silent.remove(&agent.report.host);
+            }
+        }
+        silent.iter().for_each(|name| self.fleet.handle_unreachable(name, SILENCE));
+        self.deliver_reports();
+    }
+
+    /// Whether a controller leads.
+    pub fn has_leader(&self) -> bool {
+        self.has_leader
+    }
+
+    /// Boots a VM where the controller puts it. As with `host-model`, it then needs every feature of
+    /// that host's CPU.
+    pub fn start_vm(&mut self, spec: VmSpec, stats: MemoryStats) -> Result<(), state::Error> {
+        let boot = self.fleet.start_vm(StartVm { spec, host: None })?;
+        let (agent, mut needs) = (self.hosts.agent(&boot.host), DomainNeeds::default());
+        let cpu = agent.report.traits.iter().filter_map(|it| it.0.get(&TraitKind::CpuFeature));
+        cpu.for_each(|features| needs.add(&boot.spec.name, TraitKind::CpuFeature, features));
+        let (spec, host) = (boot.spec.clone(), boot.host.clone());
+        let copy = Vm { spec, host, epoch: self.now_ms, state: VmState::Running, reason: None };
+        agent.add(copy, Some(stats), &needs);
+        self.deliver_reports();
+        self.fleet.booted(&boot);
+        Ok(())
+    }
+
+    /// Has a domain's owner shut it off. It must not be moving.
+    pub fn shut_off(&mut self, host: &str, vm: &str) {
+        self.hosts.agent(host).remove(vm);
+        self.deliver_reports();
     }
 
     /// Cuts a host off from the controller and its peers, or reconnects it. Its migrations stand
     /// still meanwhile.
     pub fn set_reachable(&mut self, host: &str, reachable: bool) {
-        self.hosts.set_reachable(host, reachable);
+        let agent = self.hosts.agent(host);
+        agent.is_reachable = reachable;
+        agent.reconnect();
         if !reachable {
-            self.fleet.handle_unreachable(host, "it is off, or cut off");
+            self.fleet.handle_unreachable(host, SILENCE);
         }
         self.deliver_reports();
     }
 
     /// Gives a host's link another rate. The controller is not told.
     pub fn set_link_rate(&mut self, host: &str, rate: u64) {
-        self.hosts.set_link_rate(host, rate);
+        let index = self.hosts.index(host);
+        self.hosts.links.rates[index] = rate;
+    }
+
+    /// Limits what each rack can send to the others, and receive from them. The controller is not told.
+    pub fn set_uplink_rate(&mut self, rate: u64) {
+        self.hosts.links.uplink_rate = Some(rate);
     }
 
     /// Fails a host's migrations that are still in precopy.
     pub fn break_precopies(&mut self, host: &str) {
-        self.hosts.break_precopies(host);
+        self.hosts.break_moves(host, Phase::Active);
+    }
+
+    /// Fails a host's migrations that are in postcopy. Their VMs die.
+    pub fn break_postcopies(&mut self, host: &str) {
+        self.hosts.break_moves(host, Phase::PostcopyActive);
     }
 
     /// Switches a host off until it is made reachable again, freshly booted. Its VMs die.
     pub fn power_off(&mut self, host: &str) {
         self.set_reachable(host, false);
-        self.hosts.wipe(host);
+        self.hosts.agent(host).reboot();
     }
 
     /// The longest wall-clock time that a step of the controller has taken.
@@ -143,15 +230,36 @@ impl<'a> FleetSimulator<'a> {
 
     /// Whether any migration is under way.
     pub fn is_moving(&self) -> bool {
-        self.hosts.is_moving()
+        self.moves().len() > 0
+    }
+
+    /// The migrations under way.
+    pub fn moves(&self) -> impl ExactSizeIterator<Item = &Migration> {
+        self.hosts.moves()
+    }
+
+    /// How many moves were ordered to a host where the VM cannot run.
+    pub fn refused_moves(&self) -> usize {
+        self.refused_moves
     }
 
     /// Every copy on every host, whatever the controller believes.
     pub fn copies(&self) -> impl Iterator<Item = &Vm> {
-        self.hosts.copies()
+        self.hosts.agents.iter().flat_map(|agent| &agent.report.vms)
+    }
+
+    /// The same of one host.
+    pub fn copies_on(&self, host: &str) -> &[Vm] {
+        &self.hosts.agents[self.hosts.index(host)].report.vms
     }
 
     fn deliver_reports(&mut self) {
-        self.hosts.take_reports().into_iter().for_each(|report| self.fleet.handle_report(report));
+        let agents = self.hosts.agents.iter_mut().filter(|_| self.has_leader);
+        for message in agents.filter_map(Agent::take_message) {
+            match message {
+                Message::Whole(report) => self.fleet.handle_report(report),
+                Message::Delta(delta) => self.fleet.handle_delta(delta),
+            }
+        }
     }
 }

@@ -9,12 +9,12 @@ use proptest::prelude::*;
 use super::*;
 use crate::state::{Error, HostIntent};
 
-const TICK_MS: u64 = 1000;
+pub(super) const TICK_MS: u64 = 1000;
 const LINK_RATE: u64 = 1 << 20;
 
 /// Hosts `a`, `b` and so on, in two racks by turns, each with a capacity and VMs `a0`, `a1` and so
 /// on.
-fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
+pub(super) fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
     let (mut intent, mut reports) = (Intent::default(), Vec::new());
     for (letter, &(capacity_mib, sizes)) in ('a'..).zip(hosts) {
         let (host, rack) = (letter.to_string(), (letter as u8 % 2).to_string());
@@ -35,9 +35,13 @@ fn fleet(hosts: &[(u64, &[u64])]) -> (Intent, Vec<Report>) {
     (intent, reports)
 }
 
-fn start((intent, reports): (Intent, Vec<Report>), policy: Policy) -> FleetSimulator<'static> {
+pub(super) fn at_rest((intent, reports): (Intent, Vec<Report>)) -> FleetSimulator<'static> {
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
-    let mut simulator = FleetSimulator::new(intent, reports, LINK_RATE, once);
+    FleetSimulator::new(intent, reports, LINK_RATE, once)
+}
+
+pub(super) fn start(fleet: (Intent, Vec<Report>), policy: Policy) -> FleetSimulator<'static> {
+    let mut simulator = at_rest(fleet);
     simulator.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
     simulator
 }
@@ -49,7 +53,7 @@ fn one_at_a_time() -> FleetSimulator<'static> {
 
 impl FleetSimulator<'_> {
     /// The hosts that are handed over in this many ticks.
-    fn handovers(&mut self, ticks: usize) -> Vec<String> {
+    pub(super) fn handovers(&mut self, ticks: usize) -> Vec<String> {
         let orders = (0..ticks).flat_map(|_| self.tick(TICK_MS));
         orders
             .filter_map(|order| if let Order::Patch { host } = order { Some(host) } else { None })
@@ -67,7 +71,7 @@ impl FleetSimulator<'_> {
     }
 
     /// Patches whatever is handed over, until the rollout stops running. `check` sees every tick.
-    fn play(&mut self, mut check: impl FnMut(&Self)) {
+    pub(super) fn play(&mut self, mut check: impl FnMut(&Self)) {
         while self.state() == State::Running {
             assert!(self.now_ms() < 1000 * TICK_MS, "it never ends");
             self.handovers(1).iter().for_each(|host| self.patch(host));
@@ -75,15 +79,15 @@ impl FleetSimulator<'_> {
         }
     }
 
-    fn state(&self) -> State {
+    pub(super) fn state(&self) -> State {
         self.fleet.rollout().unwrap().state
     }
 
-    fn stage(&self, host: &str) -> Stage {
+    pub(super) fn stage(&self, host: &str) -> Stage {
         self.fleet.rollout().unwrap().hosts.into_iter().find(|it| it.name == host).unwrap().stage
     }
 
-    fn cordoned(&self) -> Vec<String> {
+    pub(super) fn cordoned(&self) -> Vec<String> {
         self.fleet.hosts().into_iter().filter(|it| it.cordoned).map(|it| it.name).collect()
     }
 }

@@ -21,6 +21,7 @@ impl Fleet {
             return Err(Error::InRollout(name.into()));
         }
         self.check_no_hook(name)?;
+        self.end_consolidation(name);
         self.amend(name, |intent| {
             intent.set_cordon(false);
             // The operator thus vouches that it is not about to reboot, whatever the store has missed.
@@ -44,7 +45,7 @@ impl Fleet {
         self.known(name)?;
         self.amend(name, |intent| {
             intent.set_cordon(true);
-            intent.drain = true;
+            (intent.drain, intent.is_consolidating) = (true, false);
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {

@@ -1,7 +1,7 @@
 //! What is known of one host.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use decant_api::agent::Report;
 use decant_api::traits::TraitKind;
@@ -51,9 +51,9 @@ pub(super) struct HostRecord {
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
-    /// The planner's view of the VMs. Whatever changes the copies, the two lists above, or a VM's needs
-    /// or rules must empty this.
-    pub occupancy: OnceLock<Occupancy>,
+    /// The [occupants](Self::occupants) as the planner sees them, which
+    /// [`Fleet::refresh_occupants`](super::Fleet::refresh_occupants) keeps up to date.
+    pub occupancy: Occupancy,
     pub quota: WriteQuota,
     /// For the moves from this host that did not start.
     pub refusal_quota: WriteQuota,
@@ -102,7 +102,7 @@ impl HostRecord {
             expected,
             unconfirmed,
             departing,
-            occupancy: OnceLock::new(),
+            occupancy: Occupancy::default(),
             quota: WriteQuota::default(),
             refusal_quota: WriteQuota::default(),
             silent_ms: None,
@@ -122,7 +122,7 @@ impl HostRecord {
 
     /// Whether a VM is booting, arriving or leaving.
     pub fn is_in_motion(&self) -> bool {
-        self.occupants().any(|(_, it)| matches!(it, Mobility::Leaving | Mobility::Arriving))
+        self.occupancy.is_in_motion()
     }
 
     pub fn note_time(&mut self, now_ms: u64) {
@@ -153,11 +153,9 @@ impl HostRecord {
     /// affected.
     pub fn update(&mut self, mut report: Report, gone: &[String]) -> bool {
         let last = self.report.take().unwrap_or_default();
-        let have_vms_changed = !report.vms.is_empty() || !gone.is_empty() || report.needs.is_some();
-        if have_vms_changed {
-            self.occupancy.take();
-        }
-        let has_changed = have_vms_changed
+        let has_changed = !report.vms.is_empty()
+            || !gone.is_empty()
+            || report.needs.is_some()
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
             || report.can_fall_back != last.can_fall_back
@@ -187,11 +185,6 @@ impl HostRecord {
         }
         self.report = Some(report);
         has_changed
-    }
-
-    /// For a host whose agent has been rolled back to a release that reports no traits.
-    pub fn forget_traits(&mut self) {
-        self.report.iter_mut().for_each(|report| (report.traits, report.needs) = (None, None));
     }
 
     /// Why the host may have guests that it does not list.
@@ -230,22 +223,28 @@ impl HostRecord {
     /// What takes up the host's capacity: live copies, and those that are ordered but not reported
     /// yet.
     pub fn occupants(&self) -> impl Iterator<Item = (&VmSpec, Mobility)> {
-        let reported = self.live_copies().map(|vm| {
-            let mobility = match vm.state {
-                _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => {
-                    Mobility::Arriving
-                }
-                _ if vm.can_leave() && vm.spec.engine().is_none() => Mobility::Refused,
-                _ if vm.can_leave() && !self.departing.contains(&vm.spec.name) => Mobility::Movable,
-                VmState::Paused if !vm.can_leave() => Mobility::Paused,
-                VmState::Running | VmState::Paused | VmState::Leaving => Mobility::Leaving,
-                VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
-                VmState::Held | VmState::Failed | VmState::Unknown => Mobility::Held,
-            };
-            (&vm.spec, mobility)
-        });
+        let reported = self.live_copies().map(|vm| (&vm.spec, self.mobility(vm)));
         let unreported = self.expected.iter().filter(|spec| self.live_copy(&spec.name).is_none());
         reported.chain(unreported.map(|spec| (spec, Mobility::Arriving)))
+    }
+
+    /// The [occupant](Self::occupants) of this name.
+    pub fn occupant(&self, name: &str) -> Option<(&VmSpec, Mobility)> {
+        let ordered =
+            || Some((self.expected.iter().find(|it| it.name == name)?, Mobility::Arriving));
+        self.live_copy(name).map(|vm| (&vm.spec, self.mobility(vm))).or_else(ordered)
+    }
+
+    fn mobility(&self, vm: &Vm) -> Mobility {
+        match vm.state {
+            _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Mobility::Arriving,
+            _ if vm.can_leave() && vm.spec.engine().is_none() => Mobility::Refused,
+            _ if vm.can_leave() && !self.departing.contains(&vm.spec.name) => Mobility::Movable,
+            VmState::Paused if !vm.can_leave() => Mobility::Paused,
+            VmState::Running | VmState::Paused | VmState::Leaving => Mobility::Leaving,
+            VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
+            VmState::Held | VmState::Failed | VmState::Unknown => Mobility::Held,
+        }
     }
 
     /// Whether the agent confirms that no VM is here, and nothing could still put one here.
@@ -257,10 +256,16 @@ impl HostRecord {
     pub fn service(&self) -> Service {
         match self.intent {
             HostIntent { drain: true, .. }
+            | HostIntent { is_consolidating: true, .. }
             | HostIntent { rollout_step: Some(RolloutStep::Draining), .. } => Service::Draining,
             _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
             _ => Service::Open,
         }
+    }
+
+    /// Whether the host is being emptied so that it may be rebooted.
+    pub fn has_drain(&self) -> bool {
+        self.intent.drain || self.intent.rollout_step == Some(RolloutStep::Draining)
     }
 
     /// See [`Report::refuses_starts`].
@@ -271,7 +276,7 @@ impl HostRecord {
     /// Whether libvirt is to begin or to cease refusing starts, if either is due. While a drain has VMs
     /// left, an operator may have to restart one.
     pub fn start_lock_change(&self) -> Option<bool> {
-        let may_reboot = self.service() == Service::Draining || self.is_patching();
+        let may_reboot = self.has_drain() || self.is_patching();
         match self.refuses_starts()? {
             false => (may_reboot && self.is_empty()).then_some(true),
             true => (!may_reboot || self.occupants().next().is_some()).then_some(false),

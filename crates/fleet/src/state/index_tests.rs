@@ -21,6 +21,11 @@ impl Fleet {
         for host in self.hosts.values() {
             assert_eq!(host.used_mib(), host.occupants().map(|it| it.0.memory_mib).sum::<u64>());
             assert_eq!(host.live.0, host.live_copies().count());
+            assert_eq!(host.occupancy.vms().len(), host.occupants().count());
+            for (spec, mobility) in host.occupants() {
+                let plain = planner::Vm::new(spec, mobility, self.rules_of(spec));
+                assert_eq!(host.occupancy.find(plain.key), Some(&plain));
+            }
         }
     }
 

@@ -200,6 +200,9 @@ pub struct HostIntent {
     pub cordoned: bool,
     /// The host's VMs must leave.
     pub drain: bool,
+    /// The host's VMs are leaving to gather spare memory. It then opens again, so it is never drained.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_consolidating: bool,
     /// The brownout goal of that drain, in place of each VM's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_brownout_ms: Option<u64>,
@@ -246,6 +249,7 @@ impl HostIntent {
             capacity_mib: None,
             cordoned: false,
             drain: false,
+            is_consolidating: false,
             max_brownout_ms: None,
             rollout_step: None,
             outdated: false,
@@ -257,6 +261,12 @@ impl HostIntent {
             is_handover_unchecked: false,
             cordoned_by_failure: false,
         }
+    }
+
+    /// Ends the host's part in the rollout, and cordons it.
+    pub(super) fn fail(&mut self, reason: String) {
+        self.cordoned_by_failure |= !self.cordoned;
+        (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }
 
     /// Sets the cordon, which no rollout then lifts.

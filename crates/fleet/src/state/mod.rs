@@ -7,6 +7,7 @@
 mod backoff;
 #[cfg(test)]
 mod bounds_tests;
+mod consolidation;
 #[cfg(test)]
 mod domain_tests;
 mod downtime;
@@ -55,6 +56,7 @@ mod vm_index;
 mod vm_list;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use decant_api::agent::{Delta, Report, boot_of};
 use decant_api::rules::VmRules;
@@ -94,8 +96,8 @@ pub struct Fleet {
     index: VmIndex,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
-    /// See [`Intent::rules`].
-    rules: BTreeMap<String, VmRules>,
+    /// See [`Intent::rules`]. Snapshots of the VMs share them.
+    rules: Arc<BTreeMap<String, VmRules>>,
     trait_sets: TraitSets,
     /// By `NAME/UUID`.
     rivals: BTreeMap<String, Rivals>,
@@ -139,7 +141,7 @@ impl Fleet {
             index: VmIndex::of(&intent.vms),
             registry: intent.vms,
             destroying: Vec::new(),
-            rules: intent.rules,
+            rules: intent.rules.into(),
             trait_sets: TraitSets::default(),
             rivals: BTreeMap::new(),
             rollout: intent.rollout,
@@ -179,7 +181,9 @@ impl Fleet {
         host.reachable = true;
         host.unconfirmed.clear();
         if delta.report.traits.is_none() {
-            host.forget_traits();
+            // The agent may have been rolled back to a release that reports none.
+            delta.report.needs.get_or_insert_default();
+            host.report.iter_mut().for_each(|last| last.traits = None);
         }
         self.needs_step = true;
         self.unheard.remove(&name);
@@ -241,8 +245,13 @@ impl Fleet {
         migrations_gone.retain(|id| host.listed.remove(id));
         let changed = report.vms.iter().filter(|vm| host.copy(&vm.spec.name) != Some(vm));
         let changed: Vec<_> = changed.map(|vm| vm.spec.name.clone()).collect();
+        let has_new_needs = report.needs.is_some();
         self.needs_step |= host.update(report, &vms_gone) || !migrations_gone.is_empty();
         changed.iter().chain(&vms_gone).for_each(|vm| self.reindex_copy(vm, &name));
+        let touched = BTreeSet::from_iter(changed.iter().chain(&vms_gone).map(String::as_str));
+        if has_new_needs || !touched.is_empty() {
+            self.refresh_occupants(&name, &Vec::from_iter(touched));
+        }
         for view in views {
             // Charge this host's write quota now: the outcome may become final at another host's
             // report, and that host must not pay for it.
@@ -309,6 +318,7 @@ impl Fleet {
         self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
+        self.advance_consolidation();
         let handovers = self.advance_rollout(now_ms);
         // The plan below covers every change so far. Changes that the plan itself makes set the
         // flag again.
@@ -320,7 +330,7 @@ impl Fleet {
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
             if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {
-                self.plan.reservations.push(start);
+                self.plan.reservations.push(start.reservation);
                 continue;
             }
             let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);

@@ -61,7 +61,6 @@ impl Fleet {
                 self.unexpect(destination, vm, may_move);
                 if let Some(host) = self.hosts.get_mut(source) {
                     host.departing.retain(|name| *name != vm.name);
-                    host.occupancy.take();
                     // The store will keep the refusal. Either host may be to blame, so neither's
                     // reports are rejected for it: the source's moves are only slowed.
                     if let Some(refusal) = &refusal {
@@ -69,6 +68,7 @@ impl Fleet {
                         host.refusal_quota.charge(self.now_ms, 3, &texts.map(String::as_str));
                     }
                 }
+                self.refresh_occupants(source, &[&vm.name]);
                 if let Some(record) = self.moves.get_mut(*id) {
                     (record.ordering, record.refusal) = (false, refusal);
                 }
@@ -104,11 +104,11 @@ impl Fleet {
     fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
         if let Some(host) = self.hosts.get_mut(host) {
             host.expected.retain(|spec| spec.name != vm.name);
-            host.occupancy.take();
             if may_run && !host.reachable {
                 host.unconfirmed.push(vm.name.clone());
             }
         }
+        self.refresh_occupants(host, &[&vm.name]);
     }
 
     /// The brownout goal of the drain of `source`, or of a running rollout.
@@ -192,10 +192,11 @@ impl Fleet {
         // The order may have overtaken an earlier controller's.
         self.settle_outcomes(source);
         self.host_mut(source).departing.push(vm.into());
-        hosts.iter().for_each(|name| _ = self.host_mut(name).occupancy.take());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());
-        Outgoing { attempt, address: SocketAddr::new(host.intent.address.ip(), stream_port) }
+        let address = SocketAddr::new(host.intent.address.ip(), stream_port);
+        hosts.iter().for_each(|host| self.refresh_occupants(host, &[vm]));
+        Outgoing { attempt, address }
     }
 }
 

@@ -185,8 +185,8 @@ impl Fleet {
         }
         let vm = planner::Vm::new(&spec, Mobility::Arriving, self.rules_of(&spec));
         let host = self.choose(&vm, None, host.as_deref())?;
-        self.host_mut(&host).occupancy.take();
         self.host_mut(&host).expected.push(spec.clone());
+        self.refresh_occupants(&host, &[&spec.name]);
         Ok(Boot { host, spec })
     }
 
@@ -238,7 +238,7 @@ impl Fleet {
                 reason: spec.why_not_decant().unwrap_or_default(),
             }),
             Mobility::Movable | Mobility::Pinned => {
-                let mut vms = self.occupancy(&self.hosts[source]).vms().iter();
+                let mut vms = self.hosts[source].occupancy.vms().iter();
                 let found = vms.find(|it| it.name == vm).expect("it is an occupant");
                 if found.mobility == Mobility::Pinned {
                     return Err(Error::Refused { vm: vm.into(), reason: planner::why_pinned(vm) });

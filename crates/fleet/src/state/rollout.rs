@@ -63,10 +63,7 @@ impl Fleet {
     /// Starts a rollout, unless the last one is still at work.
     pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
         let StartRollout { hosts, policy } = request;
-        let at_work = self.rollout.as_ref().is_some_and(|last| last.ended_ms.is_none());
-        if at_work || self.hosts.values().any(HostRecord::is_out) {
-            return Err(Error::RolloutAtWork);
-        }
+        self.check_no_rollout()?;
         let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } = policy;
         if [max_unavailable, max_unavailable_per_rack, moves_per_host, policy.links_per_uplink]
             .contains(&Some(0))
@@ -79,6 +76,9 @@ impl Fleet {
         for name in self.hosts_where(|host| host.intent.rollout_step.is_some()) {
             self.amend(&name, |intent| intent.rollout_step = None);
         }
+        for name in self.hosts_where(|host| host.intent.is_consolidating) {
+            self.end_consolidation(&name);
+        }
         self.set_rollout(RolloutIntent {
             hosts: hosts.into_iter().collect(),
             policy,
@@ -90,6 +90,14 @@ impl Fleet {
         self.backoff.forget_refusals();
         self.plan.held_back.clear();
         self.hosts.values_mut().for_each(|host| host.setback = None);
+        Ok(())
+    }
+
+    pub(super) fn check_no_rollout(&self) -> Result<(), Error> {
+        let at_work = self.rollout.as_ref().is_some_and(|last| last.ended_ms.is_none());
+        if at_work || self.hosts.values().any(HostRecord::is_out) {
+            return Err(Error::RolloutAtWork);
+        }
         Ok(())
     }
 
@@ -219,8 +227,7 @@ impl Fleet {
                 // The hook may have left work in a later boot than it began in.
                 it.unfinished_hook = it.unfinished_hook.take().map(|boot| boot_now.unwrap_or(boot));
                 (it.is_handover_unchecked, it.may_reboot_again) = (false, false);
-                it.cordoned_by_failure |= !it.cordoned;
-                (it.rollout_step, it.cordoned) = (Some(RolloutStep::Failed { reason }), true)
+                it.fail(reason);
             });
             self.count_failure();
         }
@@ -302,7 +309,7 @@ impl Fleet {
     /// A host's last report may be from before a reboot, which would then pass for the patch's. So a
     /// handover is recorded on a fresh report, and checked on another once the store has it. It is
     /// ordered once the store has that too, so a leader that finds it unchecked knows that it was not.
-    pub(super) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
+    pub(crate) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
         let Some(state) = self.rollout_state().cloned() else { return orders };
         for name in self.hosts_where(HostRecord::is_out) {
@@ -338,10 +345,7 @@ impl Fleet {
                 _ => {}
             }
         }
-        if self.patch_statuses().all(|(.., patch)| patch == Patch::Done) {
-            let _ =
-                self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
-        }
+        self.finish_if_done(now_ms);
         orders
     }
 
@@ -394,6 +398,7 @@ impl Fleet {
             (host.failing_ms, host.progress) = (None, None);
         }
         self.set_back_stalled_hosts(now_ms);
+        self.fail_dead_hosts(now_ms);
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
             let blocked = self.plan.blocked.contains_key(&name);
@@ -405,9 +410,42 @@ impl Fleet {
         }
     }
 
+    /// Fails the waiting hosts that have been silent for the patch timeout, once the rollout has
+    /// nothing else to do. Until then such a host holds up no other, and may yet return for its turn.
+    fn fail_dead_hosts(&mut self, now_ms: u64) {
+        let is_settled = |(name, _, patch): (&String, _, _)| match patch {
+            Patch::Due => self.plan.held_back.get(name).is_some_and(|it| !it.is_empty()),
+            patch => patch == Patch::Done,
+        };
+        let is_running = self.rollout_state() == Some(&State::Running);
+        if !(is_running && self.patch_statuses().all(is_settled)) || self.is_isolated() {
+            return;
+        }
+        let timeout_ms = self.policy().patch_timeout_ms;
+        let is_dead = |name: &&String| {
+            self.hosts[*name].silent_ms.is_some_and(|it| now_ms.saturating_sub(it) >= timeout_ms)
+        };
+        for name in Vec::from_iter(self.plan.held_back.keys().filter(is_dead).cloned()) {
+            let reason = "its agent has not answered for the patch timeout, so it was not patched";
+            self.amend(&name, |intent| intent.fail(reason.into()));
+            self.count_failure();
+        }
+        self.finish_if_done(now_ms);
+    }
+
+    fn finish_if_done(&mut self, now_ms: u64) {
+        if self.patch_statuses().all(|(.., patch)| patch == Patch::Done) {
+            let _ =
+                self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
+        }
+    }
+
     /// Puts a draining host back once its moves have only failed for too long. Each retry looks like
     /// progress to the planner, so such a host is never blocked for long.
     pub(super) fn note_move_of_rollout(&mut self, ended: &Migration, now_ms: u64) {
+        if ended.failure.is_some() {
+            self.end_consolidation(&ended.source);
+        }
         let Some(host) = self.hosts.get_mut(&ended.source) else { return };
         let is_draining = host.intent.rollout_step == Some(RolloutStep::Draining);
         let failure = ended.failure.as_ref().filter(|_| is_draining);

@@ -1,5 +1,8 @@
 //! Operators' rules for where VMs may go. The planner applies them.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use decant_api::VmSpec;
 use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
 
@@ -89,16 +92,25 @@ impl Fleet {
             return;
         }
         self.changes.record(Change::Rules(key.clone(), rules.clone().map(Box::new)));
-        set_or_remove(&mut self.rules, key, rules);
+        set_or_remove(Arc::make_mut(&mut self.rules), key, rules);
         for host in Vec::from_iter(self.hosts_of(vm).map(|(name, _)| name.clone())) {
-            self.host_mut(&host).occupancy.take();
+            self.refresh_occupants(&host, &[vm]);
         }
         self.needs_step = true;
     }
 }
 
+/// Gives a VM that is to be shown the group and the parameters that are in force.
+pub(super) fn show_rules(all: &BTreeMap<String, VmRules>, spec: &mut VmSpec) {
+    if let Some(rules) = all.get(key_of(spec)) {
+        spec.anti_affinity_group =
+            rules.anti_affinity_group.clone().or(spec.anti_affinity_group.take());
+        spec.parameters = rules.parameters.unwrap_or(spec.parameters);
+    }
+}
+
 /// See [`Intent::rules`](super::Intent::rules).
-fn key_of(spec: &VmSpec) -> &str {
+pub(super) fn key_of(spec: &VmSpec) -> &str {
     uuid(spec).unwrap_or(&spec.name)
 }
 

@@ -62,8 +62,15 @@ impl Script {
         let (vms, rollout, outcomes) =
             (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
         let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
-        let intent =
-            Intent { hosts, vms, rollout, outcomes, orders, witnesses, rules: self.fleet.rules };
+        let intent = Intent {
+            hosts,
+            vms,
+            rollout,
+            outcomes,
+            orders,
+            witnesses,
+            rules: (*self.fleet.rules).clone(),
+        };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
     }
 

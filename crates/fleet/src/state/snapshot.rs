@@ -1,14 +1,14 @@
 //! What the planner is told of the fleet.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 use decant_api::agent::Report;
-use decant_api::traits::Names;
+use decant_api::traits::{DomainNeeds, Names};
 
-use super::{Fleet, HostRecord};
-use crate::planner::{self, Mobility, Occupancy, Snapshot};
+use super::{Fleet, HostRecord, rules};
+use crate::planner::{self, Key, Mobility, Occupancy, Patch, Snapshot};
 
 /// How long a source may take to end its copy after a move, before that copy blocks a drain.
 const CLEAR_TIMEOUT_MS: u64 = 10_000;
@@ -45,9 +45,11 @@ impl Fleet {
     pub(super) fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
         let hosts = self.patch_statuses().map(|(name, host, patch)| planner::Host {
             name,
+            key: Key::of(name),
             reachable: host.reachable,
             service: host.service(),
-            patch,
+            // Its VMs are packed, and its reservations kept, as a rollout's are.
+            patch: if host.intent.is_consolidating { Patch::Out } else { patch },
             hindrance: host.hindrance(&self.backoff, now_ms),
             is_clearing: host.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             rack: host.intent.rack.as_deref(),
@@ -71,31 +73,26 @@ impl Fleet {
         }
     }
 
-    /// A host's VMs, with what they need and the rules that they are under.
-    pub(super) fn occupancy<'a>(&self, host: &'a HostRecord) -> &'a Occupancy {
-        host.occupancy.get_or_init(|| {
-            let (mut vms, mut by_name) = (Vec::new(), HashMap::new());
-            for (spec, mobility) in host.occupants() {
-                by_name.insert(&spec.name, vms.len());
-                vms.push(planner::Vm::new(spec, mobility, self.rules_of(spec)));
-            }
-            let needs = host.report.as_ref().and_then(|report| report.needs.as_ref());
-            for needed in needs.iter().flat_map(|it| &it.traits) {
-                for &index in needed.vms.iter().filter_map(|name| by_name.get(name)) {
-                    vms[index].needs[needed.kind as usize] = Some(needed.names.clone());
-                }
-            }
-            for disk in needs.iter().flat_map(|it| &it.disks) {
-                by_name.get(&disk.vm).inspect(|&&index| vms[index].disks.push(disk.clone()));
-            }
-            Occupancy::new(vms)
-        })
+    /// Brings the planner's view of some of a host's VMs up to date. Call it after whatever changes a
+    /// VM's copy or rules, or orders it to or from the host.
+    pub(super) fn refresh_occupants(&mut self, host: &str, names: &[&str]) {
+        let Some(host) = self.hosts.get_mut(host) else { return };
+        let mut vms = std::mem::take(&mut host.occupancy).into_vms();
+        let keys = Vec::from_iter(names.iter().map(|name| Key::of(name)));
+        vms.retain(|vm| !keys.contains(&vm.key));
+        let changed = Vec::from_iter(names.iter().filter_map(|name| host.occupant(name)));
+        vms.reserve_exact(changed.len());
+        for (spec, mobility) in changed {
+            vms.push(planner::Vm::new(spec, mobility, self.rules.get(rules::key_of(spec))));
+        }
+        attach_needs(&mut vms, host.report.as_ref().and_then(|report| report.needs.as_ref()));
+        host.occupancy = Occupancy::new(vms);
     }
 
-    /// The same, but the VMs that will go with no move count as leaving: those that are being
+    /// A host's VMs. Those that will go with no move count as leaving: the ones that are being
     /// destroyed, and the held copies that a destination is fetching from.
     fn with_departures<'a>(&self, name: &str, host: &'a HostRecord) -> Cow<'a, Occupancy> {
-        let occupancy = self.occupancy(host);
+        let occupancy = &host.occupancy;
         let is_leaving = |vm: &planner::Vm| match vm.mobility {
             Mobility::Movable | Mobility::Pinned => {
                 self.destroying.iter().any(|target| target.name() == vm.name)
@@ -115,5 +112,23 @@ impl Fleet {
         let mut vms = occupancy.vms().to_vec();
         vms.iter_mut().filter(|vm| is_leaving(vm)).for_each(|vm| vm.mobility = Mobility::Leaving);
         Cow::Owned(Occupancy::new(vms))
+    }
+}
+
+fn attach_needs(vms: &mut [planner::Vm], needs: Option<&DomainNeeds>) {
+    vms.iter_mut().for_each(|vm| (vm.needs, vm.disks) = Default::default());
+    let Some(needs) = needs else { return };
+    let keys = Vec::from_iter(vms.iter().map(|vm| vm.key));
+    let index_of = |name: &String| {
+        let key = Key::of(name);
+        keys.iter().position(|&it| it == key)
+    };
+    for needed in &needs.traits {
+        for index in needed.vms.iter().filter_map(index_of) {
+            vms[index].needs[needed.kind as usize] = Some(needed.names.clone());
+        }
+    }
+    for disk in &needs.disks {
+        index_of(&disk.vm).inspect(|&index| vms[index].disks.push(disk.clone()));
     }
 }

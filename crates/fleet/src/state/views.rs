@@ -125,7 +125,7 @@ impl Fleet {
         let intent = Intent {
             hosts: hosts.collect(),
             rollout: self.rollout.clone(),
-            rules: self.rules.clone(),
+            rules: (*self.rules).clone(),
             ..Intent::default()
         };
         let settle = |copy: &Vm| match copy.state {
@@ -150,6 +150,13 @@ impl Fleet {
             name: name.into(),
             address: host.intent.address,
             rack: host.intent.rack.clone(),
+            labels: host.intent.labels.clone(),
+            qemu_version: host
+                .report
+                .as_ref()
+                .and_then(|it| it.qemu_version)
+                .map(|it| it.map(|part| part.to_string()).join(".")),
+            consolidating: host.intent.is_consolidating,
             reachable: host.reachable,
             version: (host.report.as_ref())
                 .map(|report| report.version.clone().unwrap_or_else(|| "0.1.0".into())),
@@ -160,7 +167,7 @@ impl Fleet {
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib: host.used_mib(),
             vms: host.live.0,
-            drain: (host.service() == Service::Draining).then(|| self.drain_progress(name, host)),
+            drain: host.has_drain().then(|| self.drain_progress(name, host)),
         }
     }
 }

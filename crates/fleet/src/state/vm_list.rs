@@ -2,14 +2,16 @@
 //! and reading it then need no lock on the fleet.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use decant_api::rules::VmRules;
 use decant_api::{Vm, VmSpec, VmState};
 
 use super::Fleet;
 use super::names::{is_alive, namesakes};
+use super::rules::show_rules;
 
 /// An answer has about so much of one host's VMs' settings, since a client reads 64 MiB at most.
 const SETTINGS_BYTES: usize = 1 << 20;
@@ -21,6 +23,7 @@ pub struct VmSnapshot {
     groups: Vec<Arc<Vec<Vm>>>,
     /// The names for which only the first group counts.
     worked_out: HashSet<String>,
+    rules: Arc<BTreeMap<String, VmRules>>,
 }
 
 /// Some of a snapshot's VMs, sorted by name.
@@ -28,6 +31,7 @@ pub struct VmSnapshot {
 pub struct VmList {
     groups: Vec<Arc<Vec<Vm>>>,
     rows: Vec<Row>,
+    rules: Arc<BTreeMap<String, VmRules>>,
 }
 
 /// A group, and a VM in it.
@@ -50,7 +54,11 @@ impl Fleet {
             }
         }
         let copies = self.hosts.values().map(|host| host.shared_copies());
-        VmSnapshot { groups: [vms.into()].into_iter().chain(copies).collect(), worked_out: listed }
+        VmSnapshot {
+            groups: [vms.into()].into_iter().chain(copies).collect(),
+            worked_out: listed,
+            rules: self.rules.clone(),
+        }
     }
 
     /// The whole of a [snapshot](Self::vm_snapshot), sorted by name.
@@ -91,7 +99,11 @@ impl VmSnapshot {
         let rows = self.rows().filter(|(_, vm)| wanted(vm));
         let mut rows: Vec<_> = rows.map(|(row, vm)| (&*vm.spec.name, row)).collect();
         rows.sort_unstable();
-        VmList { rows: rows.iter().map(|&(_, row)| row).collect(), groups: self.groups }
+        VmList {
+            rows: rows.iter().map(|&(_, row)| row).collect(),
+            groups: self.groups,
+            rules: self.rules,
+        }
     }
 
     fn rows(&self) -> impl Iterator<Item = (Row, &Vm)> {
@@ -114,6 +126,7 @@ impl VmList {
         let show = |&(group, index): &Row| {
             let vm = &self.groups[group][index];
             let (bytes, mut vm) = (settings_bytes.entry(&vm.host).or_default(), vm.clone());
+            show_rules(&self.rules, &mut vm.spec);
             if *bytes > SETTINGS_BYTES {
                 vm.spec.settings = serde_json::Value::Null;
             } else if !vm.spec.settings.is_null() {

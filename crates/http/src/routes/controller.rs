@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
 use decant_api::controller::{
-    AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
+    AddHost, Consolidate, Consolidation, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm,
+    StartDrain, StartVm,
 };
 use decant_api::events::Event;
 use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
-use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
+use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
+use decant_api::rules::{LabelHost, SetVmRules, VmRules};
 use decant_api::{Console, Migration, MigrationId, ProblemKind, RevocationList, Vm};
 use decant_trust::{Identity, Principal};
 use serde::de::DeserializeOwned;
@@ -127,6 +129,13 @@ routes! {
     REMOVE_HOST = DELETE "/v2/hosts/{name}", fn remove_host(name: &str) gives_nothing;
     /// Say that every host has been added again, after the store was lost or put back
     CONFIRM_HOSTS = POST "/v2/confirm-hosts", fn confirm_hosts() gives_nothing;
+    /// Set or remove a host's labels
+    LABEL_HOST = POST "/v2/hosts/{name}/labels", fn label_host(name: &str; takes LabelHost) gives Host;
+    /// Start to empty some hosts into the gaps on the others
+    CONSOLIDATE = POST "/v2/consolidate", fn consolidate(; takes Consolidate) gives Consolidation;
+    /// Show what a consolidation would do
+    PLAN_CONSOLIDATION = POST "/v2/consolidate/dry-run",
+        fn plan_consolidation(; takes Consolidate) gives Consolidation;
     /// Close a host to further VMs
     CORDON = POST "/v2/hosts/{name}/cordon", fn cordon(name: &str) gives Host;
     /// Open a host and end its drain
@@ -159,6 +168,11 @@ routes! {
     /// Show where it would go
     PLAN_MOVE = POST "/v2/vms/{name}/migrate/dry-run",
         fn plan_move(name: &str; takes MigrateVm) gives ProposedMove;
+    /// Change a VM's pin, anti-affinity group, host selector or parameters
+    SET_VM_RULES = POST "/v2/vms/{name}/rules",
+        fn set_vm_rules(name: &str; takes SetVmRules) gives VmRules;
+    /// List the rules of every VM that has any
+    VM_RULES = GET "/v2/rules", fn vm_rules() lists VmRules;
     /// Resolve a held copy
     RESOLVE_VM = POST "/v2/vms/{name}/resolve",
         fn resolve_vm(name: &str; takes ResolveVm) gives_nothing;
@@ -187,6 +201,9 @@ routes! {
     WATCH_ROLLOUT = GET "/v2/rollout/watch", fn watch_rollout() streams Rollout;
     /// Forecast a rollout
     DRY_RUN = POST "/v2/rollout/dry-run", fn dry_run(; takes DryRun) gives Forecast;
+    /// Forecast a rollout, and watch that being done
+    WATCH_DRY_RUN = POST "/v2/rollout/dry-run/watch",
+        fn watch_dry_run(; takes DryRun) streams DryRunProgress;
     /// Pause the rollout
     PAUSE_ROLLOUT = POST "/v2/rollout/pause", fn pause_rollout() gives Rollout;
     /// Resume the rollout

@@ -50,12 +50,6 @@ impl Events for Monitor {
     }
 }
 
-/// Reads the answer to QEMU's `gpa2hva`.
-pub fn mailbox_address(answer: &str) -> Result<u64> {
-    let (_, address) = answer.rsplit_once("0x").context("the mailbox is not in RAM")?;
-    Ok(u64::from_str_radix(address.trim(), 16)?)
-}
-
 /// With BBR QEMU's single stream is slower, and with larger buffers its faults wait longer.
 pub fn tune_tcp() -> std::io::Result<()> {
     fs::write("/proc/sys/net/ipv4/tcp_congestion_control", "reno")?;

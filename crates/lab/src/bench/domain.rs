@@ -2,7 +2,6 @@
 
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -14,16 +13,17 @@ use decant_api::controller::MigrateVm;
 use decant_api::{MigrationId, Milestone, Phase};
 use parking_lot::Mutex;
 
-use super::contender::{Contender, Events, fill, mailbox_address, tune_tcp};
+use super::contender::{Contender, Events, fill, tune_tcp};
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
-use crate::libvirt::Rig;
-use crate::qemu::metal::{MAILBOX, Mailbox, VCPUS};
+use crate::libvirt::{MetalDomain, Rig};
+use crate::qemu::metal::{Mailbox, VCPUS};
 use crate::qemu::reached;
 use crate::run::Reserve;
 use crate::testbed::{Host, Libvirtd, cpu, kib};
 
 const NAME: &str = "metal";
+const METAL: MetalDomain = MetalDomain { name: NAME, vcpus: VCPUS };
 
 pub struct Domain {
     rig: Arc<Rig>,
@@ -46,15 +46,9 @@ impl Domain {
     pub fn boot(rig: Arc<Rig>, trial: &Trial) -> Result<(Self, Mailbox, Printed)> {
         let (source_events, destination_events) =
             (Printed::on(&rig, "a")?, Printed::on(&rig, "b")?);
-        let [kernel, definition] =
-            ["elf", "xml"].map(|it| Libvirtd::shared_directory().join(NAME).with_extension(it));
-        fs::copy(rig.images.join("metal.elf"), &kernel)?;
-        fs::write(&definition, xml(&kernel, trial.work.memory_mib))?;
-        rig.virsh("a", &format!("define {}", definition.display()))?;
-        rig.virsh("a", &format!("start {NAME}"))?;
+        let mailbox = METAL.start(&rig, "a", trial.work.memory_mib)?;
         // Either mover would otherwise wait while the destination's libvirtd probes QEMU, once ever.
         rig.virsh("b", "domcapabilities")?;
-        let mailbox = mailbox(&rig, "a")?;
         fill(&mailbox, trial)?;
         if let Mover::Multifd(limit_ms) = trial.mover {
             rig.testbed.hosts.iter().try_for_each(|host| host.enter(|| Ok(tune_tcp()?)))?;
@@ -114,7 +108,7 @@ impl Contender for Domain {
                 end - bytes as f64 / rate as f64..end
             }
         };
-        Ok((copying, mailbox(&self.rig, "b")?))
+        Ok((copying, METAL.mailbox(&self.rig, "b")?))
     }
 
     fn cpu(&self) -> Seconds {
@@ -123,34 +117,6 @@ impl Contender for Domain {
             self.rig.testbed.hosts.iter().map(|it| it.agent.cpu() + libvirtd(it)).sum();
         daemons + self.qemus_cpu.lock().values().sum::<Seconds>()
     }
-}
-
-/// The same machine as in the other cases, as far as libvirt can describe it.
-fn xml(kernel: &Path, memory_mib: u64) -> String {
-    format!(
-        "<domain type='kvm'>
-           <name>{NAME}</name>
-           <memory unit='MiB'>{memory_mib}</memory>
-           <vcpu>{VCPUS}</vcpu>
-           <os><type arch='x86_64' machine='pc-q35-10.0'>hvm</type><kernel>{}</kernel></os>
-           <features><acpi/><apic/><smm state='off'/></features>
-           <cpu mode='host-passthrough'>
-             <feature policy='disable' name='vmx'/><feature policy='disable' name='svm'/>
-           </cpu>
-           <on_reboot>destroy</on_reboot>
-           <devices><controller type='usb' model='none'/><memballoon model='none'/></devices>
-         </domain>",
-        kernel.display()
-    )
-}
-
-fn mailbox(rig: &Rig, host: &str) -> Result<Mailbox> {
-    let answer =
-        rig.virsh(host, &format!("qemu-monitor-command --hmp {NAME} gpa2hva {MAILBOX}"))?;
-    Mailbox::at(
-        Path::new(&format!("/proc/{}/mem", rig.pid(host, NAME)?)),
-        mailbox_address(&answer)?,
-    )
 }
 
 /// Where the lab finds a host's files without entering it.

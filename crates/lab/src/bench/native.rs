@@ -13,8 +13,7 @@ use rustix::process::Pid;
 use serde_json::json;
 
 use super::contender::{
-    Contender, Events, connect, events_socket, fill, listen_at, mailbox_address, time_of, tune_tcp,
-    unpin_vcpus,
+    Contender, Events, connect, events_socket, fill, listen_at, time_of, tune_tcp, unpin_vcpus,
 };
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
@@ -128,7 +127,7 @@ impl Qemu {
         let vcpu_threads = unpin_vcpus(host, &mut monitor)?;
         let question = json!({ "command-line": format!("gpa2hva {MAILBOX}") });
         let answer = monitor.call("human-monitor-command", question)?;
-        let mailbox_address = mailbox_address(answer.as_str().unwrap_or_default())?;
+        let mailbox_address = metal::mailbox_address(answer.as_str().unwrap_or_default())?;
         Ok(Self { pid, monitor, vcpu_threads, mailbox_address })
     }
 

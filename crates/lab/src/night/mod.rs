@@ -1,31 +1,38 @@
 //! A full-size patch night, simulated: the controller's real state machine and planner, against
 //! modelled hosts.
 
+mod bounds;
+pub mod calibration;
+mod churn;
 mod draw;
 mod model;
+mod predict;
+mod report;
+mod scenario;
+mod site;
 mod spare;
 
-use std::collections::{BTreeMap, HashMap};
-use std::fmt;
-use std::time::Duration;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use decant_api::VmState;
 use decant_api::rollout::{Stage, StartRollout, State};
+use decant_api::{Parameters, Phase, VmSpec, VmState};
 use decant_fleet::simulator::FleetSimulator;
 use decant_fleet::state::Order;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
-use serde::Serialize;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::draw::{Generator, generator};
+use crate::progress::progress;
 use crate::workload::Invalid;
-pub use model::predict;
-use model::{LINK_RATE, Machine};
+use churn::Churn;
+use model::LINK_RATE;
+pub use predict::predict;
+pub use report::Report;
+pub use scenario::Kind;
+use scenario::{Fault, HOUR_MS, MINUTE_MS, NeverReturn, Scenario};
 pub use spare::SpareHours;
 
-const PATCH_MS: u64 = 15 * 60_000;
-const NEVER_RETURNS: f64 = 0.02;
-/// Each host's link drops out about this often,
+/// Where links drop out, each does about this often,
 const BLIP_EVERY_MS: f64 = 2.0 * HOUR_MS;
 /// for up to this long, which is within the default postcopy timeout.
 const LONGEST_BLIP_MS: u64 = 20_000;
@@ -33,82 +40,90 @@ const LONGEST_BLIP_MS: u64 = 20_000;
 const PRECOPY_PATIENCE_MS: u64 = 10_000;
 /// The controller answers news this much later. A real one is faster.
 const TICK_MS: u64 = 1000;
-/// The spare capacity is accounted for this often.
-const ACCOUNTING_MS: u64 = 10_000;
-const HOUR_MS: f64 = 3.6e6;
+/// The same in a zone. It is what a real controller of 4,000 hosts is held to, at the 99th percentile.
+const ZONE_TICK_MS: u64 = 2000;
+/// From the leader's death until the next one gives orders. A real one is held to this too.
+const TAKEOVER_MS: u64 = 10_000;
+/// The leader dies once the number of moves under way has reached no new high for this long.
+const PEAK_MS: u64 = 10_000;
+/// The spare capacity is accounted for at every so many ticks.
+const ACCOUNTING_TICKS: u64 = 15;
+const PROGRESS_MS: u64 = 30 * MINUTE_MS;
 const GIVE_UP_HOURS: f64 = 24.0;
 
-/// How a simulated night went.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Report {
-    /// Every host had its turn, and no VM was lost.
-    pub ok: bool,
-    /// Always true: no page was really moved.
-    pub simulation: bool,
-    /// Until the last host was back, or given up on.
-    pub hours: f64,
-    /// With perfect packing, idle guests, no failure, and each VM moved once.
-    pub lower_bound_hours: f64,
-    /// Where `hours` went.
-    pub spare_hours: SpareHours,
-    /// Moves started, failed ones too, for each VM.
-    pub moves_per_vm: f64,
-    /// VMs that do not run, exactly once, at the end.
-    pub vms_lost: usize,
-    /// Hosts that are back in service.
-    pub hosts_patched: usize,
-    /// Hosts that never came back.
-    pub hosts_failed: usize,
-    /// The most hosts out of service at once.
-    pub most_out: usize,
-    /// Links that dropped out.
-    pub blips: usize,
-    /// The longest that one step of the controller really took.
-    pub slowest_step_ms: f64,
-}
-
-/// What is in store for a host.
+/// What is in store.
 enum Event {
-    PrecopiesFail,
-    LinkReturns,
-    Boots,
+    Fault(Fault),
+    PrecopiesFail(String),
+    PostcopiesFail(String),
+    LinkReturns(String),
+    Boots(String),
+    LeaderIsElected,
 }
 
 struct Night {
+    scenario: Scenario,
+    tick_ms: u64,
     simulator: FleetSimulator<'static>,
+    churn: Churn,
     hosts: Vec<String>,
     random: Generator,
-    agenda: BTreeMap<u64, Vec<(String, Event)>>,
-    /// Hosts that are down, and since when.
+    agenda: BTreeMap<u64, Vec<Event>>,
+    /// Hosts that are down, and from when each counts as lost.
     switched_off: HashMap<String, u64>,
+    /// The VMs that must run at the end.
+    alive: HashSet<String>,
+    /// The most moves that have been under way, and when.
+    peak: (usize, u64),
     moves: usize,
+    postcopy_ms: u64,
     report: Report,
 }
 
-/// Simulates a rollout, with the default policy, over a fleet drawn from `seed`.
-pub fn simulate(hosts: usize, link_share: f64, seed: u64) -> Result<Report, Invalid> {
+/// Simulates a rollout over a fleet drawn from `seed`.
+pub fn simulate(kind: Kind, hosts: usize, link_share: f64, seed: u64) -> Result<Report, Invalid> {
     if !(0.01..=1.0).contains(&link_share) {
         return Err(Invalid::new("`--link-share` must be from 0.01 to 1"));
     }
     let (mut random, link_rate) = (generator([seed]), LINK_RATE * link_share);
-    let machines = draw::machines(hosts, &mut random);
+    let mut scenario = Scenario::draw(kind, hosts, link_rate, &mut random);
+    let faults = std::mem::take(&mut scenario.faults);
+    let Scenario { ref machines, patch_ms, policy, .. } = scenario;
+    let (mut simulator, loads) = site::stage(machines, link_rate);
+    scenario.uplink_rate.inspect(|&rate| simulator.set_uplink_rate(rate as u64));
+    let rollout = StartRollout { hosts: Vec::new(), policy };
+    simulator.fleet.start_rollout(rollout, 0).map_err(Invalid::new)?;
+    let alive: HashSet<_> = loads.borrow().keys().cloned().collect();
+    let vms = alive.len();
+    let report = Report {
+        simulation: true,
+        lower_bound_hours: bounds::lower_bound_hours(machines, link_rate, patch_ms),
+        floor_hours: match &scenario.never_return {
+            NeverReturn::These(hosts) => bounds::floor_hours(machines, link_rate, patch_ms, hosts),
+            NeverReturn::ByChance(_) => None,
+        },
+        ..Report::default()
+    };
     let mut night = Night {
-        simulator: model::stage(&machines, link_rate),
+        tick_ms: if kind == Kind::Uniform { TICK_MS } else { ZONE_TICK_MS },
+        simulator,
+        churn: Churn::new(vms as f64 * scenario.churn / HOUR_MS, loads, generator([seed, 1])),
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),
+        scenario,
         random,
         agenda: BTreeMap::new(),
         switched_off: HashMap::new(),
+        alive,
+        peak: (0, 0),
         moves: 0,
-        report: Report {
-            lower_bound_hours: lower_bound_hours(&machines, link_rate),
-            ..Report::default()
-        },
+        postcopy_ms: 0,
+        report,
     };
-    night.simulator.fleet.start_rollout(StartRollout::default(), 0).map_err(Invalid::new)?;
+    faults.into_iter().for_each(|(at_ms, fault)| night.schedule(at_ms, Event::Fault(fault)));
     while night.goes_on() {
         night.tick();
     }
-    Ok(night.finish(machines.iter().map(|machine| machine.vms.len()).sum()))
+    Ok(night.finish(vms))
 }
 
 impl Night {
@@ -120,127 +135,165 @@ impl Night {
     fn tick(&mut self) {
         let now_ms = self.simulator.now_ms();
         let later = self.agenda.split_off(&(now_ms + 1));
-        for (host, event) in std::mem::replace(&mut self.agenda, later).into_values().flatten() {
-            self.happen(&host, event);
+        for event in std::mem::replace(&mut self.agenda, later).into_values().flatten() {
+            self.happen(event);
         }
-        let chance = self.hosts.len() as f64 * TICK_MS as f64 / BLIP_EVERY_MS;
-        if self.random.random_bool(chance.min(1.0)) {
-            self.blip();
+        let chance = self.hosts.len() as f64 * self.tick_ms as f64 / BLIP_EVERY_MS;
+        if self.scenario.has_blips && self.random.random_bool(chance.min(1.0)) {
+            let host = self.hosts.choose(&mut self.random).expect("there are hosts").clone();
+            let length_ms = self.random.random_range(TICK_MS..=LONGEST_BLIP_MS);
+            self.cut_off(host, length_ms);
         }
-        for order in self.simulator.tick(TICK_MS) {
+        self.churn.catch_up(&mut self.simulator, &self.hosts, &mut self.alive);
+        for order in self.simulator.tick(self.tick_ms) {
             match order {
-                Order::Move(_) => self.moves += 1,
+                Order::Move(it) => self.count_move(&it.attempt.vm, &it.attempt.destination),
                 Order::Patch { host } => self.patch(host),
                 Order::Repair { .. } | Order::Refresh { .. } => {}
             }
         }
-        self.report.most_out = self.report.most_out.max(self.simulator.fleet.hosts_out());
-        if now_ms.is_multiple_of(ACCOUNTING_MS) {
-            let is_overdue =
-                |host: &str| self.switched_off.get(host).is_some_and(|off| now_ms > off + PATCH_MS);
-            let hours = ACCOUNTING_MS as f64 / HOUR_MS;
-            self.report.spare_hours.add(hours, &self.simulator, draw::CAPACITY_MIB, is_overdue);
-        }
+        self.kill_leader_at_peak(now_ms);
+        self.account(now_ms);
     }
 
-    fn happen(&mut self, host: &str, event: Event) {
+    fn happen(&mut self, event: Event) {
         match event {
-            Event::PrecopiesFail => self.simulator.break_precopies(host),
-            Event::LinkReturns => {
-                self.simulator.set_reachable(host, !self.switched_off.contains_key(host))
+            Event::Fault(Fault::HostDies) => self.kill_host(),
+            Event::Fault(Fault::RackIsCut(hosts)) => {
+                hosts.into_iter().for_each(|host| self.cut_off(host, MINUTE_MS))
             }
-            Event::Boots => {
-                self.switched_off.remove(host);
-                self.simulator.set_reachable(host, true);
-                self.simulator.fleet.patch_done(host).expect("it is back within the timeout");
+            Event::PrecopiesFail(host) => self.simulator.break_precopies(&host),
+            Event::PostcopiesFail(host) => self.simulator.break_postcopies(&host),
+            Event::LinkReturns(host) => {
+                self.simulator.set_reachable(&host, !self.switched_off.contains_key(&host))
             }
+            // Whoever patched the host keeps trying to say so.
+            Event::Boots(_) if !self.simulator.has_leader() => self.schedule(self.tick_ms, event),
+            Event::Boots(host) => {
+                self.switched_off.remove(&host);
+                self.simulator.set_reachable(&host, true);
+                self.simulator.fleet.patch_done(&host).expect("it is back within the timeout");
+            }
+            Event::LeaderIsElected => self.simulator.elect_leader(),
         }
     }
 
-    fn blip(&mut self) {
-        let host = self.hosts.choose(&mut self.random).expect("there are hosts").clone();
-        let length_ms = self.random.random_range(TICK_MS..=LONGEST_BLIP_MS);
+    fn cut_off(&mut self, host: String, length_ms: u64) {
         self.simulator.set_reachable(&host, false);
         if length_ms > PRECOPY_PATIENCE_MS {
-            self.schedule(PRECOPY_PATIENCE_MS, &host, Event::PrecopiesFail);
+            self.schedule(PRECOPY_PATIENCE_MS, Event::PrecopiesFail(host.clone()));
         }
-        self.schedule(length_ms, &host, Event::LinkReturns);
+        self.schedule(length_ms, Event::LinkReturns(host));
         self.report.blips += 1;
+    }
+
+    /// The VMs that run on the host die, and those in postcopy from it. One in precopy to it lives.
+    fn kill_host(&mut self) {
+        let in_use = self.hosts.iter().filter(|host| !self.simulator.copies_on(host).is_empty());
+        let host = in_use.choose(&mut self.random).expect("some host has VMs").clone();
+        let copies = self.simulator.copies_on(&host).iter();
+        for copy in copies.filter(|copy| copy.state != VmState::Incoming) {
+            self.report.vms_died_with_hosts += usize::from(self.alive.remove(&copy.spec.name));
+        }
+        self.simulator.power_off(&host);
+        self.schedule(PRECOPY_PATIENCE_MS, Event::PrecopiesFail(host.clone()));
+        self.schedule(
+            Parameters::default().postcopy_timeout_ms.expect("the default is finite"),
+            Event::PostcopiesFail(host.clone()),
+        );
+        self.switched_off.insert(host, self.simulator.now_ms());
+    }
+
+    fn kill_leader_at_peak(&mut self, now_ms: u64) {
+        let moves = self.simulator.moves().len();
+        if moves > self.peak.0 {
+            self.peak = (moves, now_ms);
+        } else if now_ms >= self.peak.1 + PEAK_MS && std::mem::take(&mut self.scenario.kills_leader)
+        {
+            self.simulator.kill_leader();
+            self.report.moves_at_leaders_death = Some(moves);
+            self.schedule(TAKEOVER_MS, Event::LeaderIsElected);
+        }
+    }
+
+    fn count_move(&mut self, VmSpec { name, anti_affinity_group, .. }: &VmSpec, destination: &str) {
+        let mut others =
+            self.simulator.copies_on(destination).iter().filter(|it| it.spec.name != *name);
+        let is_breach = anti_affinity_group.is_some()
+            && others.any(|it| it.spec.anti_affinity_group == *anti_affinity_group);
+        self.report.anti_affinity_breaches += usize::from(is_breach);
+        self.moves += 1;
     }
 
     /// Takes the controller at its word: whatever is still on the host dies.
     fn patch(&mut self, host: String) {
         self.simulator.power_off(&host);
-        if !self.random.random_bool(NEVER_RETURNS) {
-            self.schedule(PATCH_MS, &host, Event::Boots);
+        let is_lost = match &self.scenario.never_return {
+            NeverReturn::ByChance(chance) => self.random.random_bool(*chance),
+            NeverReturn::These(hosts) => hosts.contains(&host),
+        };
+        if !is_lost {
+            self.schedule(self.scenario.patch_ms, Event::Boots(host.clone()));
         }
-        self.switched_off.insert(host, self.simulator.now_ms());
+        let due_ms = self.simulator.now_ms() + self.scenario.patch_ms;
+        self.report.last_due_hours = due_ms as f64 / HOUR_MS;
+        self.switched_off.insert(host, due_ms);
     }
 
-    fn schedule(&mut self, in_ms: u64, host: &str, event: Event) {
-        self.agenda.entry(self.simulator.now_ms() + in_ms).or_default().push((host.into(), event));
+    fn schedule(&mut self, in_ms: u64, event: Event) {
+        self.agenda.entry(self.simulator.now_ms() + in_ms).or_default().push(event);
+    }
+
+    fn account(&mut self, now_ms: u64) {
+        let out = self.simulator.fleet.hosts_out();
+        self.report.most_out = self.report.most_out.max(out);
+        let in_postcopy = self.simulator.moves().filter(|it| it.phase == Phase::PostcopyActive);
+        self.postcopy_ms += in_postcopy.count() as u64 * self.tick_ms;
+        let interval_ms = ACCOUNTING_TICKS * self.tick_ms;
+        if now_ms.is_multiple_of(interval_ms) {
+            let is_lost = |host: &str| self.switched_off.get(host).is_some_and(|&it| now_ms > it);
+            let (hours, capacity_mib) =
+                (interval_ms as f64 / HOUR_MS, self.scenario.machines[0].capacity_mib);
+            self.report.spare_hours.add(hours, &self.simulator, capacity_mib, is_lost);
+        }
+        if now_ms.is_multiple_of(PROGRESS_MS) {
+            let (hours, moves) = (now_ms as f64 / HOUR_MS, self.moves);
+            progress(format_args!(
+                "{hours:.1} h into the night: {out} hosts are out, after {moves} moves"
+            ));
+        }
     }
 
     fn finish(self, vms: usize) -> Report {
         let rollout = self.simulator.fleet.rollout().expect("it was started");
-        let count = |wanted: fn(&Stage) -> bool| {
-            rollout.hosts.iter().filter(|it| wanted(&it.stage)).count()
-        };
-        let mut copies = BTreeMap::<_, usize>::new();
+        let mut report = self.report;
+        for host in &rollout.hosts {
+            let is_patched = host.stage == Stage::Patched;
+            report.hosts_patched += usize::from(is_patched);
+            report.hosts_failed += usize::from(matches!(host.stage, Stage::Failed { .. }));
+            report.hosts_left +=
+                usize::from(!is_patched && !self.switched_off.contains_key(&host.name));
+        }
+        let mut copies = HashMap::<_, usize>::new();
         let runs = |state| matches!(state, VmState::Running | VmState::Leaving);
         for copy in self.simulator.copies().filter(|copy| runs(copy.state)) {
             *copies.entry(&copy.spec.name).or_default() += 1;
         }
-        let vms_lost = vms - copies.values().filter(|&&count| count == 1).count();
+        let vms_lost = self.alive.iter().filter(|name| copies.get(name) != Some(&1)).count();
+        let wrongs = [vms_lost, report.hosts_left, report.anti_affinity_breaches];
+        let refusals = [self.simulator.refused_moves(), self.churn.refused];
+        let now_ms = self.simulator.now_ms() as f64;
         Report {
-            ok: rollout.state == State::Finished && vms_lost == 0,
-            simulation: true,
-            hours: self.simulator.now_ms() as f64 / HOUR_MS,
+            ok: rollout.state == State::Finished && wrongs == [0; 3] && refusals == [0; 2],
+            hours: now_ms / HOUR_MS,
             moves_per_vm: self.moves as f64 / vms as f64,
+            refused_moves: self.simulator.refused_moves(),
             vms_lost,
-            hosts_patched: count(|stage| *stage == Stage::Patched),
-            hosts_failed: count(|stage| matches!(stage, Stage::Failed { .. })),
-            slowest_step_ms: self
-                .simulator
-                .slowest_step()
-                .div_duration_f64(Duration::from_millis(1)),
-            ..self.report
+            vms_created: self.churn.created,
+            refused_creations: self.churn.refused,
+            mean_in_postcopy: self.postcopy_ms as f64 / now_ms,
+            slowest_step_ms: self.simulator.slowest_step().as_secs_f64() * 1e3,
+            ..report
         }
-    }
-}
-
-/// A host's capacity is lost to the fleet while it patches, and what its VMs take is needed twice
-/// while they cross.
-///
-/// Both come out of the spare capacity, so the night is at least their sum, in byte-seconds, over
-/// that. A draining host takes no VMs, so the room that its departed VMs leave is idle too: on
-/// average, it is out by half.
-fn lower_bound_hours(machines: &[Machine], link_rate: f64) -> f64 {
-    let used = |it: &Machine| it.vms.iter().map(|vm| (vm.1 << 20) as f64).sum::<f64>();
-    let capacity = |it: &Machine| (it.capacity_mib << 20) as f64;
-    let spare: f64 = machines.iter().map(|it| capacity(it) - used(it)).sum();
-    let cost =
-        |it: &Machine| capacity(it) * PATCH_MS as f64 / 1e3 + used(it) / 2.0 * used(it) / link_rate;
-    machines.iter().map(cost).sum::<f64>() / spare / 3600.0
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hours, lower_bound_hours, moves_per_vm, vms_lost, blips, .. } = self;
-        let Self { hosts_patched, hosts_failed, most_out, slowest_step_ms, .. } = self;
-        writeln!(
-            f,
-            "This is a simulation: the real controller, with modelled hosts and migrations."
-        )?;
-        writeln!(f, "night         {hours:.2} h (lower bound {lower_bound_hours:.2} h)")?;
-        writeln!(
-            f,
-            "hosts         {hosts_patched} patched, {hosts_failed} never returned, at most {most_out} out"
-        )?;
-        writeln!(f, "spare room    {}", self.spare_hours)?;
-        writeln!(f, "moves a VM    {moves_per_vm:.3}")?;
-        writeln!(f, "VMs lost      {vms_lost}, through {blips} link blips")?;
-        writeln!(f, "slowest step  {slowest_step_ms:.1} ms")?;
-        write!(f, "{}", if self.ok { "ok" } else { "NOT OK" })
     }
 }

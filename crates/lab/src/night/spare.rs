@@ -3,10 +3,8 @@
 //! At every moment each byte of the fleet's spare capacity is somewhere: on a host that is down, on
 //! one that is half drained, and so on. Each place's share, summed over the night, is its hours.
 
-use std::collections::HashMap;
 use std::fmt;
 
-use decant_api::VmState;
 use decant_api::rollout::Stage;
 use decant_fleet::simulator::FleetSimulator;
 use serde::Serialize;
@@ -16,7 +14,7 @@ use serde::Serialize;
 pub struct SpareHours {
     /// On hosts being patched, for the time that patching takes.
     pub patching: f64,
-    /// On hosts that never came back, after that time.
+    /// On hosts that never came back, after that time, and on those that died.
     pub lost: f64,
     /// Vacated on draining hosts.
     pub draining: f64,
@@ -37,19 +35,16 @@ impl SpareHours {
         capacity_mib: u64,
         is_overdue: impl Fn(&str) -> bool,
     ) {
-        let (mut used_mib, mut moving_mib) = (HashMap::<_, u64>::new(), 0);
-        for copy in simulator.copies() {
-            *used_mib.entry(&copy.host).or_default() += copy.spec.memory_mib;
-            if matches!(copy.state, VmState::Incoming | VmState::Postcopy) {
-                moving_mib += copy.spec.memory_mib;
-            }
-        }
         let hosts = simulator.fleet.rollout().expect("it was started").hosts;
+        let used_on =
+            |host| simulator.copies_on(host).iter().map(|copy| copy.spec.memory_mib).sum();
+        let used_mib: Vec<u64> = hosts.iter().map(|host| used_on(&host.name)).collect();
+        let moving_mib: u64 = simulator.moves().map(|it| it.stats.total_bytes >> 20).sum();
         let spare_mib =
-            capacity_mib * hosts.len() as u64 + moving_mib - used_mib.values().sum::<u64>();
+            capacity_mib * hosts.len() as u64 + moving_mib - used_mib.iter().sum::<u64>();
         let share = |mib: u64| hours * mib as f64 / spare_mib as f64;
         self.moving += share(moving_mib);
-        for host in &hosts {
+        for (host, used_mib) in hosts.iter().zip(used_mib) {
             let place = match host.stage {
                 _ if is_overdue(&host.name) => &mut self.lost,
                 Stage::Patching | Stage::Returning | Stage::Failed { .. } => &mut self.patching,
@@ -57,7 +52,7 @@ impl SpareHours {
                 Stage::Patched => &mut self.patched,
                 Stage::Waiting { .. } => &mut self.unpatched,
             };
-            *place += share(capacity_mib - used_mib.get(&host.name).unwrap_or(&0));
+            *place += share(capacity_mib - used_mib);
         }
     }
 }

@@ -78,6 +78,7 @@ impl Work {
 pub struct Mailbox {
     file: File,
     offset: u64,
+    vcpus: u64,
 }
 
 /// Boots the guest under an agent, and returns once it has filled its memory.
@@ -106,10 +107,21 @@ pub fn image(rig: &Rig) -> Result<PathBuf> {
     Ok(rig.images.join("metal.elf"))
 }
 
+/// Reads the answer to QEMU's `gpa2hva`.
+pub fn mailbox_address(answer: &str) -> Result<u64> {
+    let (_, address) = answer.rsplit_once("0x").context("the mailbox is not in RAM")?;
+    Ok(u64::from_str_radix(address.trim(), 16)?)
+}
+
 impl Mailbox {
     /// The mailbox at `offset` in a file, which may be a process's memory.
     pub fn at(path: &Path, offset: u64) -> Result<Self> {
-        Ok(Self { file: File::options().read(true).write(true).open(path)?, offset })
+        Ok(Self { file: File::options().read(true).write(true).open(path)?, offset, vcpus: VCPUS })
+    }
+
+    /// For a guest that has another number of vCPUs than [`VCPUS`].
+    pub fn with_vcpus(self, vcpus: u64) -> Self {
+        Self { vcpus, ..self }
     }
 
     /// The mailbox of the copy that runs on `host`. Write tracking does not see the lab's writes.
@@ -142,14 +154,14 @@ impl Mailbox {
         let low_mib = if work.memory_mib < 2816 { work.memory_mib } else { 2048 };
         let [pages, low, hot] =
             [work.memory_mib, low_mib, work.hot_mib].map(|it| (it << 20) / PAGE_BYTES);
-        let pace = ticks_a_second * (VCPUS * PAGE_BYTES) as f64 / (work.gb_s * 1e9);
+        let pace = ticks_a_second * (self.vcpus * PAGE_BYTES) as f64 / (work.gb_s * 1e9);
         let slack = ticks_a_second * SLACK;
         for (word, value) in (CPUS + 1..).zip([pages, low, hot, pace as u64, slack as u64]) {
             self.write(word, value)?;
         }
         self.write(PARTS, PAGE_BYTES / work.write_bytes)?;
         self.write(READS, work.reads)?;
-        self.write(CPUS, VCPUS)?;
+        self.write(CPUS, self.vcpus)?;
         ensure!(self.sweep()? == 0, "the guest found wrong pages before it had moved");
         Ok(())
     }
@@ -178,7 +190,7 @@ impl Mailbox {
     /// The longest that any vCPU has stood still since the last call. A sweep counts as a stall.
     pub fn take_longest_stall(&self) -> Result<Seconds> {
         let ticks = self.tallies(LONGEST_STALL)?.into_iter().max().context("no vCPU")?;
-        for slot in 1..=VCPUS {
+        for slot in 1..=self.vcpus {
             self.write(slot * SLOT_BYTES / 8 + LONGEST_STALL, 0)?;
         }
         Ok(ticks as f64 * SLACK / self.read(TICKS_OF_SLACK * 8)? as f64)
@@ -201,7 +213,7 @@ impl Mailbox {
     }
 
     fn tallies(&self, word: u64) -> Result<Vec<u64>> {
-        (1..=VCPUS).map(|slot| self.read(slot * SLOT_BYTES + word * 8)).collect()
+        (1..=self.vcpus).map(|slot| self.read(slot * SLOT_BYTES + word * 8)).collect()
     }
 
     fn read(&self, offset: u64) -> Result<u64> {

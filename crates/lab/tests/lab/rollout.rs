@@ -26,3 +26,14 @@ fn the_full_size_night_fits_its_window() {
     assert!((1.0..=1.2).contains(&figure("moves_per_vm")), "{report}");
     assert!(figure("hosts_failed") > 0.0 && figure("blips") > 0.0, "{report}");
 }
+
+#[test]
+fn a_tenth_of_a_zone_is_patched_near_its_floor_through_deaths_and_churn() {
+    let report = report(&["night", "--zone", "--hosts", "400"]);
+    let figure = |key: &str| report[key].as_f64().unwrap();
+    assert!((1.0..=1.25).contains(&(figure("hours") / figure("floor_hours"))), "{report}");
+    assert!((1.0..=1.2).contains(&figure("moves_per_vm")), "{report}");
+    for fired in ["vms_died_with_hosts", "vms_created", "moves_at_leaders_death", "blips"] {
+        assert!(figure(fired) > 0.0, "{report}");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod lists;
 mod metrics;
+mod placement;
 mod rollout;
 mod status;
 
@@ -63,6 +64,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::CANCEL, cancel)
         .on(route::POSTCOPY, postcopy)
         .merge(lists::router())
+        .merge(placement::router())
         .merge(rollout::router())
         .merge(status::router(setup.clone()))
         .with_state(current_leader)

@@ -4,17 +4,22 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::Response;
-use decant_api::rollout::{DryRun, Forecast, Rollout, StartRollout};
+use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
 use decant_http::routes::controller as route;
-use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt};
+use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt, lines};
+use futures_util::stream;
+use tokio::time::timeout;
 
 use super::{CurrentLeader, Leading, watch};
+use crate::controller::rehearsal::Progress;
 use crate::controller::term::now_ms;
 use crate::state::{Error, Fleet};
 
 /// A rollout's view covers every host, and every host reports. So the more hosts, the less often it
 /// is rebuilt.
 const WATCH_PACE_PER_HOST: Duration = Duration::from_micros(100);
+/// A dry run that takes longer tells its progress this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) fn router() -> Router<CurrentLeader> {
     let pause = |fleet: &mut Fleet| fleet.pause_rollout("an operator paused it");
@@ -23,6 +28,7 @@ pub(super) fn router() -> Router<CurrentLeader> {
         .on(route::START_ROLLOUT, start)
         .on(route::WATCH_ROLLOUT, watch_rollout)
         .on(route::DRY_RUN, dry_run)
+        .on(route::WATCH_DRY_RUN, watch_dry_run)
         .on(route::PAUSE_ROLLOUT, move |at| amend(at, pause))
         .on(route::RESUME_ROLLOUT, |at| amend(at, Fleet::resume_rollout))
         .on(route::ABORT_ROLLOUT, |at| amend(at, |fleet| fleet.abort_rollout(now_ms())))
@@ -57,5 +63,22 @@ async fn done(Leading(leader): Leading, Path(host): Path<String>) -> Result<(), 
 }
 
 async fn dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Reply<Forecast> {
-    Ok(Json(leader.rehearse_rollout(request).await?))
+    let (progress, _awaited) = Progress::channel();
+    Ok(Json(leader.rehearse_rollout(request, progress).await?))
+}
+
+async fn watch_dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) -> Response {
+    let (progress, latest) = Progress::channel();
+    let run = Box::pin(async move { leader.rehearse_rollout(request, progress).await });
+    lines(stream::unfold(Some((run, latest)), async |state| {
+        let (mut run, latest) = state?;
+        Some(match timeout(PROGRESS_INTERVAL, &mut run).await {
+            Ok(Ok(forecast)) => (DryRunProgress::Done(forecast), None),
+            Ok(Err(ErrorResponse(problem))) => (DryRunProgress::Failed(problem), None),
+            Err(_) => {
+                let progress = latest.borrow().clone();
+                (progress, Some((run, latest)))
+            }
+        })
+    }))
 }

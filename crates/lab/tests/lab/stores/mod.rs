@@ -46,6 +46,7 @@ on_both_stores!(
     a_store_from_an_old_disk_pauses_the_rollout_and_regains_command,
     a_store_from_before_a_drain_sends_no_vm_to_the_drained_host,
     the_cli_forecasts_runs_and_aborts_a_rollout,
+    labels_and_rules_from_the_cli_bind_the_next_leader,
 );
 
 /// Two hosts, and `vm` on `a`.
@@ -297,13 +298,58 @@ fn a_store_from_before_a_drain_sends_no_vm_to_the_drained_host(store: Store) {
     migrate(&testbed, &MigrateVm::default());
 }
 
+fn expect_of_cli(testbed: &Testbed, line: &str, code: i32, words: &str) {
+    let output = testbed.cli().unwrap().args(line.split(' ')).output().unwrap();
+    let text = crate::support::text(&output);
+    assert!(output.status.code() == Some(code) && text.contains(words), "{line}: {text}");
+}
+
+fn labels_and_rules_from_the_cli_bind_the_next_leader(store: Store) {
+    let testbed = start(store, 5.0, "");
+    let expect = |line, code, words| expect_of_cli(&testbed, line, code, words);
+    expect("host label a pool=licensed disk=ssd", 0, "disk=ssd,pool=licensed");
+    expect("host label a pool=", 2, "cannot be a label's value");
+    expect("host label nowhere disk=ssd", 2, "nowhere");
+    expect("vm pin nobody", 2, "nobody");
+    expect("vm set vm", 2, "say what to set");
+    expect("vm pin vm", 0, "yes");
+    expect("vm set vm --host-selector disk=ssd --streams 2", 0, "streams=2");
+    expect(
+        "vm set vm --postcopy force --anti-affinity-group db",
+        0,
+        "force,postcopy_timeout_ms=30000,streams=2",
+    );
+    kill_leader(&testbed);
+    eventually("the next leader to hear the hosts", || {
+        call(&testbed, async |api| api.hosts().await).iter().all(|host| host.reachable)
+    });
+
+    expect("vm rules", 0, "force,postcopy_timeout_ms=30000,streams=2");
+    expect("vm list --json", 0, "\"db\"");
+    expect("vm migrate vm --to b", 3, "pinned");
+    expect("vm unpin vm", 0, "no");
+    expect("host drain a --dry-run", 3, "has no label `disk=ssd`");
+    expect("host label b disk=ssd", 0, "disk=ssd");
+    expect("host drain a", 3, "is in no pool, and the VM in pool `licensed`");
+    assert_eq!(attempts(&testbed), 0);
+    expect("host label a pool-", 0, "host a: disk=ssd");
+    expect("host drain a --wait-blocked", 0, "drained");
+    expect("host uncordon a", 0, "open");
+
+    expect("vm start other --memory 8MiB --vmm lab --host a", 0, "runs on a");
+    expect("vm pin other", 0, "yes");
+    expect("host consolidate --dry-run", 0, "Hosts to empty: 1 (b). Moves: 1");
+    expect("host consolidate", 0, "1 of 1 hosts emptied");
+    expect("host consolidate", 0, "no further host");
+    expect("vm unset vm --host-selector --parameters --anti-affinity-group", 0, "vm");
+    expect("vm destroy other", 0, "");
+    expect("vm rules --json", 0, "[]");
+}
+
 fn the_cli_forecasts_runs_and_aborts_a_rollout(store: Store) {
     let testbed = start(store, 5.0, "true");
-    let expect = |line: &str, code: i32, words: &str| {
-        let output = testbed.cli().unwrap().args(line.split(' ')).output().unwrap();
-        let text = crate::support::text(&output);
-        assert!(output.status.code() == Some(code) && text.contains(words), "{line}: {text}");
-    };
+    let expect = |line, code, words| expect_of_cli(&testbed, line, code, words);
+    expect("rollout start nowhere --dry-run", 2, "nowhere");
     expect("rollout start --dry-run --patch-time 10m", 0, "about 20 min. Hosts: 2. Moves: 1.");
     expect("rollout status", 2, "no rollout");
     expect("rollout start --no-reboot", 0, "finished: 2 of 2 hosts patched");

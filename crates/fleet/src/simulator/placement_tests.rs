@@ -1,0 +1,228 @@
+//! Where VMs go: by what hosts have, by operators' rules, by generation and by rack.
+
+use std::collections::BTreeSet;
+
+use decant_api::controller::{Consolidate, Drain, MigrateVm};
+use decant_api::rollout::{Policy, Stage, StartRollout, State};
+use decant_api::rules::{LabelHost, SetVmRules};
+use decant_api::traits::{FreeDisk, Names, NeededDisk};
+use decant_api::{Parameters, Postcopy};
+
+use super::tests::{TICK_MS, at_rest, fleet, start};
+use super::*;
+
+/// `a` has one VM. With no rule in the way it goes to `c`, the roomiest.
+const ONE_VM: [(u64, &[u64]); 3] = [(4, &[2]), (4, &[]), (9, &[])];
+
+fn names(words: &str) -> Names {
+    Names::new(words.split_whitespace().map(String::from).collect())
+}
+
+/// Gives a host these traits, and has each of its VMs need them all.
+fn equip(report: &mut Report, kind: TraitKind, words: &str) {
+    report.traits.get_or_insert_default().0.insert(kind, names(words));
+    let needs = report.needs.get_or_insert_default();
+    report.vms.iter().for_each(|vm| needs.add(&vm.spec.name, kind, &names(words)));
+}
+
+impl FleetSimulator<'_> {
+    /// Drains `a`. Returns the hosts that its VMs are then on, or why one is blocked.
+    fn drain_a(&mut self) -> Result<String, String> {
+        self.fleet.drain("a").unwrap();
+        self.handovers(30);
+        assert_eq!(self.refused_moves(), 0);
+        match self.fleet.host("a").unwrap().drain.unwrap() {
+            Drain::Blocked { blockers } => Err(blockers[0].reason.clone()),
+            _ => Ok(self.hosts_of_vms("a")),
+        }
+    }
+
+    fn hosts_of_vms(&self, prefix: &str) -> String {
+        self.copies().filter(|it| it.spec.name.starts_with(prefix)).map(|it| &*it.host).collect()
+    }
+
+    fn label(&mut self, host: &str, key: &str, value: Option<&str>) {
+        let labels = [(key.into(), value.map(String::from))].into();
+        self.fleet.label_host(host, LabelHost { labels }).unwrap();
+    }
+
+    fn change_leader(&mut self) {
+        self.tick(TICK_MS);
+        self.kill_leader();
+        self.elect_leader();
+    }
+}
+
+#[test]
+fn a_vm_goes_to_the_host_that_has_each_trait_or_is_blocked_by_its_name() {
+    for kind in TraitKind::ALL {
+        let drain = |of_b| {
+            let (intent, mut reports) = fleet(&ONE_VM);
+            reports.iter_mut().zip(["x y", of_b, "x"]).for_each(|it| equip(it.0, kind, it.1));
+            at_rest((intent, reports)).drain_a()
+        };
+        assert_eq!(drain("x y z"), Ok("b".into()), "{kind}");
+        let reason = drain("x").unwrap_err();
+        assert!(reason.contains(&format!("host `b` has no {kind} `y`")), "{reason}");
+    }
+}
+
+#[test]
+fn disks_that_are_on_their_way_take_up_a_hosts_space() {
+    let (intent, mut reports) = fleet(&[(4, &[1, 1, 1]), (4, &[]), (9, &[])]);
+    let disk = |vm: &str| NeededDisk { vm: vm.into(), directory: "/images".into(), mib: 60 };
+    reports[0].needs.get_or_insert_default().disks = ["a0", "a1", "a2"].map(disk).into();
+    for report in &mut reports {
+        report.traits.get_or_insert_default();
+        report.free_disk = vec![FreeDisk { directories: vec!["/images".into()], free_mib: 100 }];
+    }
+    let mut simulator = at_rest((intent, reports));
+    let reason = simulator.drain_a().unwrap_err();
+    assert!(reason.contains("40 MiB of disk to spare in `/images`, not 60 MiB"), "{reason}");
+    assert_eq!(simulator.hosts_of_vms("a"), "abc");
+}
+
+#[test]
+fn a_vm_leaves_its_pool_only_for_a_host_that_an_operator_names() {
+    let pooled = |hosts: &[&str]| {
+        let mut simulator = at_rest(fleet(&ONE_VM));
+        hosts.iter().for_each(|host| simulator.label(host, "pool", Some("licensed")));
+        simulator.change_leader();
+        simulator
+    };
+    assert_eq!(pooled(&["a", "b"]).drain_a(), Ok("b".into()));
+    assert_eq!(pooled(&["c"]).drain_a(), Ok("b".into()));
+    let mut alone = pooled(&["a"]);
+    let reason = alone.drain_a().unwrap_err();
+    assert!(reason.contains("is in no pool, and the VM in pool `licensed`"), "{reason}");
+    let to =
+        |host: Option<&str>| MigrateVm { destination: host.map(String::from), parameters: None };
+    assert!(alone.fleet.migrate_vm("a0", to(None)).is_err());
+    assert!(alone.fleet.migrate_vm("a0", to(Some("b"))).is_ok());
+}
+
+#[test]
+fn a_drain_that_a_selector_blocks_goes_on_once_a_host_has_the_label() {
+    let mut simulator = at_rest(fleet(&ONE_VM));
+    let host_selector = Some([("disk".into(), "ssd".into())].into());
+    simulator.fleet.set_vm_rules("a0", SetVmRules { host_selector, ..Default::default() }).unwrap();
+    simulator.label("c", "disk", Some("hdd"));
+    simulator.change_leader();
+    assert!(simulator.drain_a().unwrap_err().contains("has no label `disk=ssd`"));
+    simulator.label("b", "disk", Some("ssd"));
+    simulator.handovers(9);
+    assert_eq!(simulator.hosts_of_vms("a"), "b");
+}
+
+#[test]
+fn a_pinned_vm_blocks_only_its_own_hosts_turn_until_it_is_unpinned() {
+    let mut simulator = at_rest(fleet(&[(9, &[2, 2]), (9, &[2]), (9, &[])]));
+    let pin = |pinned| SetVmRules { pinned: Some(pinned), ..Default::default() };
+    simulator.fleet.set_vm_rules("a0", pin(true)).unwrap();
+    simulator.change_leader();
+    simulator.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+    simulator.play(|_| ());
+    let Stage::Waiting { blockers } = simulator.stage("a") else { panic!() };
+    assert!(blockers[0].reason.contains("`decant vm unpin a0`"), "{blockers:?}");
+    assert_eq!((simulator.stage("b"), &*simulator.hosts_of_vms("a")), (Stage::Patched, "aa"));
+
+    simulator.fleet.set_vm_rules("a0", pin(false)).unwrap();
+    simulator.tick(TICK_MS);
+    simulator.play(|_| ());
+    assert_eq!(simulator.state(), State::Finished);
+}
+
+#[test]
+fn a_group_and_parameters_given_to_running_vms_bind_the_next_leaders_moves() {
+    let mut simulator = at_rest(fleet(&[(4, &[2]), (4, &[]), (99, &[1])]));
+    let parameters = Parameters { postcopy: Postcopy::Never, ..Parameters::default() };
+    let (anti_affinity_group, none) = (Some("db".into()), SetVmRules::default());
+    let rules = SetVmRules { anti_affinity_group, parameters: Some(parameters), ..none };
+    for vm in ["a0", "c0"] {
+        simulator.fleet.set_vm_rules(vm, rules.clone()).unwrap();
+    }
+    simulator.change_leader();
+    simulator.fleet.drain("a").unwrap();
+    let [Order::Move(outgoing)] = &simulator.tick(TICK_MS)[..] else { panic!() };
+    assert_eq!((&*outgoing.attempt.destination, outgoing.attempt.parameters), ("b", parameters));
+}
+
+/// If the VM of old `a` took new `c`, that of `b` would have nowhere to go.
+#[test]
+fn an_old_vm_leaves_a_new_hosts_room_to_the_vm_that_needs_it() {
+    let (intent, mut reports) = fleet(&[(8, &[8]), (8, &[7]), (8, &[])]);
+    let cpus = reports.iter_mut().zip(["sse", "sse avx", "sse avx"]);
+    cpus.for_each(|(report, cpu)| equip(report, TraitKind::CpuFeature, cpu));
+    let mut simulator = start((intent, reports), Policy::default());
+    simulator.play(|_| ());
+    assert_eq!((simulator.state(), simulator.refused_moves()), (State::Finished, 0));
+}
+
+#[test]
+fn racks_take_turns() {
+    // By their VMs alone, `a` and `c` would go first. They share a rack.
+    let hosts = fleet(&[(4, &[4]), (4, &[3]), (4, &[4]), (4, &[3]), (99, &[])]);
+    let mut simulator = at_rest(hosts);
+    let policy = Policy { max_unavailable: Some(2), ..Policy::default() };
+    let hosts = ["a", "b", "c", "d"].map(String::from).into();
+    simulator.fleet.start_rollout(StartRollout { hosts, policy }, 0).unwrap();
+    simulator.tick(TICK_MS);
+    assert_eq!(simulator.cordoned(), ["a", "b"]);
+}
+
+#[test]
+fn no_more_hosts_send_out_of_a_rack_than_its_uplink_carries() {
+    let full_and_empty: [(u64, &[u64]); 2] = [(4, &[4]), (4, &[])];
+    let most_at_once = |links_per_uplink| {
+        let mut simulator = at_rest(fleet(&full_and_empty.repeat(3)));
+        let policy = Policy { links_per_uplink, ..Policy::default() };
+        let (hosts, mut most) = (["a", "c", "e"].map(String::from).into(), 0);
+        simulator.fleet.start_rollout(StartRollout { hosts, policy }, 0).unwrap();
+        simulator.play(|simulator| most = simulator.moves().len().max(most));
+        (most, simulator.state())
+    };
+    assert_eq!([None, Some(2)].map(most_at_once), [(3, State::Finished), (2, State::Finished)]);
+}
+
+#[test]
+fn headroom_keeps_room_for_a_new_vm_throughout_a_rollout() {
+    let always_has_room = |headroom_mib| {
+        let mut simulator = at_rest(fleet(&[(4, &[4]), (4, &[4]), (4, &[]), (4, &[])]));
+        let policy = Policy { headroom_mib, ..Policy::default() };
+        let (hosts, mut always) = (["a", "b"].map(String::from).into(), true);
+        simulator.fleet.start_rollout(StartRollout { hosts, policy }, 0).unwrap();
+        simulator
+            .play(|it| always &= it.fleet.hosts().iter().any(|it| !it.cordoned && it.vms == 0));
+        always
+    };
+    assert_eq!([None, Some(4)].map(always_has_room), [false, true]);
+}
+
+#[test]
+fn a_host_that_dies_before_its_turn_fails_and_the_rollout_finishes() {
+    let policy = Policy { patch_timeout_ms: 60_000, max_failures: Some(1), ..Policy::default() };
+    let mut simulator = start(fleet(&[(9, &[3]), (9, &[2]), (9, &[1])]), policy);
+    simulator.power_off("a");
+    simulator.play(|_| ());
+    assert_eq!(simulator.state(), State::Blocked, "it may yet return");
+    simulator.handovers(70);
+    assert!(matches!(simulator.stage("a"), Stage::Failed { .. }));
+    assert_eq!((simulator.state(), simulator.cordoned()), (State::Finished, vec!["a".into()]));
+}
+
+#[test]
+fn consolidation_empties_hosts_into_the_gaps_under_two_leaders_and_opens_them_again() {
+    let mut simulator = at_rest(fleet(&[(9, &[3, 3][..]); 6]));
+    let plan = simulator.fleet.plan_consolidation(Consolidate::default()).unwrap();
+    assert_eq!((plan.hosts.len(), plan.moves, simulator.tick(TICK_MS)), (2, 4, vec![]));
+    assert_eq!(simulator.fleet.consolidate(Consolidate::default()).as_ref(), Ok(&plan));
+    simulator.change_leader();
+    assert!(simulator.fleet.hosts().iter().all(|it| it.drain.is_none()), "none may be rebooted");
+    simulator.handovers(30);
+
+    let hosts = simulator.fleet.hosts();
+    let empty = BTreeSet::from_iter(hosts.iter().filter(|it| it.vms == 0).map(|it| &it.name));
+    assert_eq!(empty, plan.hosts.iter().collect());
+    assert!(hosts.iter().all(|it| !it.consolidating && !it.cordoned), "{hosts:?}");
+    assert_eq!(simulator.fleet.consolidate(Consolidate::default()).unwrap().moves, 0);
+}

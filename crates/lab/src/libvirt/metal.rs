@@ -1,0 +1,61 @@
+//! [The guest with no operating system](crate::qemu::metal), as a KVM domain.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::Rig;
+use crate::qemu::metal::{MAILBOX, Mailbox, mailbox_address};
+use crate::testbed::Libvirtd;
+
+/// One such domain.
+#[derive(Clone, Copy, Debug)]
+pub struct MetalDomain<'a> {
+    /// The domain's name.
+    pub name: &'a str,
+    /// How many vCPUs the domain has. Each keeps a core busy.
+    pub vcpus: u64,
+}
+
+impl MetalDomain<'_> {
+    /// Defines and starts the domain with `virsh`. Its guest then waits for its orders.
+    pub fn start(self, rig: &Rig, host: &str, memory_mib: u64) -> Result<Mailbox> {
+        let [kernel, definition] = ["elf", "xml"]
+            .map(|it| Libvirtd::shared_directory().join(self.name).with_extension(it));
+        fs::copy(rig.images.join("metal.elf"), &kernel)?;
+        fs::write(&definition, self.xml(&kernel, memory_mib))?;
+        rig.virsh(host, &format!("define {}", definition.display()))?;
+        rig.virsh(host, &format!("start {}", self.name))?;
+        self.mailbox(rig, host)
+    }
+
+    /// The mailbox of the copy that runs on `host`.
+    pub fn mailbox(self, rig: &Rig, host: &str) -> Result<Mailbox> {
+        let Self { name, vcpus } = self;
+        let answer =
+            rig.virsh(host, &format!("qemu-monitor-command --hmp {name} gpa2hva {MAILBOX}"))?;
+        let memory = format!("/proc/{}/mem", rig.pid(host, name)?);
+        Ok(Mailbox::at(Path::new(&memory), mailbox_address(&answer)?)?.with_vcpus(vcpus))
+    }
+
+    /// The same machine as an agent launches, as far as libvirt can describe it.
+    fn xml(self, kernel: &Path, memory_mib: u64) -> String {
+        let Self { name, vcpus } = self;
+        format!(
+            "<domain type='kvm'>
+               <name>{name}</name>
+               <memory unit='MiB'>{memory_mib}</memory>
+               <vcpu>{vcpus}</vcpu>
+               <os><type arch='x86_64' machine='pc-q35-10.0'>hvm</type><kernel>{}</kernel></os>
+               <features><acpi/><apic/><smm state='off'/></features>
+               <cpu mode='host-passthrough'>
+                 <feature policy='disable' name='vmx'/><feature policy='disable' name='svm'/>
+               </cpu>
+               <on_reboot>destroy</on_reboot>
+               <devices><controller type='usb' model='none'/><memballoon model='none'/></devices>
+             </domain>",
+            kernel.display()
+        )
+    }
+}
