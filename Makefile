@@ -128,7 +128,7 @@ libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt kinds
 	$(SUDO) target/release/decant-lab libvirt drain
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
-	scripts/test --test lab --run-ignored only libvirt:: kills::versions:: kinds::a_domain_moves_under_enforcing_apparmor
+	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions:: kinds::a_domain_moves_under_enforcing_apparmor
 
 # Installs Debian's OpenStack in a directory (1.7 GB), and has it move a server 20 times. See docs/openstack-lab.md.
 openstack: build corpus-packages

@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Disks by descriptors](disks-by-descriptors.md): deny by default between Finish and Resume, and why a LUN's name is not enough.
 - [Copies overwrite nothing](copies-overwrite-nothing.md): old files are set aside, partial ones have decant's own name, and space is booked.
 - [A domain's RAM after a move](ram-after-a-move.md): files that its XML does not know of, and why not anonymous memory yet.
+- [Keeping a domain on its NUMA nodes](numa-placement.md), and a lock that filled every huge page.
 - [Moving under AppArmor](apparmor.md), with no rule added.
 - [Vetting asks two questions](two-questions-of-vetting.md), of one list.
 

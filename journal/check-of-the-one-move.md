@@ -65,3 +65,8 @@ The soaks ran for 77 minutes, and the runs that held make 51 of those. Three mor
 - **The judge's error** was the frozen machine, above. The guest was killed 5.4 s after its timeout, as promised, and the mended judge passes that record.
 
 The checker wrote the fixes of L37 and L38, so those two have had no check by anyone else.
+
+## At 2e45aee
+
+Thirty more minutes held, on fresh seeds: the domains' soak on Debian 13 (45186, 957617) and on testing (494815, 960509), the proxy's by the engine (914772) and by QEMU's stream (862801),
+and the outsider's `hosts` (30462) and `narrow` (915298).

@@ -110,9 +110,17 @@ impl Guest {
     }
 
     /// Restores the huge page mappings (`MADV_COLLAPSE`) of a guest whose pages have all been
-    /// published.
+    /// published, and fills the holes of one that is to have none.
     pub(crate) fn collapse(&self) {
-        self.tidy_up(self.arrived_memory(), |ram, view| view.collapse(ram));
+        self.tidy_up(self.arrived_memory(), |ram, view| {
+            if self.vmm.is_preallocated() {
+                view.keep_numa_placement(ram)?;
+                ram.all()
+                    .split(decant_protocol::CHUNK_PAGES)
+                    .try_for_each(|it| ram.allocate(it))?;
+            }
+            view.collapse(ram)
+        });
     }
 
     fn tidy_up(

@@ -32,6 +32,7 @@ mod hashers;
 mod inject;
 mod lock;
 mod mapping;
+mod numa;
 mod pagemap;
 mod peer;
 #[cfg(target_arch = "x86_64")]

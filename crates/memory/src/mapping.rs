@@ -10,8 +10,9 @@ use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicU64;
 
-use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 
+use crate::numa::Policy;
 use crate::process;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -47,8 +48,15 @@ impl Mapping {
 
     fn of_file(file: &File, flags: MapFlags) -> io::Result<Self> {
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+        // Under `mlockall`, `mmap` fills every hole of a hugetlbfs file that it has access to, in
+        // spite of `MCL_ONFAULT`. So access is given afterwards.
+        let no_access = ProtFlags::empty();
         // SAFETY: the kernel chooses the address, so no existing memory is replaced.
-        Ok(Self::at(unsafe { mm::mmap(ptr::null_mut(), len, PROTECTION, flags, file, 0) }?, len))
+        let base = unsafe { mm::mmap(ptr::null_mut(), len, no_access, flags, file, 0) }?;
+        let this = Self::at(base, len);
+        // SAFETY: this is the range just mapped.
+        unsafe { mm::mprotect(base, len, MprotectFlags::READ | MprotectFlags::WRITE) }?;
+        Ok(this)
     }
 
     /// Maps anonymous memory with transparent huge pages and KSM, as QEMU does for a guest.
@@ -127,6 +135,18 @@ impl Mapping {
         let start = self.pointer(bytes.start, bytes.len());
         // SAFETY: the range is in bounds, and this advice changes no contents.
         Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxPopulateWrite) }?)
+    }
+
+    /// Has the pages that are allocated through this mapping come from certain NUMA nodes.
+    pub(crate) fn bind(&self, Policy { mode, nodes }: &Policy) -> io::Result<()> {
+        let (base, bits) = (self.base.as_ptr(), 8 * size_of_val(nodes));
+        // SAFETY: this is our own range, the kernel reads `bits` of the mask, and no page is moved.
+        match unsafe {
+            libc::syscall(libc::SYS_mbind, base, self.len, *mode, nodes.as_ptr(), bits, 0)
+        } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// Frees whole pages of a private mapping, as a balloon does. They then read as zeros.

@@ -271,7 +271,7 @@ impl Part {
         self.shared_file().filter(|file| file.has_balloon)
     }
 
-    fn shared_file(&self) -> Option<&SharedFile> {
+    pub fn shared_file(&self) -> Option<&SharedFile> {
         match &self.access {
             Access::Shared(file) => Some(file),
             Access::Private(_) => None,

@@ -12,6 +12,7 @@ use decant_protocol::Span;
 use rustix::fs::{FallocateFlags, SeekFrom};
 use rustix::io::Errno;
 
+use crate::numa::Policy;
 use crate::sigbus::Guarded;
 use crate::{Error, HUGE_PAGE_BYTES, Mapping, PAGE_BYTES, cachestat};
 
@@ -139,6 +140,10 @@ impl SharedFile {
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
         let populated = self.mapping.access(|mapping| mapping.populate(span.bytes()));
         populated.map_err(|cause| self.blame(span, cause))
+    }
+
+    pub fn bind(&self, policy: &Policy) -> io::Result<()> {
+        self.mapping.access(|mapping| mapping.bind(policy))
     }
 
     fn blame(&self, span: Span, cause: io::Error) -> Error {

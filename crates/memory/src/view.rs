@@ -9,6 +9,7 @@ use decant_protocol::cast::narrow;
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 use rustix::io::Errno;
 
+use crate::numa::Placement;
 use crate::procfs::{self, Origin};
 use crate::region::{self, Layout, Piece};
 use crate::userfault::{Installed, Mode, Userfault, last_errno};
@@ -93,6 +94,19 @@ impl GuestView {
         // Discard after registering: pages that the VMM had mapped would otherwise show staged
         // contents without a fault.
         ram.discard_all()
+    }
+
+    /// Has the pages that `ram` allocates come from the NUMA nodes that the VMM's own would.
+    pub fn keep_numa_placement(&self, ram: &Ram) -> Result<(), Error> {
+        let keep = || {
+            let pid = procfs::fdinfo(self.process.as_fd(), "Pid")?;
+            let Some(placement) = Placement::of(&pid)? else { return Ok(()) };
+            self.layout.regions().zip(ram.regions()).try_for_each(|(mapped, part)| {
+                let policy = placement.policy_at(mapped.region.address);
+                policy.zip(part.region.shared_file()).map_or(Ok(()), |(it, file)| file.bind(&it))
+            })
+        };
+        keep().map_err(Error::trying("put the guest's memory on its NUMA nodes"))
     }
 
     /// Whether any region is on hugetlbfs.

@@ -211,6 +211,11 @@ pub trait Vmm: Send + Sync {
         true
     }
 
+    /// Whether all the guest's RAM must have memory, even what it has never used.
+    fn is_preallocated(&self) -> bool {
+        false
+    }
+
     /// Auto-converge: keeps the guest's vCPUs stopped for `percent` of the time, until the result
     /// is dropped.
     fn throttle(&self, percent: u8) -> Result<Throttle, Error>;

@@ -388,6 +388,10 @@ impl Vmm for Arrival {
         Err(Error::failed("wait for its disks", "it is a destination"))
     }
 
+    fn is_preallocated(&self) -> bool {
+        self.copy.process().is_ok_and(crate::carrier::preload::is_preallocated)
+    }
+
     fn throttle(&self, _: u8) -> Result<Throttle, Error> {
         Err(Error::failed("be throttled", "it is a destination"))
     }

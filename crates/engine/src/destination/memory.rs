@@ -20,6 +20,7 @@ impl GuestMemory {
     pub fn create(guest: &Guest) -> Result<Self, Error> {
         let (ram, view) = guest.memory()?;
         view.hide_all(&ram)?;
+        view.keep_numa_placement(&ram)?;
         Note::Files.write(&guest.ram, &ram.file_ids());
         Ok(Self { finals: FinalBits::create(&finals_path(guest), ram.all().end)?, ram, view })
     }
@@ -27,6 +28,9 @@ impl GuestMemory {
     /// Takes over from an earlier agent.
     pub fn reopen(guest: &Guest) -> Result<Self, Error> {
         let (ram, view) = guest.arrived_memory()?;
+        if let Err(error) = view.keep_numa_placement(&ram) {
+            tracing::warn!(%error, "the guest may run slower than before");
+        }
         Ok(Self { finals: FinalBits::open(&finals_path(guest), ram.all().end)?, ram, view })
     }
 

@@ -13,6 +13,7 @@ mod kinds;
 mod leaks;
 mod libvirt;
 mod links;
+mod memory_tuning;
 mod monitoring;
 mod multi_host;
 mod paging;

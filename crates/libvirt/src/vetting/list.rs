@@ -24,9 +24,8 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("memory", "unit dumpCore", ""),
     ("currentMemory", "unit", ""),
     ("maxMemory", "unit slots", ""),
-    // `locked` would fill the destination's RAM, and with `discard` QEMU empties its RAM's file as
-    // it exits, while the agent may still be serving it.
-    ("memoryBacking", "", "source access hugepages nosharepages allocation ~locked ~discard"),
+    // With `discard` QEMU empties its RAM's file as it exits, while the agent may still be serving it.
+    ("memoryBacking", "", "source access hugepages nosharepages allocation locked ~discard"),
     ("memoryBacking/source", "type", ""),
     ("memoryBacking/access", "mode", ""),
     ("memoryBacking/allocation", "mode ~threads", ""),
@@ -260,11 +259,10 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
 pub const VALUES: &[(&str, &str, &str)] = &[
     ("", "type!", "kvm qemu"),
     ("memoryBacking/source", "type", "anonymous memfd ~file"),
-    ("memoryBacking/allocation", "mode", "ondemand ~immediate"),
+    ("memoryBacking/allocation", "mode", "ondemand immediate"),
     ("memoryBacking/hugepages/page", "size", "2048 2 ~*"),
-    // The others are a policy of the memory itself, which holds for the agent's writes too.
-    ("numatune/memory", "mode", "strict preferred interleave ~restrictive"),
-    ("numatune/memnode", "mode", "strict preferred interleave ~restrictive"),
+    ("numatune/memory", "mode", "strict preferred interleave restrictive"),
+    ("numatune/memnode", "mode", "strict preferred interleave restrictive"),
     ("os/type", "arch", "x86_64"),
     ("cpu", "discard", "no ~yes"),
     ("devices/memory", "discard", "no ~yes"),

@@ -49,10 +49,6 @@ impl Policy<'_> {
         self.vet_programs(xml, &mut verdict);
         self.vet_interfaces(xml, &mut verdict);
         xml.files().iter().for_each(|file| self.vet_file(file, &mut verdict));
-        // The agent allocates a destination's huge pages, and hugetlbfs keeps no policy for a file.
-        if xml.has("memoryBacking/hugepages") && xml.has("numatune") {
-            verdict.block("decant's engine would not keep huge pages on their NUMA nodes".into());
-        }
         verdict
     }
 

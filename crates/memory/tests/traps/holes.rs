@@ -55,3 +55,15 @@ fn a_host_without_cachestat_is_refused_and_finds_no_hole() {
         });
     }
 }
+
+#[test]
+fn mapping_a_file_of_huge_pages_fills_no_hole_though_memory_is_locked() {
+    decant_nested::test("hugepages=8", || {
+        decant_memory::lock_own_memory().unwrap();
+        let huge = rustix::fs::memfd_create("ram", rustix::fs::MemfdFlags::HUGETLB).unwrap();
+        let file = std::fs::File::from(huge);
+        file.set_len(8 << 20).unwrap();
+        let _mapping = decant_memory::Mapping::new(&file).unwrap();
+        assert_eq!(rustix::fs::fstat(&file).unwrap().st_blocks, 0);
+    });
+}

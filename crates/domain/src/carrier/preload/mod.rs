@@ -68,3 +68,10 @@ impl Drop for RamFiles {
         self.remove();
     }
 }
+
+/// Whether a QEMU was told to lock its RAM, or to allocate it all. `ram.c` then trims none of it.
+pub fn is_preallocated(qemu: &decant_vmm::Process) -> bool {
+    let arguments = fs::read(format!("/proc/{}/cmdline", qemu.pid())).unwrap_or_default();
+    let says_so = |it: &str| it == "mem-lock=on" || it.contains("\"prealloc\":true");
+    String::from_utf8_lossy(&arguments).split('\0').any(says_so)
+}

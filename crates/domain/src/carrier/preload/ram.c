@@ -28,6 +28,9 @@ static char directory[128];
 /* How a file's name must end for AppArmor, if a link there says so. */
 static char suffix[NAME_MAX];
 
+/* Whether the RAM is to keep all its memory. */
+static int is_preallocated;
+
 __attribute__((constructor)) static void read_arguments(int count, char **all)
 {
     for (int i = 1; i + 1 < count; i++)
@@ -36,6 +39,8 @@ __attribute__((constructor)) static void read_arguments(int count, char **all)
     if (access(directory, F_OK))
         return;
     arguments = all;
+    for (int i = 1; i < count; i++)
+        is_preallocated |= !strcmp(all[i], "mem-lock=on") || strstr(all[i], "\"prealloc\":true");
     char link[PATH_MAX];
     snprintf(link, sizeof link, "%s/suffix", directory);
     if (readlink(link, suffix, sizeof suffix - 1) < 0)
@@ -70,7 +75,7 @@ static int open_backend(size_t length, int is_anonymous)
 static void add_region(char *start, size_t length, int fd)
 {
     struct region *it = calloc(1, sizeof *it + (length / HUGE_PAGE + 1) * sizeof(struct chunk));
-    if (!it || (!regions && (errno = start_trimmer()))) {
+    if (!it || (!regions && !is_preallocated && (errno = start_trimmer()))) {
         perror("decant: cannot watch the guest's RAM");
         _exit(EXIT_FAILURE);
     }
