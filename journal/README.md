@@ -152,7 +152,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh.
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
-- [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal. *Open.*
+- [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal.
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM could not be opened never gave up.
 - [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
 - [K33](bug-k33-dead-hosts-vms-running.md). A dead host's VMs were listed as `running` until it was removed.

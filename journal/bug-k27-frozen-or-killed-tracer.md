@@ -13,7 +13,7 @@ If that tracer is killed between `waitpid` and `PTRACE_DETACH`, a signal that a 
 
 **Test.** `a_tracer_that_is_killed_at_the_end_of_a_slice_loses_no_signal` and `a_guest_runs_on_while_cgroup_v1_freezes_its_agent` in `vmm/tests/attach/throttle.rs`.
 
-**Still open.** The freeze in an injection, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows it.
+**Left open at first.** The freeze in an injection, for which no fix was built. `known_issue_k27_…` in `memory/tests/process/inject.rs` shows it.
 Only a tracer's death frees its thread, and `SIGKILL` takes the whole process. So an injection would need a process of its own with a watchdog, which on a stalled host fails moves that now succeed.
 The thread is normally QEMU's `call_rcu`: the guest runs on, and only an unplug waits.
 An agent that may not move its tracer logs that, and its guest can still be frozen with it. `known_issue_k27_…` in `vmm/tests/attach/throttle.rs` shows that, with the hierarchy mounted read-only.
@@ -28,3 +28,12 @@ or after 60 s. In the signal's test the watchdog could kill the tracer before th
 
 **Second reader, of those tests.** They and the open one passed 5 runs of 5 on a busy machine. The open one runs the freezer's code without the move, so that can fail. The signal's test was not run without its fix.
 A nested machine bore 1,990 freezes and thaws with its CPUs busy.
+
+## Fixed: the agent traces nothing
+
+An injection is made by a child, `decant-inject`, in the guards' cgroup (`memory/src/inject/injector.rs`). It finishes though its agent is frozen. If it is stopped too, a timer of the kernel's kills it after 12 s,
+and a kill at any step does no harm. It dies with its agent, since it could otherwise race with the next agent's. The cost is one more process for each end of a move, before precopy, and a host that stalls for 12 s just then fails that move.
+
+An agent that cannot move a tracer out of v1's freezer now starts none, where it used to warn. It then neither throttles nor injects, and says what to mount.
+
+**Tests.** `an_agent_that_freezes_in_an_injection_keeps_no_thread_stopped`, and `a_guest_is_not_throttled_by_an_agent_that_may_not_move_its_tracer_out_of_the_freezer`.

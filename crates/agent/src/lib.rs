@@ -165,6 +165,7 @@ pub async fn run(
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
     engine.guard_with(guard_arguments);
+    decant_memory::injector::start_with(guard_arguments);
     let records = files.former_moves();
     let former_moves = FormerMoves::load(&records).map_err(files::unusable(&records))?;
     let host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
@@ -219,8 +220,11 @@ fn grow_descriptor_table() {
     _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1000);
 }
 
-/// The whole life of a move's guard: see [`decant_engine::guard`].
+/// The whole life of a move's [guard](decant_engine::guard), or of its [injector](decant_memory::injector).
 pub fn run_guard() -> std::io::Result<()> {
+    if let Some(outcome) = decant_memory::injector::run_if_asked() {
+        return outcome;
+    }
     decant_engine::guard::run(|socket, ram| {
         let libvirt = decant_domain::Libvirt { socket: socket.into(), ..Default::default() };
         Ok(libvirt.recover(ram)?.ok_or(decant_vmm::Error::Exited)?)

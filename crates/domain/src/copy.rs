@@ -48,8 +48,11 @@ impl DomainCopy {
         if this.is_streamed() {
             return Ok(Self { was_interrupted: false.into(), ..this });
         }
-        let userfaultfd = decant_memory::inject_userfaultfd(this.process()?.as_fd())
-            .map_err(|error| this.blame("be given a userfaultfd", error))?;
+        let userfaultfd = decant_memory::injector::inject(
+            this.process()?.as_fd(),
+            decant_vmm::cgroup::detach_tracer,
+        )
+        .map_err(|error| this.blame("be given a userfaultfd", error))?;
         Ok(Self { userfaultfd, was_interrupted: false.into(), ..this })
     }
 

@@ -29,9 +29,6 @@ use crate::marker;
 /// The environment variable that has a guard's [`Orders`].
 const ORDERS: &str = "DECANT_GUARD";
 
-/// The guards' cgroup, beside the agent's.
-const CGROUP: &str = "decant-guards";
-
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An agent stands still once it has missed this many heartbeats. They are counted and not timed, so a
@@ -77,7 +74,7 @@ impl Guard {
         let process =
             adopt(child.id()).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let this = Self { process, socket };
-        if let Err(error) = decant_vmm::cgroup::leave_service(child.id(), CGROUP) {
+        if let Err(error) = decant_vmm::cgroup::leave_service(child.id(), decant_vmm::cgroup::GUARDS) {
             tracing::warn!(%error, "killing this agent's service would kill a move's guard too");
         }
         marker::note_guard(ram, &this.process.identity()?)?;

@@ -61,7 +61,7 @@ pub use exit::skip_destructors_at_exit;
 pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
 #[cfg(target_arch = "x86_64")]
-pub use inject::{check_injection, find_userfaultfd, inject_userfaultfd};
+pub use inject::{check_injection, find_userfaultfd, inject_userfaultfd, injector};
 pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use peer::peer_groups;
@@ -123,6 +123,9 @@ pub enum Error {
         /// Why it failed.
         cause: io::Error,
     },
+    /// The [`injector`] has failed, and says why.
+    #[error("{0}")]
+    Injector(String),
     /// The process whose memory was to be read is gone.
     #[error("the guest's memory is gone with its VMM, which has exited")]
     Exited,

@@ -276,8 +276,21 @@ pub(crate) fn leave_v1_freezer(pid: u32) -> io::Result<()> {
         [_, mount_point, "cgroup", options, ..] if is_freezer(options) => Some(mount_point),
         _ => None,
     });
-    let top = top.ok_or_else(|| io::Error::other("its hierarchy is not mounted"))?;
-    set(top.as_ref(), "cgroup.procs", pid)
+    let top = top.ok_or_else(|| io::Error::other("its hierarchy is not mounted"));
+    top.and_then(|top| set(top.as_ref(), "cgroup.procs", pid)).map_err(|error| {
+        io::Error::other(format!(
+            "cannot leave the agent's cgroup of v1's freezer: {error}; mount that hierarchy writable"
+        ))
+    })
+}
+
+/// The cgroup, beside the agent's, of the children that must go on while it is frozen.
+pub const GUARDS: &str = "decant-guards";
+
+/// Keeps a child that stops a VMM's thread from being frozen with this process. If that fails under
+/// cgroup v2, the child's own watchdog still ends it.
+pub fn detach_tracer(pid: u32) -> io::Result<()> {
+    leave_service(pid, GUARDS).or_else(|_| leave_v1_freezer(pid))
 }
 
 /// Moves a child from this process's cgroup to the one called `name` beside that. A service manager kills

@@ -21,6 +21,7 @@
     reason = "a register holds a value of any type, and no page index passes through here"
 )]
 
+pub mod injector;
 mod ptrace;
 mod seccomp;
 mod sigframe;
@@ -45,6 +46,9 @@ const DEVICE: &str = "/dev/userfaultfd";
 
 /// `_IO(0xAA, 0)`
 const USERFAULTFD_IOC_NEW: u64 = 0xaa00;
+
+/// Two at once would inject two, and a later agent might find the wrong one.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 /// Checks what injection needs of this host, without touching any VMM.
 pub fn check_injection() -> Result<(), Error> {
@@ -86,8 +90,6 @@ pub fn find_userfaultfd(process: BorrowedFd) -> Result<Option<OwnedFd>, Error> {
 /// Like [`find_userfaultfd`], but injects one if there is none. If that fails, the VMM runs on as
 /// before.
 pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
-    // Two at once would inject two, and a later agent might find the wrong one.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
     if let Some(found) = find_userfaultfd(process)? {
         return Ok(found);

@@ -113,30 +113,37 @@ fn known_issue_k37_nor_can_one_that_was_taken_over_before_the_injection() {
 }
 
 #[test]
-#[should_panic(expected = "a thread stays stopped")]
-fn known_issue_k27_an_agent_that_freezes_in_an_injection_keeps_no_thread_stopped() {
+fn an_agent_that_freezes_in_an_injection_keeps_no_thread_stopped() {
     if is_agent() {
         return;
     }
-    let victim = Victim::start();
-    let is_stopped = || {
-        let mut threads = fs::read_dir(format!("/proc/{}/task", victim.pid())).unwrap();
+    let has_thread = |pid: u32, state: &str| {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
         threads.any(|it| {
-            fs::read_to_string(it.unwrap().path().join("status")).unwrap().contains("State:\tt")
+            fs::read_to_string(it.unwrap().path().join("status")).unwrap().contains(state)
         })
     };
-    // Just after its second request, which interrupts the thread.
-    let mut agent = victim.freeze_an_agent_at(3);
-    let was_stopped = (0..6000).any(|_| {
-        thread::sleep(std::time::Duration::from_millis(10));
-        is_stopped()
-    });
-    thread::sleep(std::time::Duration::from_secs(1));
-    let stays_stopped = is_stopped();
-    agent.kill().unwrap();
-    agent.wait().unwrap();
-    assert!(was_stopped, "the injection never began");
-    assert!(!stays_stopped, "a thread stays stopped");
+    let comes = |has_come: &dyn Fn() -> bool| {
+        (0..6000).any(|_| {
+            thread::sleep(std::time::Duration::from_millis(10));
+            has_come()
+        })
+    };
+    for with_injector in [false, true] {
+        let mut victim = Victim::start();
+        let is_stopped = || has_thread(victim.pid(), "State:\tt");
+        // Just after the second request, which interrupts the thread.
+        let mut agent = victim.freeze_an_agent_at(3, with_injector);
+        let has_begun =
+            comes(&|| has_thread(agent.id(), "State:\tT") && (!with_injector || is_stopped()));
+        let is_injected = || find_userfaultfd(victim.pidfd()).unwrap().is_some();
+        let has_ended = comes(&|| (with_injector || is_injected()) && !is_stopped());
+        agent.kill().unwrap();
+        agent.wait().unwrap();
+        assert!(has_begun, "the injection never began");
+        assert!(has_ended, "a thread stays stopped");
+        assert_eq!(victim.ask("check"), if with_injector { "0" } else { "1" });
+    }
 }
 
 #[test]

@@ -10,8 +10,14 @@
 static void step(void)
 {
     static int steps;
-    if (steps++ == atoi(getenv("KILL_AT")))
-        raise(getenv("ONLY_FREEZE") ? SIGSTOP : SIGKILL);
+    if (steps++ != atoi(getenv("KILL_AT")))
+        return;
+    if (!getenv("ONLY_FREEZE"))
+        raise(SIGKILL);
+    /* This is the agent's injector. */
+    kill(getppid(), SIGSTOP);
+    if (atoi(getenv("ONLY_FREEZE")) == 2)
+        raise(SIGSTOP);
 }
 
 long ptrace(int request, int thread, void *address, void *data)

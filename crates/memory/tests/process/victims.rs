@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::{env, thread};
 
+use decant_memory::injector;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tempfile::TempDir;
 
@@ -93,9 +94,13 @@ impl Victim {
         !output.status.success()
     }
 
-    /// The same, but the agent is only stopped.
-    pub fn freeze_an_agent_at(&self, step: u32) -> Child {
-        self.agent(step).env("ONLY_FREEZE", "1").stdout(Stdio::null()).spawn().unwrap()
+    /// The same, but the agent has an injector, and is only stopped, perhaps with that.
+    pub fn freeze_an_agent_at(&self, step: u32, with_injector: bool) -> Child {
+        self.agent(step)
+            .env("ONLY_FREEZE", if with_injector { "2" } else { "1" })
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap()
     }
 
     fn agent(&self, step: u32) -> Command {
@@ -111,7 +116,13 @@ impl Victim {
 pub fn is_agent() -> bool {
     let Ok(victim) = env::var("VICTIM") else { return false };
     let victim = pidfd_open(Pid::from_raw(victim.parse().unwrap()).unwrap(), PidfdFlags::empty());
-    decant_memory::inject_userfaultfd(victim.unwrap().as_fd()).unwrap();
+    if env::var_os("ONLY_FREEZE").is_some() {
+        injector::start_with(&["--exact", thread::current().name().unwrap()]);
+    }
+    match injector::run_if_asked() {
+        Some(outcome) => outcome.unwrap(),
+        None => drop(injector::inject(victim.unwrap().as_fd(), |_| Ok(())).unwrap()),
+    }
     true
 }
 

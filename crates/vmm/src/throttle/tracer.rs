@@ -44,11 +44,10 @@ impl Tracer {
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(Stdio::null());
-        let child = command.spawn()?;
-        if let Err(error) = crate::cgroup::leave_v1_freezer(child.id()) {
-            tracing::warn!(%error, "freezing this agent's cgroup could stop a throttled guest");
-        }
-        Ok(Self { child, socket: socket.into() })
+        let this = Self { child: command.spawn()?, socket: socket.into() };
+        // Otherwise a freeze of the agent could keep the vCPUs stopped.
+        crate::cgroup::leave_v1_freezer(this.child.id())?;
+        Ok(this)
     }
 
     /// Keeps the threads stopped for `time`, and returns once they run again.

@@ -153,9 +153,8 @@ fn a_guest_runs_on_while_the_tracer_is_frozen_too_and_is_throttled_again_after_t
     await_slice(&*vmm);
 }
 
-/// In a nested machine: freezes a throttling agent `rounds` times, and says whether its guest ran on
-/// each time. The agent finds the hierarchy mounted with `access`, which is `rw` or `ro`.
-fn runs_on_under_cgroup_v1s_freezer(access: &str, rounds: u32) -> bool {
+/// The agent finds the hierarchy mounted with `access`, which is `rw` or `ro`.
+fn mount_cgroup_v1s_freezer(access: &str) {
     assert!(decant_nested::is_inside());
     let mount = format!(
         "mkdir /run/first /run/freezer; mount -t cgroup -o freezer cgroup /run/first
@@ -163,6 +162,12 @@ fn runs_on_under_cgroup_v1s_freezer(access: &str, rounds: u32) -> bool {
          mkdir /run/freezer/agent"
     );
     assert!(Command::new("sh").args(["-ec", &mount]).status().unwrap().success());
+}
+
+/// In a nested machine: freezes a throttling agent `rounds` times, and says whether its guest ran on
+/// each time.
+fn runs_on_under_cgroup_v1s_freezer(rounds: u32) -> bool {
+    mount_cgroup_v1s_freezer("rw");
     let write = |file, text| fs::write(format!("/run/freezer/{file}"), text).unwrap();
     let read = |file| fs::read_to_string(format!("/run/freezer/agent/{file}")).unwrap();
     let home = Home::new();
@@ -201,25 +206,21 @@ fn runs_on_under_cgroup_v1s_freezer(access: &str, rounds: u32) -> bool {
 #[test]
 fn a_guest_runs_on_while_cgroup_v1_freezes_its_agent() {
     decant_nested::test("", || {
-        assert!(runs_on_under_cgroup_v1s_freezer("rw", 5), "the guest is frozen with its agent");
+        assert!(runs_on_under_cgroup_v1s_freezer(5), "the guest is frozen with its agent");
     });
 }
 
-/// A freeze can fall between two slices, so it goes on until one falls within a slice.
 #[test]
-#[ignore = "the next test runs it in a nested machine"]
-fn freeze_an_agent_that_may_not_move_its_tracer() {
-    println!("\nruns on: {}", runs_on_under_cgroup_v1s_freezer("ro", 1000));
-}
-
-#[test]
-#[should_panic(expected = "the guest is frozen with its agent")]
-fn known_issue_k27_a_guest_runs_on_though_its_agent_may_not_move_its_tracer_out_of_the_freezer() {
-    let program = env::current_exe().unwrap();
-    let script = format!("{program:?} --ignored --nocapture throttle::freeze_an_agent_");
-    let output = decant_nested::run("", &script).unwrap();
-    let runs_on = output.lines().find_map(|line| line.strip_prefix("runs on: ")).expect(&output);
-    assert_eq!(runs_on, "true", "the guest is frozen with its agent");
+fn a_guest_is_not_throttled_by_an_agent_that_may_not_move_its_tracer_out_of_the_freezer() {
+    decant_nested::test("", || {
+        mount_cgroup_v1s_freezer("ro");
+        let home = Home::new();
+        let vmm = home.launch(false);
+        fs::write("/run/freezer/agent/cgroup.procs", "0").unwrap();
+        let refusal = vmm.throttle(99).err().expect("a freeze could stop the guest").to_string();
+        assert!(refusal.contains("v1's freezer"), "{refusal}");
+        assert!(!is_ever_stopped(&*vmm));
+    });
 }
 
 /// A slice and the run after it take 20 ms, so the kills fall all over them.
