@@ -112,7 +112,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used.
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
 - [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
-- [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held. *Open.*
+- [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held.
 - [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages.
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.
 - [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.

@@ -27,7 +27,7 @@ Three runs of that set-up ended early, since a call to the controller timed out,
 Two tests on Debian's kernel had timed out once with an earlier form of the fix. With a probe in it, the rule never acted in the engine's 197 tests, nor in two more runs of those two, at a load of 80 to 120.
 Older peers were only read: one without `failover` never meets the rule. A control connection that has had no batch acknowledged counts as quick, so that guard does not always hold the rule back on a slow path.
 
-**Still open.** With the fix, a postcopy took 13.6 s in [the outsider's `crawl`, seed 3751968](independent-check.md#at-b335acc-and-after-its-fixes). No page was wrong, and no fault of the guest took over 7 ms.
+**Left open at first.** With the fix, a postcopy took 13.6 s in [the outsider's `crawl`, seed 3751968](independent-check.md#at-b335acc-and-after-its-fixes). No page was wrong, and no fault of the guest took over 7 ms.
 
 *The record shows* one fault: the 16 streams shared 1 Mbit/s from the pause on, and all other connections, new ones too, had the whole link. Twelve replacements opened 3.0 s after the resume, and none later.
 The destination logged no closed connection; 30 of the run's 36 other moves with replacements have one. It dropped 1,838 copies of pages that it had already. The source reported a stall, which takes 2 s without progress, just before the end.
@@ -42,3 +42,11 @@ That shows that the pool can do so, not that this move did. The test's bound is 
 
 Two other gaps are known from the code. A replacement that was quick and turns slow is waited for (`known_issue_c19_a_replacement_…`); that takes a second fault, which this move did not have.
 And the rule does not act while the control connection's latest batch was slow, even if the urgent one is quick (`known_issue_c19_the_control_connection_…`). That connection was not slowed here, but at a load of 76 one late batch cannot be ruled out.
+
+## Fixed: a stream is judged by its batches, not by its age or its pong
+
+- In postcopy, a stream that has turned slow goes on probation, like a replacement. Its pong shows only that its socket has drained, so it no longer earns it the other streams' retransmissions.
+- Any stream that has had a quick batch can be stalled for turning slow, a replacement too, and again after each quick batch. On a link that is slow as a whole no batch is quick, so none stalls twice.
+- The rule acts if either the control or the urgent connection is quick.
+
+The three tests that were expected to fail now pass with the same bounds, under the names of their behaviour. A batch must still be 3 s late before it goes elsewhere, which promise 8 allows.

@@ -140,8 +140,11 @@ struct Member {
     waiting_since: Instant,
     /// Its `batches` have been sent on another connection too.
     is_hedged: bool,
-    /// It has been stalled for turning slow after the pause. Once is enough, since the whole link may have.
+    /// It has been stalled for turning slow after the pause, and has not been quick since. Once is enough,
+    /// since the whole link may have.
     has_turned_slow: bool,
+    /// It is one of the session's first, or a batch of its own has been quick.
+    was_quick: bool,
     pinged_at: Option<Instant>,
     is_pong_due: bool,
     /// When that ping's timeout began.
@@ -191,6 +194,7 @@ impl Member {
             waiting_since: now,
             is_hedged: false,
             has_turned_slow: false,
+            was_quick: !is_on_probation,
             pinged_at: None,
             is_pong_due: false,
             pong_awaited_since: now,
@@ -335,11 +339,15 @@ impl Pool {
         // Postcopy can be long, and on a link that is slow as a whole each replacement would stall in its turn.
         let slow = self
             .bulk_streams()
-            .filter(|&(id, _)| self.is_overdue || !self.is_replacement(id))
+            .filter(|(_, it)| self.is_overdue || it.was_quick)
             .filter(|(_, it)| !it.has_turned_slow && it.batches.front().is_some_and(is_old));
         for id in Vec::from_iter(slow.map(|(id, _)| id)) {
-            self.open.entry(id).and_modify(|member| member.has_turned_slow = true);
             self.stall(id, now);
+            // Its pong will show only that its socket has drained, so in postcopy that earns it no retransmissions.
+            self.open.entry(id).and_modify(|member| {
+                member.has_turned_slow = true;
+                member.is_on_probation |= !self.is_overdue;
+            });
         }
     }
 
@@ -457,6 +465,9 @@ impl Pool {
         member.batches.retain(|&batch| batch != id);
         (member.latency, member.delivered_at) = (latency, now);
         member.is_proven |= bytes >= LARGE_FRAME_BYTES;
+        if latency <= CRAWL {
+            (member.was_quick, member.has_turned_slow) = (true, false);
+        }
         if is_straggler {
             // A slow stream that kept getting work would hold up the end of every round.
             member.resting_until = member.resting_until.max(now + 20 * latency);
@@ -725,10 +736,16 @@ impl Pool {
         trusted.map(|(_, it)| it.latency).min().filter(|&latency| latency > CRAWL)
     }
 
-    /// False if the control connection was slow for a batch too, since then the whole path or a host is.
+    /// False if the control connection was slow for a batch too, and the urgent one has not been quick for one.
+    /// Then the whole path or a host is slow.
     fn may_have_quicker_way(&self) -> bool {
-        let control = self.open.get(&self.control);
-        control.is_some_and(|it| it.latency < MIN_BATCH_TIMEOUT)
+        let urgent =
+            self.urgent.and_then(|id| self.open.get(&id)).filter(|it| !it.latency.is_zero());
+        self.open
+            .get(&self.control)
+            .into_iter()
+            .chain(urgent)
+            .any(|it| it.latency < MIN_BATCH_TIMEOUT)
     }
 
     fn straggler_latency(&self) -> Duration {

@@ -161,10 +161,9 @@ fn postcopy_on_a_shared_slow_path(rig: &mut Rig, sockets: [(StreamId, usize); 3]
 }
 
 /// Two streams stall after 3 s. Their batches go to the idle third, since no replacement is trusted with
-/// a retransmission. When that one stalls too, the second has answered its ping. It gets them, and keeps them.
+/// a retransmission. When that one stalls too, the second has answered its ping. It must not get them back.
 #[test]
-#[should_panic(expected = "postcopy waited for the slow streams")]
-fn known_issue_c19_retransmissions_go_from_one_slow_stream_to_another_while_replacements_idle() {
+fn retransmissions_do_not_go_from_one_slow_stream_to_another_while_other_connections_idle() {
     let mut rig = Rig::with_streams(3);
     rig.pool.set_guest(Guest::Waiting);
     let sockets = [(STREAM, 80), (StreamId(3), 20), (StreamId(4), 0)];
@@ -174,8 +173,7 @@ fn known_issue_c19_retransmissions_go_from_one_slow_stream_to_another_while_repl
 }
 
 #[test]
-#[should_panic(expected = "its socket was waited for")]
-fn known_issue_c19_a_replacement_that_was_quick_turns_slow() {
+fn a_replacement_that_was_quick_and_turns_slow_is_not_waited_for() {
     let (mut rig, replacement) = (Rig::new(), StreamId(3));
     rig.pool.set_guest(Guest::Waiting);
     rig.pool.close(STREAM, rig.now);
@@ -186,8 +184,7 @@ fn known_issue_c19_a_replacement_that_was_quick_turns_slow() {
 }
 
 #[test]
-#[should_panic(expected = "its socket was waited for")]
-fn known_issue_c19_the_control_connection_is_slow_too_but_the_urgent_one_is_quick() {
+fn a_slow_stream_is_not_waited_for_if_only_the_urgent_connection_is_quick() {
     let mut rig = Rig::new();
     rig.pool.set_guest(Guest::Waiting);
     rig.deliver(CONTROL, 400);
