@@ -13,7 +13,7 @@ Closing it after the move was rejected. An escaped guest would `dup` it during a
 
 **Test.** `k37_…` in `memory/tests/process/inject.rs`, and `a_sandboxed_qemu_runs_on_…` there, which finds the filter on each thread of a real QEMU wherever the agent was killed.
 
-**Still open.** The kernel takes a filter only from a process with `no_new_privs`, which libvirt's sandbox sets. With `seccomp_sandbox = 0`, setting it would break QEMU's setuid helpers for good, so such a QEMU gets none: `known_issue_k37_…`.
+**Left open at first.** The kernel takes a filter only from a process with `no_new_privs`, which libvirt's sandbox sets. With `seccomp_sandbox = 0`, setting it would break QEMU's setuid helpers for good, so such a QEMU gets none: `known_issue_k37_…`.
 Nor does one that an earlier release injected. A QEMU that was taken over before the injection can tamper with the filter, since the call runs in its memory.
 Each has a `known_issue_k37_…` too. The first runs no old binary: it makes what that release left, a sandboxed process with a userfaultfd and no filter, and injects again. In the second, the process forbids itself `seccomp`.
 
@@ -24,3 +24,11 @@ No other `ioctl` has that type. If a thread has other filters, the kernel instal
 **Second reader, of that log.** Its test fails without it, and passed 5 times side by side.
 
 **Second reader, of the two further open tests.** They have no clock, and failed for their stated reason in 5 runs of 5.
+
+## A QEMU with no sandbox gets the filter too
+
+The injection now sets `no_new_privs` first. That breaks no helper of libvirt's: its default sandbox forbids QEMU to start any program, so libvirt starts them itself. Only a setuid helper that is plugged in by QEMU's monitor afterwards would fail.
+The test is `a_process_cannot_use_the_userfaultfd_that_it_keeps_with_or_without_a_sandbox`. The test of an earlier release went, since 39a7c91 has the filter. A QEMU with no sandbox that 39a7c91 injected has none until it next moves or starts.
+
+**Still open.** A QEMU that was taken over before the injection. A userfaultfd with `UFFD_USER_MODE_ONLY` would give it nothing that it cannot make by itself, and should do for a source under asynchronous write-protection.
+That was not tried. It cannot serve a kernel whose write faults wait for the agent, since KVM's come from the kernel.

@@ -133,7 +133,7 @@ fn create(
     let device = receive(thread, theirs).map_err(refused("have it receive /dev/userfaultfd"))?;
     temporary.push(device);
 
-    // The kernel refuses this to a VMM that has no sandbox. Such a one is moved all the same.
+    // A VMM that takes no filter is moved all the same.
     let filtered = forbid_use(thread);
     let flags = (libc::O_CLOEXEC | libc::O_NONBLOCK) as u64;
     let number = thread.call(libc::SYS_ioctl, [device, USERFAULTFD_IOC_NEW, flags]);
@@ -172,6 +172,8 @@ fn forbid_use(thread: &mut Tracee) -> io::Result<()> {
         step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32),
         step(BPF_RET, libc::SECCOMP_RET_ALLOW),
     ];
+    // The kernel takes a filter only with this, which a VMM that has no sandbox lacks. If it fails, so does the filter.
+    _ = thread.call(libc::SYS_prctl, [libc::PR_SET_NO_NEW_PRIVS as u64, 1]);
     // A `sock_fprog`, and then its instructions.
     let program = [filter.len() as u64, thread.scratch() + 16];
     thread.write_scratch(&[&program[..], &filter].concat())?;

@@ -53,52 +53,32 @@ fn an_unprivileged_process_gains_one_descriptor_which_a_later_agent_finds() {
 
 /// Has a thread that was not borrowed register a page with the injected userfaultfd, as it would
 /// to stall a system call on that page.
-fn use_userfaultfd(is_sandboxed: bool) -> String {
+fn use_userfaultfd(forbidden_call: Option<i64>) -> String {
     let mut victim = Victim::start();
     victim.ask("uid 64055");
-    if is_sandboxed {
-        victim.ask(&format!("filter {} 0", libc::SYS_reboot));
+    if let Some(call) = forbidden_call {
+        victim.ask(&format!("filter {call} 0"));
     }
     assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
     victim.ask("register")
 }
 
 #[test]
-fn k37_a_sandboxed_process_cannot_use_the_userfaultfd_that_it_keeps() {
-    assert_eq!(use_userfaultfd(true), "0");
+fn a_process_cannot_use_the_userfaultfd_that_it_keeps_with_or_without_a_sandbox() {
+    assert_eq!([Some(libc::SYS_reboot), None].map(use_userfaultfd), ["0", "0"]);
 }
 
 #[test]
 fn k37_a_process_that_takes_no_filter_is_logged() {
-    let is_logged = |is_sandboxed| {
+    let is_logged = |forbidden_call| {
         let log = tempfile::NamedTempFile::new().unwrap();
         let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
-        tracing::subscriber::with_default(subscriber, || use_userfaultfd(is_sandboxed));
+        tracing::subscriber::with_default(subscriber, || use_userfaultfd(Some(forbidden_call)));
         fs::read_to_string(log).unwrap().contains("took no seccomp filter")
     };
     // While there is only one subscriber, another test's thread could turn the statement off for all.
     let _second = tracing::Dispatch::new(tracing_subscriber::fmt().finish());
-    assert_eq!([true, false].map(is_logged), [false, true]);
-}
-
-/// It takes a filter only with `no_new_privs`, which would break a helper that is setuid.
-#[test]
-#[should_panic(expected = "the process can use its userfaultfd")]
-fn known_issue_k37_nor_can_one_that_has_no_sandbox() {
-    assert_eq!(use_userfaultfd(false), "0", "the process can use its userfaultfd");
-}
-
-/// An earlier release left a sandboxed process with a userfaultfd and no filter against it. So does
-/// an injection that comes before the sandbox.
-#[test]
-#[should_panic(expected = "the process can use its userfaultfd")]
-fn known_issue_k37_nor_can_one_that_was_injected_without_a_filter() {
-    let mut victim = Victim::start();
-    victim.ask("uid 64055");
-    inject_userfaultfd(victim.pidfd()).unwrap();
-    victim.ask(&format!("filter {} 0", libc::SYS_reboot));
-    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
-    assert_eq!(victim.ask("register"), "0", "the process can use its userfaultfd");
+    assert_eq!([libc::SYS_reboot, libc::SYS_seccomp].map(is_logged), [false, true]);
 }
 
 /// A guest that has escaped can narrow its sandbox so that it takes no further filter.
