@@ -44,6 +44,9 @@ const MIN_LINK_SHARE: f64 = 0.25;
 /// to 100 ms each.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
 
+/// The longest that a pause with a limit keeps other migrations waiting, for their sockets to empty.
+const MAX_DRAIN: Duration = Duration::from_secs(3);
+
 /// A postcopy does not count as brief if its handover takes longer than this.
 const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
 
@@ -255,15 +258,45 @@ impl Scheduler {
     /// Reserves the link for the pause. Returns whether other flows' frames, the last of which were
     /// sent at `since`, have drained, or have been waited for long enough.
     pub fn clear_link(&mut self, id: FlowId, since: Instant, now: Instant) -> bool {
+        self.reserve_link(id, now);
+        let path = self.path_of(id);
+        let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
+        !self.may_meet_queue(id)
+            || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
+            || now >= self.handover_step(id, since)
+    }
+
+    pub fn reserve_link(&mut self, id: FlowId, now: Instant) {
         let until = self.handover_step(id, now);
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until) = (until, until);
+    }
+
+    fn may_meet_queue(&self, id: FlowId) -> bool {
         let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
-        let path = self.path_of(id);
-        let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
-        path.is_only_source() && !self.flows.values().any(is_other)
-            || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
-            || now >= self.handover_step(id, since)
+        !self.path_of(id).is_only_source() || self.flows.values().any(is_other)
+    }
+
+    /// Reserves the link for a pause that has a limit. Gives the queueing delay that the pause would meet,
+    /// once a ping that was sent after `since` has found that `tolerable`, or the wait has been long enough.
+    pub fn drain_queue(
+        &mut self,
+        id: FlowId,
+        tolerable: Duration,
+        since: Instant,
+        now: Instant,
+    ) -> Option<Duration> {
+        self.reserve_link(id, now);
+        if !self.may_meet_queue(id) {
+            return Some(Duration::ZERO);
+        }
+        let estimator = &self.path_of(id).estimator;
+        let (rtt, pong_at) = estimator.latest_rtt();
+        let queue = (rtt - estimator.min_rtt()).max(estimator.standing_queue(now));
+        if pong_at >= since + rtt && queue <= tolerable.max(HANDOVER_QUEUE) {
+            return Some(queue);
+        }
+        (now >= since + MAX_DRAIN).then(|| queue.max(now - pong_at))
     }
 
     /// Ends the flow's reservations, once the commit has been sent.
@@ -602,7 +635,7 @@ impl Scheduler {
             (!it.is_queued && self.is_busy(it, Duration::ZERO, now))
                 && (it.to == own.to || self.paths[&it.to].is_delivering(now))
         };
-        !own.is_urgent
+        !(own.is_urgent || has_reserved(own))
             && (self.paths[&own.to].must_yield(now)
                 || self.flows.values().any(has_reserved)
                 || self.rivals_ahead(own, now).any(is_in_the_way))

@@ -51,11 +51,9 @@ fn only_the_time_for_which_a_frame_waits_for_another_move_counts_as_held() {
     assert_eq!([older, newer].map(|id| scheduler.time_held(id).as_millis()), [0, 300]);
 }
 
-/// What another source's sockets hold keeps a slow link's queue full for a second. The forecast of the
-/// downtime counts only the RTT with no queue.
+/// What another source's sockets hold keeps a slow link's queue full for a second.
 #[test]
-#[should_panic(expected = "the guest is paused behind a queue")]
-fn known_issue_c18_no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
+fn no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
     let start = Instant::now();
     let mut scheduler = Scheduler::new(None, start);
     let id = scheduler.open([192, 0, 2, 1].into(), None, start);
@@ -64,10 +62,17 @@ fn known_issue_c18_no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_ou
     scheduler.on_pong(id, Duration::from_micros(100), advice, start);
     for now in (1..8).map(|pong| start + pong * queue) {
         scheduler.on_pong(id, queue, advice, now);
-        let is_forecast = scheduler.path_of(id).estimator.min_rtt() >= queue;
-        let is_paused = scheduler.clear_link(id, start, now);
-        assert!(is_forecast || !is_paused, "the guest is paused behind a queue");
+        assert_eq!(scheduler.drain_queue(id, queue / 10, start, now), None);
     }
+    // A queue that does not drain is handed to the forecast, and so is what is left of one that does.
+    let late = start + 30 * queue;
+    scheduler.on_pong(id, queue, advice, late);
+    assert!(scheduler.drain_queue(id, queue / 10, start, late) > Some(queue * 9 / 10));
+    let left = [late + queue, late + 9 * queue].map(|now| {
+        scheduler.on_pong(id, Duration::from_micros(5100), advice, now);
+        scheduler.drain_queue(id, queue / 10, late, now)
+    });
+    assert_eq!(left, [None, Some(Duration::from_millis(5))], "one quick ping proves nothing");
 }
 
 /// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
