@@ -227,22 +227,15 @@ impl Flow {
         }
     }
 
-    /// The same for a pause that has a limit. It waits longer, until the queueing delay is `tolerable`,
-    /// and gives the delay that is left.
-    pub fn await_short_queue(&self, tolerable: Duration) -> Duration {
+    /// Waits a while for a standing queue of other migrations to drain, and gives the delay that is left.
+    pub fn await_short_queue(&self) -> Duration {
         let since = Instant::now();
         loop {
-            match self.with(|scheduler, now| scheduler.drain_queue(self.id, tolerable, since, now))
-            {
+            match self.with(|scheduler, now| scheduler.drain_queue(self.id, since, now)) {
                 Some(queue) => return queue,
-                None => sleep(POLL / 4),
+                None => sleep(POLL),
             }
         }
-    }
-
-    /// Keeps other migrations stopped for the pause, without waiting.
-    pub fn reserve_link(&self) {
-        self.with(|scheduler, now| scheduler.reserve_link(self.id, now));
     }
 
     /// Lets other migrations send again, once the commit has been sent.

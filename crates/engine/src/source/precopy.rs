@@ -41,9 +41,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// takes longer is retransmitted.
 const MAX_ACK_WAIT: Duration = Duration::from_secs(3);
 
-/// The downtime goal is this many times the queueing delay that a pause does not wait out.
-const GOAL_PER_QUEUE: u32 = 10;
-
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
@@ -166,13 +163,11 @@ pub fn run(
     // Do not pause the guest until the batches in flight are acknowledged, which shows that the
     // link works.
     while !outbox.await_acks(Duration::ZERO) {}
-    // With postcopy forbidden these came before the forecast, which a wait would now falsify.
+    // With postcopy forbidden that came before the forecast, which a wait would now falsify.
     if this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested() {
         machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
-        flow.await_drained_link();
-    } else {
-        flow.reserve_link();
     }
+    flow.await_drained_link();
     Ok(reason)
 }
 
@@ -281,7 +276,7 @@ impl Precopy<'_> {
             false => self.policy.decide(stats),
         };
         let decision = match decision {
-            Decision::SwitchOver(_) if is_promised => self.confirm_switchover(missing, goal)?,
+            Decision::SwitchOver(_) if is_promised => self.confirm_switchover(missing)?,
             other => other,
         };
         if !cold_left && self.policy.is_hot() {
@@ -332,11 +327,10 @@ impl Precopy<'_> {
         Ok(None)
     }
 
-    /// The forecast assumes an empty link. So this has other migrations yield, waits for their queues
-    /// to drain, and asks again. The next round, if it takes one, finds the link still reserved.
-    fn confirm_switchover(&mut self, mut missing: u64, goal: Duration) -> Result<Decision, Error> {
+    /// The forecast assumes an empty link. So this waits for other migrations' queues to drain, and asks again.
+    fn confirm_switchover(&mut self, mut missing: u64) -> Result<Decision, Error> {
         let began = Instant::now();
-        let queue = self.flow.await_short_queue(goal / GOAL_PER_QUEUE);
+        let queue = self.flow.await_short_queue();
         // After a shorter wait, another peek would cost more than it could find.
         if began.elapsed() > self.scan {
             let DirtySnapshot { stale, queued, .. } = self.outbox.peek_dirty()?;

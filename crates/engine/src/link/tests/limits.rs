@@ -60,19 +60,21 @@ fn no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
     let share = Some(FairShare { rate: 1_250_000, is_full: true });
     let (advice, queue) = (Advice { share, ..Advice::default() }, Duration::from_millis(130));
     scheduler.on_pong(id, Duration::from_micros(100), advice, start);
-    for now in (1..8).map(|pong| start + pong * queue) {
-        scheduler.on_pong(id, queue, advice, now);
-        assert_eq!(scheduler.drain_queue(id, queue / 10, start, now), None);
-    }
-    // A queue that does not drain is handed to the forecast, and so is what is left of one that does.
+    (1..8).for_each(|pong| scheduler.on_pong(id, queue, advice, start + pong * queue));
+    assert_eq!(scheduler.drain_queue(id, start, start + 7 * queue), None);
+    assert_eq!(
+        scheduler.demand(id, start + 7 * queue),
+        decant_protocol::message::Demand::ShortQueues
+    );
+    // A queue that does not drain is handed to the forecast.
     let late = start + 30 * queue;
     scheduler.on_pong(id, queue, advice, late);
-    assert!(scheduler.drain_queue(id, queue / 10, start, late) > Some(queue * 9 / 10));
+    assert!(scheduler.drain_queue(id, start, late) > Some(queue / 2));
     let left = [late + queue, late + 9 * queue].map(|now| {
-        scheduler.on_pong(id, Duration::from_micros(5100), advice, now);
-        scheduler.drain_queue(id, queue / 10, late, now)
+        scheduler.on_pong(id, Duration::from_millis(5), advice, now);
+        scheduler.drain_queue(id, late, now)
     });
-    assert_eq!(left, [None, Some(Duration::from_millis(5))], "one quick ping proves nothing");
+    assert_eq!(left, [None, Some(Duration::ZERO)], "one quick ping proves nothing");
 }
 
 /// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
