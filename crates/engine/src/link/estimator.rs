@@ -30,11 +30,6 @@ const MIN_SAMPLES: usize = 3;
 /// The rate is steady if the latest sample is within this share of the capacity.
 const STEADY: f64 = 0.12;
 
-/// A smoothed queueing delay above this comes from sockets that hold more than a yield can drain. TCP backs
-/// off at times, so one quick ping does not show that they are empty: it counts for the longest RTO.
-const STANDING_QUEUE: Duration = Duration::from_millis(50);
-const QUEUE_MEMORY: Duration = Duration::from_secs(1);
-
 /// The delivery rate over one interval.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
@@ -56,8 +51,6 @@ pub struct Estimator {
     jitter: Duration,
     /// The latest ping's RTT, and when its pong came.
     latest_rtt: (Duration, Instant),
-    /// The latest delay above [`STANDING_QUEUE`], and when it was seen.
-    standing_queue: (Duration, Instant),
     /// If set, the current sample was dropped, and the next starts at this time.
     starts_at: Option<Instant>,
     since: Instant,
@@ -78,7 +71,6 @@ impl Estimator {
             min_rtt: None,
             jitter: Duration::ZERO,
             latest_rtt: (Duration::ZERO, now),
-            standing_queue: (Duration::ZERO, now),
             starts_at: Some(now),
             since: now,
             bytes: 0,
@@ -97,16 +89,6 @@ impl Estimator {
         self.jitter = (7 * self.jitter + rtt.abs_diff(earlier)) / 8;
         self.smoothed_rtt = self.min_rtt.map_or(rtt, |_| (7 * self.smoothed_rtt + rtt) / 8);
         self.min_rtt = Some(self.min_rtt.map_or(rtt, |min| min.min(rtt)));
-        let queue = self.smoothed_rtt.min(rtt).saturating_sub(self.min_rtt());
-        if queue > STANDING_QUEUE {
-            self.standing_queue = (queue, now);
-        }
-    }
-
-    /// The delay of a long queue that has stood lately, or else zero.
-    pub fn standing_queue(&self, now: Instant) -> Duration {
-        let (queue, seen_at) = self.standing_queue;
-        if now < seen_at + QUEUE_MEMORY { queue } else { Duration::ZERO }
     }
 
     /// The RTT while plain TCP fills the path.

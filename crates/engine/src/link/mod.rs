@@ -227,17 +227,6 @@ impl Flow {
         }
     }
 
-    /// Waits a while for a standing queue of other migrations to drain, and gives the delay that is left.
-    pub fn await_short_queue(&self) -> Duration {
-        let since = Instant::now();
-        loop {
-            match self.with(|scheduler, now| scheduler.drain_queue(self.id, since, now)) {
-                Some(queue) => return queue,
-                None => sleep(POLL),
-            }
-        }
-    }
-
     /// Lets other migrations send again, once the commit has been sent.
     pub fn end_handover(&self) {
         self.with(|scheduler, now| scheduler.end_handover(self.id, now));

@@ -44,9 +44,6 @@ const MIN_LINK_SHARE: f64 = 0.25;
 /// to 100 ms each.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
 
-/// The longest that a pause with a limit waits for a standing queue to drain, before another round.
-const MAX_DRAIN: Duration = Duration::from_secs(3);
-
 /// A postcopy does not count as brief if its handover takes longer than this.
 const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
 
@@ -84,8 +81,6 @@ struct Flow {
     was_crowded: bool,
     /// The flow's guest is paused until its precopy ends.
     is_suspended: bool,
-    /// Its pause has a limit, and has been put off for a standing queue.
-    has_met_queue: bool,
     /// The flow's guest waits for pages, or is about to.
     is_urgent: bool,
     /// Until this time the flow's postcopy counts as brief, and is not paced.
@@ -170,7 +165,6 @@ impl Scheduler {
             is_converging: false,
             was_crowded: false,
             is_suspended: false,
-            has_met_queue: false,
             is_urgent: false,
             brief_until: now,
             path_reserved_until: now,
@@ -264,29 +258,12 @@ impl Scheduler {
         let until = self.handover_step(id, now);
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until) = (until, until);
+        let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
         let path = self.path_of(id);
         let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
-        !self.may_meet_queue(id)
+        path.is_only_source() && !self.flows.values().any(is_other)
             || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
             || now >= self.handover_step(id, since)
-    }
-
-    fn may_meet_queue(&self, id: FlowId) -> bool {
-        let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
-        !self.path_of(id).is_only_source() || self.flows.values().any(is_other)
-    }
-
-    /// Gives the delay of a standing queue that the flow's pause would meet, once there is none, or the wait
-    /// that began at `since` has been long enough. No yield lasts until such a queue has drained, so
-    /// the flow has all who share its path paced from then on.
-    pub fn drain_queue(&mut self, id: FlowId, since: Instant, now: Instant) -> Option<Duration> {
-        let queue = self.path_of(id).estimator.standing_queue(now);
-        if queue.is_zero() || !self.may_meet_queue(id) {
-            return Some(Duration::ZERO);
-        }
-        self.flow(id).has_met_queue = true;
-        self.update_pacing(id, now);
-        (now >= since + MAX_DRAIN).then_some(queue)
     }
 
     /// Ends the flow's reservations, once the commit has been sent.
@@ -414,7 +391,7 @@ impl Scheduler {
 
     fn update_pacing(&mut self, id: FlowId, now: Instant) {
         let on_path = || self.on_path(self.flows[&id].to);
-        let is_waiting = on_path().any(|flow| flow.has_met_queue || flow.is_in_long_postcopy(now));
+        let is_waiting = on_path().any(|flow| flow.is_in_long_postcopy(now));
         let is_brief = on_path().any(|flow| now < flow.brief_until);
         self.path(id).update_pacing(is_waiting, is_brief, now);
     }
@@ -498,7 +475,6 @@ impl Scheduler {
             () if now < flow.path_reserved_until => Demand::Handover,
             () if flow.is_in_long_postcopy(now) => Demand::ShortQueues,
             () if flow.is_urgent && flow.is_sending(LONG_LINGER, now) => Demand::Handover,
-            () if flow.has_met_queue => Demand::ShortQueues,
             () if flow.is_queued || !flow.is_sending(IDLE_LINK, now) => Demand::Idle,
             () if self.path_of(id).is_starved(now) => Demand::ShortQueues,
             () => Demand::Bulk,

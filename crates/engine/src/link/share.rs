@@ -63,8 +63,7 @@ pub struct Share {
 
 impl Share {
     pub fn new(fair: f64, estimator: &Estimator, now: Instant) -> Self {
-        let is_full = !estimator.standing_queue(now).is_zero();
-        let rate = if is_full { FLOOR * fair.max(1.0) } else { MIN_START.max(FLOOR * fair) };
+        let rate = MIN_START.max(FLOOR * fair);
         let is_slow_start = estimator.plain_rtt() < estimator.min_rtt() + TOLERANCE;
         Self { rate, is_slow_start, changed_at: now, rising: 0.0, stuck: 0.0, backoff: 0 }
     }

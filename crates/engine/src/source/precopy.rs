@@ -275,10 +275,6 @@ impl Precopy<'_> {
             true => self.policy.decide_within(parameters, stats),
             false => self.policy.decide(stats),
         };
-        let decision = match decision {
-            Decision::SwitchOver(_) if is_promised => self.confirm_switchover(missing)?,
-            other => other,
-        };
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
         }
@@ -325,22 +321,6 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
-    }
-
-    /// The forecast assumes an empty link. So this waits for other migrations' queues to drain, and asks again.
-    fn confirm_switchover(&mut self, mut missing: u64) -> Result<Decision, Error> {
-        let began = Instant::now();
-        let queue = self.flow.await_short_queue();
-        // After a shorter wait, another peek would cost more than it could find.
-        if began.elapsed() > self.scan {
-            let DirtySnapshot { stale, queued, .. } = self.outbox.peek_dirty()?;
-            missing = u64::from(stale.len()) + queued;
-        }
-        let may_give_up = !self.this.is_supervised() || self.round >= Round::LAST;
-        Ok(match self.policy.confirm(missing, queue) {
-            Decision::GiveUp { .. } if !may_give_up => Decision::Continue,
-            decision => decision,
-        })
     }
 
     /// Whether another round may follow this one. See [`Ration`].

@@ -156,11 +156,6 @@ impl Policy {
         }
     }
 
-    /// See [`Never::confirm`].
-    pub fn confirm(&mut self, missing: u64, queue: Duration) -> Decision {
-        self.never.confirm(missing, queue)
-    }
-
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.
     pub fn is_brief(&self) -> bool {
         matches!(self.reason, Some(Reason::Converged | Reason::GoalMet))

@@ -60,9 +60,6 @@ const FRUITLESS_ROUNDS: u32 = 8;
 /// they have had the link for this long and have not shortened the downtime.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// The migration gives up after this many switchovers that other migrations' queues have put off.
-const MAX_WITHDRAWALS: u32 = 30;
-
 pub struct Never {
     pub max_downtime: Duration,
     /// Whether that limit covers the last scan.
@@ -85,10 +82,6 @@ pub struct Never {
     fruitless: u32,
     /// Since the forecast last fell: the rounds that say little, and for how long they had the link.
     unjudged: (u32, Duration),
-    /// The latest forecast: its part that no round can shorten, the part for pages that no peek sees, and
-    /// what each missing page adds.
-    latest: (Duration, Duration, Duration),
-    withdrawals: u32,
 }
 
 /// What a round measured.
@@ -138,8 +131,6 @@ impl Never {
             shortest_settled: Duration::MAX,
             fruitless: 0,
             unjudged: (0, Duration::ZERO),
-            latest: Default::default(),
-            withdrawals: 0,
         }
     }
 
@@ -172,16 +163,15 @@ impl Never {
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
         // Half an RTT each for the device state, the last acknowledgement and the commit.
         let fixed = HANDOVER + scans + now.rtt * 3 / 2;
-        let page_time = self.page_time(&round, is_burst);
-        let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
-        self.latest = (fixed, page_time.mul_f64(unseen), page_time);
-        let downtime = self.forecast(now.missing);
+        let downtime = fixed + self.sending_time(&round, now, is_burst);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
         let fits =
             downtime <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
-            return met_the_goal(downtime);
+            return Decision::SwitchOver(format!(
+                "the forecast downtime of {downtime:.1?} met the goal"
+            ));
         }
 
         let has_gained = downtime.mul_f64(1.05) < self.shortest;
@@ -222,35 +212,15 @@ impl Never {
         }
     }
 
-    /// Checks a decision to switch over, after the wait for other migrations' queues. The guest has gone on
-    /// writing, so that `missing` pages are, and each message of the handover would wait in `queue`.
-    pub fn confirm(&mut self, missing: u64, queue: Duration) -> Decision {
-        let downtime = self.forecast(missing) + queue * 2;
-        if downtime <= self.max_downtime || self.max_downtime.is_zero() {
-            return met_the_goal(downtime);
-        }
-        self.withdrawals += 1;
-        // The rounds that make up for the wait are not fruitless.
-        (self.shortest, self.shortest_settled) = (Duration::MAX, Duration::MAX);
-        if self.withdrawals >= MAX_WITHDRAWALS || self.rounds == Round::LAST.0 {
-            return Decision::GiveUp { downtime, fixed: self.latest.0 };
-        }
-        Decision::Continue
-    }
-
-    fn forecast(&self, missing: u64) -> Duration {
-        let (fixed, unseen, page_time) = self.latest;
-        fixed + unseen + page_time.mul_f64(missing as f64)
-    }
-
-    /// How long a page that is missing at the pause would take to send.
-    fn page_time(&self, round: &RoundRates, is_burst: bool) -> Duration {
+    /// How long the pages that are missing at the pause would take to send.
+    fn sending_time(&self, round: &RoundRates, now: &PrecopyStats, is_burst: bool) -> Duration {
+        let unseen = round.dirty * (now.scan + RUN_UP.div_f64(self.speed)).as_secs_f64();
         let sent =
             if is_burst { round.sent * self.peak_link_rate / round.wire } else { round.sent };
         // A short round is mostly scans and round trips, so its rate is too low. The first round's
         // may be too high, since cold pages are often zero.
         let rate = if self.rounds == 1 { self.link_rate } else { self.link_rate.max(sent) };
-        Duration::from_secs_f64(SENDING_MARGIN / rate.max(1.0))
+        Duration::from_secs_f64(SENDING_MARGIN * (now.missing as f64 + unseen) / rate.max(1.0))
     }
 
     fn steer(&mut self, waste: f64) {
@@ -259,10 +229,6 @@ impl Never {
             self.speed = (self.speed * step).clamp(self.min_speed, 1.0);
         }
     }
-}
-
-fn met_the_goal(downtime: Duration) -> Decision {
-    Decision::SwitchOver(format!("the forecast downtime of {downtime:.1?} met the goal"))
 }
 
 #[cfg(test)]
@@ -487,18 +453,6 @@ mod tests {
         let outcome = run(shared, Parameters { max_throttle_percent: 0, ..Parameters::default() });
         assert!(matches!(outcome.decision, Decision::GiveUp { .. }), "{outcome:?}");
         assert!(outcome.rounds < 30, "it gives up only in round {}", outcome.rounds);
-    }
-
-    #[test]
-    fn a_switchover_is_put_off_for_a_queue_or_for_what_was_written_meanwhile_but_not_for_ever() {
-        let mut policy = Never::new(Parameters::default(), 6000);
-        let first = Traffic { pages: 6000, bytes: 6000 * PAGE_BYTES as u64 };
-        let now = PrecopyStats { elapsed: Duration::from_secs(10), first, ..Default::default() };
-        policy.decide(&PrecopyStats { sent: 6000, missing: 5, round_over: true, ..now });
-        let mut confirm = |missing, ms| policy.confirm(missing, Duration::from_millis(ms));
-        assert!(matches!(confirm(6, 2), Decision::SwitchOver(_)));
-        assert_eq!([confirm(6, 130), confirm(60, 2)], [Decision::Continue, Decision::Continue]);
-        assert!((0..MAX_WITHDRAWALS).any(|_| matches!(confirm(6, 130), Decision::GiveUp { .. })));
     }
 
     #[test]
