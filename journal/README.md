@@ -261,7 +261,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk left its source's definition.
-- [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM. *Open.*
+- [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM.
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
 - [W1](bug-w1-unreadable-page-kills-vm.md). One unreadable page, and decant killed a running VM.

@@ -31,7 +31,7 @@ An outgoing migration that is parked in `setup` makes QEMU refuse every device, 
 **Test.** `v1_no_device_gets_…` in `vmm/tests/attach/preload.rs`, and `plugged-in-postcopy.sh resume` and `libvirtd`, with a real backend.
 No real VFIO device was tried.
 
-**Still open.** Such a device is dead though `virsh attach-device` has reported success, and a guest that uses it waits. The gaps are shown by `unprotected-in-postcopy.sh resume` and `libvirtd`.
+**Left open at first.** Such a device is dead though `virsh attach-device` has reported success, and a guest that uses it waits. The gaps are shown by `unprotected-in-postcopy.sh resume` and `libvirtd`.
 The library knows only these three roads to the files, and a destination of an earlier release has none of this.
 
 **Second reader.** The job makes `unplug-in-postcopy.sh` wait, so that it no longer reached this bug. With `monitor` it unplugs by QEMU's monitor, which no job bars.
@@ -47,3 +47,13 @@ With the mend it does not, and it still does outside postcopy. The two modes tha
 From reading: the refusal ends before the move does, and libvirt's own postcopy does not register for minor faults.
 
 **Second reader, of the vDPA mend.** Read it, and ran its test and the two modes; no VDUSE device was tried. Each mode showed its gap in 3 runs of 3. The refusal covers a device's reset as well as its start.
+
+## Fixed: the device waits
+
+The library now waits where it refused, until the kernel's mark is gone from QEMU's mapping. That cannot deadlock: the source pushes from the commit on, and the destination reveals the pages once all are final, whether or not the resume has returned.
+So the gaps stay, since libvirt allows no job in them, but what gets in costs only time. Restarting the device after the move was weighed; each kind of device would need its own way.
+
+**Cost.** QEMU holds its big lock meanwhile, so its monitor and any vCPU that touches a device wait too, for the rest of the postcopy. They do the same when a device needs a missing page. The job is kept, so that this stays rare.
+
+**Tests.** `a_device_gets_a_ram_file_once_none_of_its_pages_is_hidden`. `plugged-in-postcopy.sh` now demands that the backend which was plugged in either gap gets the RAM after the last page, and not before.
+It takes the place of the two modes of `unprotected-in-postcopy.sh` that only showed the gaps. The wait was not tried with a real vDPA or VFIO device.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # plugged-in-postcopy.sh resume|libvirtd: a vhost-user disk is plugged in and started in postcopy, at a moment when no job bars that: between the
 # resume and the job, or after libvirtd's restart while the agent is down. Its backend must not get the RAM's file, which holds pages that are
-# not final. The guest must run on, and a disk that is plugged in after the move must get that file.
+# not final. It must get that file after the last page, as must a disk that is plugged in later, and the guest must run on.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; [ "$1" != resume ] || TABLE="socket = '$W/relay.sock'"; host b; MACHINE=pc-i440fx-10.0 FILL=96 boot a web "" "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
 # backend TARGET SLOT: starts one, and writes the script $W/plug for its disk.
@@ -20,6 +20,7 @@ backend() {
         common 8 1; common 12 1; out w $((ports + 8)) $((0x200 + slot * 4)); out b $((ports + 18)) 7)\" >/dev/null && touch $W/plugged" >"$W/plug"
 }
 has_ram() { grep -q libvirt/qemu/ram "/proc/$BACKEND/maps"; }
+is_waiting() { grep -q 'until its last page has come' "$W/b/var/log/libvirt/qemu/web.log"; }
 backend vda 16
 if [ "$1" = resume ]; then
     echo "302: nsenter -t ${INIT[b]} -m -n -u sh $W/plug" >"$W/steps"
@@ -31,16 +32,15 @@ to_postcopy web; throttle a 2mbit
 if [ "$1" = libvirtd ]; then
     await 60 eval 'v b domjobinfo web | grep -q Unbounded' || fail "no job protects the domain"
     restart_libvirtd_unattended web; on b sh "$W/plug" &
-    # QEMU may need a page to finish that, and so the agent.
-    await 30 test -e "$W/plugged"; start_agent b
+    # QEMU may need a page to get that far, and so the agent.
+    await 30 is_waiting; start_agent b
 fi
-await 120 test -e "$W/plugged" || fail "the disk did not get in"
-is_refused() { grep -q 'until its last page has come' "$W/b/var/log/libvirt/qemu/web.log"; }
-await 60 eval 'has_ram || is_refused' || fail "the disk was never started"
+await 180 eval 'has_ram || is_waiting' || fail "the disk was never started"
 has_ram; was_mapped=$?
 await 60 eval 'decant vm list | grep -q "^web .* b .*postcopy"' || fail "the postcopy has ended too soon"
 [ $was_mapped != 0 ] && ! has_ram || bug "the backend has mapped pages that are not final"
 throttle a 10gbit; await 120 listed web 'b *running' || bug "the move does not end"
 await 30 advances b web && ! grep -q BAD "$W"/?/var/log/libvirt/qemu/web.console || bug "the guest has come to harm"
+await 60 test -e "$W/plugged" && await 60 has_ram || bug "the disk that was plugged in has no RAM after the move"
 backend vdb 17; on b sh "$W/plug" && await 60 has_ram || bug "no disk gets the RAM after the move"
-fine "the RAM was kept from the device until the last page"
+fine "the device got the RAM with the last page"

@@ -74,7 +74,9 @@ impl Guard {
         let process =
             adopt(child.id()).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let this = Self { process, socket };
-        if let Err(error) = decant_vmm::cgroup::leave_service(child.id(), decant_vmm::cgroup::GUARDS) {
+        if let Err(error) =
+            decant_vmm::cgroup::leave_service(child.id(), decant_vmm::cgroup::GUARDS)
+        {
             tracing::warn!(%error, "killing this agent's service would kill a move's guard too");
         }
         marker::note_guard(ram, &this.process.identity()?)?;

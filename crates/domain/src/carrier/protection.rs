@@ -5,8 +5,8 @@
 //! postcopy keeps its job to the end, but Finish has ended ours. So this opens another, as if the
 //! domain were about to leave. libvirtd itself keeps that job's connection open, so it outlives the agent.
 //!
-//! No job can be open round the resume, or outlive libvirtd. A device that gets in then is refused
-//! the files by `preload/devices.c`, and so fails where it would have waited.
+//! No job can be open round the resume, or outlive libvirtd. A device that gets in then waits
+//! in `preload/devices.c`, and holds up QEMU's other devices meanwhile.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};

@@ -18,10 +18,11 @@
 #define IOMMU_IOAS_MAP_FILE _IO(';', 0x8f)
 #define VHOST_VDPA_SET_STATUS _IOW(0xaf, 0x72, uint8_t)
 #define ANY_FILE (-1)
+#define POLL_US 50000
 
 /* In postcopy a RAM file holds pages that are not final, and only QEMU's own mapping hides them. The
  * kernel marks that mapping "ui" (minor faults) until the agent has the last page. So this needs
- * no word from the agent or libvirtd, which may both be down. In doubt, it says yes. */
+ * no word from the agent or libvirtd, which may both be down. In doubt, it gives -1. */
 static int is_in_postcopy(int fd)
 {
     struct stat file = { 0 };
@@ -29,7 +30,7 @@ static int is_in_postcopy(int fd)
         return 0;
     FILE *mappings = fopen("/proc/self/smaps", "re");
     if (!mappings)
-        return 1;
+        return -1;
     char *line = NULL;
     size_t room = 0;
     int is_that_file = 0, is_hidden = 0;
@@ -41,21 +42,30 @@ static int is_in_postcopy(int fd)
         else
             is_hidden = is_that_file && !strncmp(line, "VmFlags:", 8) && strstr(line, " ui ");
     }
-    is_hidden |= !feof(mappings);
+    if (!is_hidden && !feof(mappings))
+        is_hidden = -1;
     free(line);
     fclose(mappings);
     return is_hidden;
 }
 
-static int refuse(void)
+/* Waits for the last page, as any use of RAM waits for its own. The pages come with no help from QEMU,
+ * so no lock that the caller holds can keep them out. Fails, with errno set, if it cannot tell. */
+static int await_last_page(int fd)
 {
-    fputs("decant: a device cannot have the guest's RAM until its last page has come; "
-          "plug it in again once the migration has ended\n", stderr);
-    errno = EBUSY;
-    return -1;
+    int is_hidden = is_in_postcopy(fd);
+    if (is_hidden > 0)
+        fputs("decant: a device waits for the guest's RAM until its last page has come\n", stderr);
+    for (; is_hidden > 0; is_hidden = is_in_postcopy(fd))
+        usleep(POLL_US);
+    if (is_hidden < 0) {
+        fputs("decant: a device cannot have the guest's RAM, since /proc/self/smaps cannot be read\n", stderr);
+        errno = EBUSY;
+    }
+    return is_hidden;
 }
 
-/* How a vhost-user or vfio-user device gets the files. To QEMU it is a backend that has failed. */
+/* How a vhost-user or vfio-user device gets the files. */
 ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
 {
     struct msghdr *headers = (struct msghdr *)message;
@@ -63,15 +73,15 @@ ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
         if (it->cmsg_level != SOL_SOCKET || it->cmsg_type != SCM_RIGHTS)
             continue;
         for (size_t i = 0; CMSG_LEN((i + 1) * sizeof(int)) <= it->cmsg_len; i++)
-            if (is_in_postcopy(((int *)CMSG_DATA(it))[i]))
-                return refuse();
+            if (await_last_page(((int *)CMSG_DATA(it))[i]) < 0)
+                return -1;
     }
     keep_pace();
     return syscall(SYS_sendmsg, (long)socket, message, (long)flags);
 }
 
 /* How a VFIO device on iommufd gets them. A vDPA device may be a process (VDUSE), to which the kernel gives
- * the file behind any address, so none may start. Other devices go through the mapping, and so wait for each page. */
+ * the file behind any address, so each waits to start. Other devices go through the mapping, and so wait for each page. */
 int ioctl(int fd, unsigned long request, ...)
 {
     va_list rest;
@@ -79,9 +89,9 @@ int ioctl(int fd, unsigned long request, ...)
     void *argument = va_arg(rest, void *);
     va_end(rest);
     const struct { uint32_t size, flags, ioas_id; int32_t fd; } *map = argument;
-    if (request == IOMMU_IOAS_MAP_FILE && is_in_postcopy(map->fd))
-        return refuse();
-    if (request == VHOST_VDPA_SET_STATUS && is_in_postcopy(ANY_FILE))
-        return refuse();
+    if (request == IOMMU_IOAS_MAP_FILE && await_last_page(map->fd) < 0)
+        return -1;
+    if (request == VHOST_VDPA_SET_STATUS && await_last_page(ANY_FILE) < 0)
+        return -1;
     return syscall(SYS_ioctl, (long)fd, request, argument);
 }
