@@ -130,11 +130,6 @@ impl Devices {
                     </channel>",
                 ..plain
             },
-            Kind::IoThread => Self {
-                settings: "<iothreads>1</iothreads>",
-                disk: ["io='native' iothread='1'", ""],
-                ..plain
-            },
             Kind::Iothreads => Self {
                 uses: &["scsi"],
                 bus: "scsi",

@@ -67,8 +67,6 @@ pub enum Kind {
     Tpm,
     /// Limits, a NUMA binding, a channel's own socket, and a link and a vCPU that were changed while it ran
     Tuned,
-    /// A disk that an I/O thread serves
-    IoThread,
     /// Two I/O threads, each with a queue of a disk that is a block device
     Iothreads,
     /// Ceph's RBD, with cephx and a write-back cache
