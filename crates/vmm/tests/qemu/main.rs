@@ -3,6 +3,7 @@
 mod disks;
 mod fuse;
 mod handover;
+mod luns;
 mod sandbox;
 mod stopped;
 mod storage;
