@@ -12,7 +12,7 @@ CORES := $(shell nproc)
 # With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.
 SHARE_JOBS := $(if $(findstring n,$(firstword -$(MAKEFLAGS))),,+)
 # The suites of Debian whose libvirt and QEMU the tests run.
-SUITES := trixie trixie-backports trixie+devices trixie+storage bookworm forky
+SUITES := trixie trixie-backports trixie+devices trixie+storage trixie+sanlock bookworm forky
 
 # Test tools that the machine lacks are installed here, and `cargo clean` removes them.
 TOOLS := $(CURDIR)/target/tools
@@ -126,6 +126,7 @@ libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt --moves 50
 	$(SUDO) target/release/decant-lab libvirt --moves 10 --debian trixie-backports
 	$(SUDO) target/release/decant-lab libvirt kinds
+	scripts/test --test lab --run-ignored only kills::leases::
 	$(SUDO) target/release/decant-lab libvirt drain
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions:: kinds::a_domain_moves_under_enforcing_apparmor

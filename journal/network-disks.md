@@ -42,8 +42,18 @@ QEMU's pause waits for every request with its big lock held. For files, `/proc` 
 
 A vhost-user disk has the name `virtio-blk` too, and asking for its queue's status stops that queue. The device's QOM type is now asked first.
 
+## Leases and shareable disks
+
+libvirt gives up a domain's leases at any pause, and takes them at any resume. Both are calls that the move makes already, so a `<lease>` needs no step of its own.
+It needs trust, since sanlock writes to whatever path it names. With trust the cookie stays whole, because it has the lease's version.
+
+The sanlock daemon exits unless it may raise its limit of locked memory, which a container's root may not. The first tests waited three minutes for it. They now run in the nested machine.
+
+A `<shareable/>` disk was left to QEMU's stream because no lock guards it. No lock guards RBD or a LUN either, and the resume blocker serves all three alike.
+
 ## Other traps
 
 - A device with `device='lun'` is read by `SG_IO`, which pins the guest's pages and is no `pread`. Such a domain gets QEMU's drain, as with Linux AIO.
 - Writing `<backingStore/>` below an image whose header nobody has read would drop its backing file. So chains on the network or in a pool stay open, and need trust unless they are raw.
+- Two `tgt` LUNs of one world-wide name are told apart by the kernel's sessions, also below multipath and LVM (`vmm/tests/qemu/luns.rs`).
 - A `*` in `storage_servers` would let `10.0.0.*` admit `10.0.0.evil.example`, so that list has none.

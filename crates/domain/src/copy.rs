@@ -185,11 +185,13 @@ impl DomainCopy {
         outcome
     }
 
-    /// A libvirtd that dies half way leaves a paused QEMU holding its own virtlockd leases, which the
+    /// A libvirtd that dies half way leaves a paused QEMU holding its own leases, which the
     /// next then fails to take. `cont` gets past only that: QEMU still checks its own locks.
     pub fn resume(&self, connection: &mut Connection) -> Result<(), decant_libvirt::Error> {
         match self.watch(connection.resume(&self.domain)) {
-            Err(error) if error.is_busy() && self.was_interrupted.load(Ordering::Relaxed) => {
+            Err(error)
+                if error.may_hold_lease() && self.was_interrupted.load(Ordering::Relaxed) =>
+            {
                 connection.qmp(&self.domain, "cont", json!({})).map(drop)
             }
             outcome => outcome,

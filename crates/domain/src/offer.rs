@@ -98,7 +98,8 @@ impl Accepted {
                 return Err(format!("{taken} belongs to `{}` on this host", other.name));
             }
         }
-        let cookie = match is_unchecked {
+        // The cookie has a lease's version, by which sanlock finds out that another host has held it since.
+        let cookie = match is_unchecked || is_trusted && parsed.has_lease() {
             true => offer.cookie.clone(),
             false => rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?,
         };

@@ -130,6 +130,10 @@ impl DomainXml<'_> {
             {
                 continue;
             }
+            // Only sanlock opens a lease's file or device, and only for a source that is trusted.
+            if is_named(parent, "lease") {
+                continue;
+            }
             let is_image = is_named(element, "source")
                 && (is_named(parent, "disk") || is_named(parent, "backingStore"));
             let is_path = |name| PATH_ATTRIBUTES.contains(&name) || is_image && name == "dev";

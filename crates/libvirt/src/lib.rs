@@ -18,6 +18,7 @@ pub mod files;
 pub mod message;
 pub mod network_disks;
 mod networks;
+mod secrets;
 mod stream;
 mod types;
 pub mod vetting;
@@ -79,8 +80,13 @@ impl Error {
         matches!(self, Self::Refused { code: 55, .. })
     }
 
-    /// Whether libvirt says that a lease is held (`VIR_ERR_RESOURCE_BUSY`).
-    pub fn is_busy(&self) -> bool {
-        matches!(self, Self::Refused { code: 87, .. })
+    /// Whether a lease could not be taken, perhaps only because the domain has it already. virtlockd does
+    /// not say who has it (`VIR_ERR_RESOURCE_BUSY`), but sanlock does.
+    pub fn may_hold_lease(&self) -> bool {
+        let Self::Refused { code, message } = self else { return false };
+        match message.contains("Failed to acquire lock") {
+            true => message.contains("File exists"),
+            false => *code == 87,
+        }
     }
 }

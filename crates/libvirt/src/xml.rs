@@ -52,6 +52,11 @@ impl<'a> DomainXml<'a> {
         self.all("devices/disk").next().is_some()
     }
 
+    /// Whether it has a `<lease>`, which a lock manager holds for it while it runs.
+    pub fn has_lease(&self) -> bool {
+        self.has("devices/lease")
+    }
+
     /// Whether a disk or a disk controller is served by an I/O thread.
     pub fn has_device_with_io_thread(&self) -> bool {
         let mut drivers =

@@ -349,6 +349,45 @@ fn a_disk_is_safe_only_on_the_hosts_listed_devices_and_servers() {
 }
 
 #[test]
+fn what_tools_and_newer_libvirts_write_is_carried_and_needs_trust_if_it_names_the_hosts_files() {
+    let device = |xml: &str| edited("</devices>", &format!("{xml}</devices>"));
+    let setting = |xml: &str| edited("</domain>", &format!("{xml}</domain>"));
+    let ignition = "<q:arg value='-fw_cfg'/><q:arg value='name=opt/com.coreos/config,file=/x'/>";
+    for (xml, is_safe) in [
+        (
+            device(
+                "<video><driver name='qemu'/><model type='virtio' device='virtio-vga'/></video>",
+            ),
+            true,
+        ),
+        (
+            setting(
+                "<blkiotune><device><path>/dev/sda</path><weight>200</weight></device></blkiotune>",
+            ),
+            true,
+        ),
+        (edited("<target dev='vda'", "<shareable/><target dev='vda'"), true),
+        (
+            device("<graphics type='spice'><gl enable='no' rendernode='/dev/dri/x'/></graphics>"),
+            false,
+        ),
+        (
+            device(
+                "<lease><lockspace>a</lockspace><key>b</key><target path='/dev/x' offset='0'/></lease>",
+            ),
+            false,
+        ),
+        (setting(&format!("<q:commandline xmlns:q='{QEMU}'>{ignition}</q:commandline>")), false),
+    ] {
+        let Verdict { risks, blockers } = verdict(&xml).unwrap();
+        assert_eq!((risks.is_empty(), blockers), (is_safe, vec![]), "{risks:?}");
+    }
+    for video in ["<driver name='vhostuser'/>", "<model type='virtio' device='virtio-vga-gl'/>"] {
+        verdict(&device(&format!("<video>{video}</video>"))).unwrap().for_engine(true).unwrap_err();
+    }
+}
+
+#[test]
 fn a_disk_that_the_engine_cannot_carry_is_named() {
     let lun = "type='block' device='lun'";
     let shared =

@@ -80,6 +80,7 @@ impl Agent {
         }
         let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);
         unowned.map_err(internal)?.map_err(internal)?;
+        offer.iter().try_for_each(|it| libvirt.check_secrets(&it.xml)).map_err(conflict)?;
         Ok(Consent { engine_refusal })
     }
 }

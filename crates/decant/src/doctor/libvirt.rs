@@ -21,6 +21,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
             findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
             let check = |it: &Found| domain(it, is_proxied).of(format!("domain {}", it.name));
             findings.extend(found.iter().map(check));
+            findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
         }
         Err(error) => {
             findings.push(failed(format!("{error}; start it, or set `socket`")).of("libvirtd"))
@@ -38,6 +39,15 @@ fn engine(libvirt: &Libvirt) -> Outcome {
         Err(cause) if libvirt.inject => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }
+}
+
+/// Only the first domain whose storage server is down, since each look at such a server takes seconds.
+fn unserved(libvirt: &Libvirt, found: &[Found]) -> Option<Outcome> {
+    let started = |it: &&Found| !matches!(it.activity, Activity::Starting | Activity::Incoming);
+    found.iter().filter(started).find_map(|it| {
+        let error = libvirt.check_storage_servers(it).err()?;
+        Some(failed(format!("{} would block a drain: {error}", it.name)))
+    })
 }
 
 /// The package leaves the proxy running, so after an upgrade it lacks the latest checks.

@@ -17,6 +17,9 @@ pub enum DiskError {
          has just restarted, or upgrade decant on both hosts and the controllers"
     )]
     Unproven,
+    /// A network disk's server has hung up, or does not answer.
+    #[error("{0}")]
+    Unserved(String),
     /// A disk cannot be copied to its path.
     #[error("{REFUSAL}: cannot copy a disk to `{}`: {cause}", path.display())]
     Target {

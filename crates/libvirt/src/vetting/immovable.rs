@@ -26,6 +26,7 @@ impl DomainXml<'_> {
                 has("devices/video/model/acceleration", "accel3d", |it| it == Some("yes")),
                 "3D video",
             ),
+            (self.has("devices/disk/transient"), "a transient disk"),
             (self.has("launchSecurity"), "encrypted memory"),
         ]
         .into_iter()

@@ -16,7 +16,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     (
         "",
         "type id",
-        "name uuid genid title description metadata memory currentMemory maxMemory memoryBacking \
+        "name uuid hwuuid genid title description metadata memory currentMemory maxMemory memoryBacking \
          vcpu vcpus iothreads iothreadids defaultiothread cputune numatune memtune blkiotune \
          resource sysinfo+ os features cpu clock on_poweroff on_reboot on_crash on_lockfailure pm \
          perf devices seclabel+ commandline ^capabilities",
@@ -44,7 +44,9 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("numatune/memory", "mode nodeset placement", ""),
     ("numatune/memnode", "cellid mode nodeset", ""),
     ("memtune", "unit", "*"),
-    ("blkiotune", "", "weight"),
+    ("blkiotune", "", "weight device+"),
+    // libvirt only takes the device's number from its path, for the domain's own cgroup.
+    ("blkiotune/device", "", "*"),
     ("resource", "", "partition"),
     ("sysinfo", "type name file", "*"),
     (
@@ -81,19 +83,20 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("commandline", "", "env ^arg+"),
     ("commandline/env", "name value", ""),
     ("commandline/arg", "value", ""),
-    ("capabilities", "", "add+"),
+    ("capabilities", "", "add+ del+"),
+    ("capabilities/del", "capability", ""),
     ("capabilities/add", "capability", ""),
     (
         "devices",
         "",
         "emulator disk+ controller+ interface+ serial+ parallel+ console+ channel+ input+ graphics+ \
          audio+ sound+ video+ hub+ redirdev+ redirfilter smartcard+ watchdog+ panic+ tpm vsock \
-         memballoon rng+ memory+ ~iommu",
+         ^lease+ memballoon rng+ memory+ ~iommu",
     ),
     (
         "devices/disk",
         "type device model snapshot sgio rawio",
-        "driver source auth ^encryption backingStore target readonly ~shareable serial wwn vendor \
+        "driver source auth ^encryption backingStore target readonly shareable serial wwn vendor \
          product geometry blockio iotune boot acpi alias address",
     ),
     (
@@ -119,6 +122,8 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("devices/disk/iotune", "", "*"),
     ("devices/disk/backingStore", "type index", "format source backingStore"),
     ("devices/disk/backingStore/format", "type", "metadata_cache"),
+    ("devices/lease", "", "lockspace key target"),
+    ("devices/lease/target", "path offset", ""),
     (
         "devices/controller",
         "type index model ports vectors",
@@ -139,8 +144,8 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "mac source target model driver mtu link bandwidth coalesce tune port vlan virtualport \
          filterref rom boot acpi alias address",
     ),
-    ("devices/interface/mac", "address type check", ""),
-    ("devices/interface/source", "bridge network portgroup portid dev mode", ""),
+    ("devices/interface/mac", "address type check currentAddress", ""),
+    ("devices/interface/source", "bridge network portgroup portid macTableManager dev mode", ""),
     ("devices/interface/target", "dev managed", ""),
     ("devices/interface/model", "type", ""),
     (
@@ -176,7 +181,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("devices/channel", "type", "source log target alias address"),
     ("devices/channel/source", "mode path channel", "seclabel+ clipboard mouse"),
     ("devices/channel/target", "type name state", ""),
-    ("devices/input", "type bus model", "alias address"),
+    ("devices/input", "type bus model", "driver alias address"),
     (
         "devices/graphics",
         "type port tlsPort autoport websocket websocketGenerated listen socket keymap passwd \
@@ -191,17 +196,19 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("devices/graphics/playback", "compression", ""),
     ("devices/graphics/streaming", "mode", ""),
     ("devices/graphics/filetransfer", "enable", ""),
-    ("devices/graphics/gl", "enable", ""),
+    // virt-manager leaves the node when OpenGL is switched off, and libvirt still gives it to QEMU.
+    ("devices/graphics/gl", "enable ^rendernode", ""),
     ("devices/audio", "id type timerPeriod", ""),
     ("devices/sound", "model multichannel", "codec+ audio alias address"),
     ("devices/sound/codec", "type", ""),
-    ("devices/video", "", "model alias address"),
+    ("devices/video", "", "model driver alias address"),
+    ("devices/video/driver", "name vgaconf iommu ats packed page_per_vq", ""),
     (
         "devices/video/model",
-        "type ram vram vram64 vgamem heads primary edid",
+        "type device ram vram vram64 vgamem heads primary edid",
         "acceleration resolution",
     ),
-    ("devices/video/model/acceleration", "accel3d", ""),
+    ("devices/video/model/acceleration", "accel2d accel3d", ""),
     ("devices/video/model/resolution", "x y", ""),
     ("devices/hub", "type", "alias address"),
     ("devices/redirdev", "bus type", "boot alias address"),
@@ -216,7 +223,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "active_pcr_banks profile ^encryption",
     ),
     ("devices/tpm/backend/active_pcr_banks", "", "*"),
-    ("devices/tpm/backend/profile", "name removeDisabled", ""),
+    ("devices/tpm/backend/profile", "name source removeDisabled", ""),
     ("devices/tpm/backend/encryption", "secret", ""),
     ("devices/vsock", "model", "cid alias address"),
     ("devices/vsock/cid", "auto address", ""),
@@ -245,7 +252,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("*/mouse", "mode", ""),
     ("*/protocol", "type", ""),
     // With no `<label>`, it can only keep libvirt from labelling a file.
-    ("*/seclabel", "model relabel labelskip", ""),
+    ("*/seclabel", "type model relabel labelskip", ""),
     ("*/secret", "type uuid usage", ""),
     (
         "*/address",
@@ -308,7 +315,9 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("devices/audio", "type!", "none spice"),
     ("devices/sound", "model!", "ich9 ich6 ac97 ~*"),
     ("devices/video/model", "type", "none vga cirrus virtio qxl bochs ~*"),
+    ("devices/video/model", "device", "virtio-vga virtio-gpu"),
     ("devices/video/model/acceleration", "accel3d", "no"),
+    ("devices/video/driver", "name", "qemu"),
     ("devices/redirdev", "type!", "spicevmc"),
     ("devices/smartcard", "mode!", "passthrough"),
     ("devices/smartcard", "type!", "spicevmc"),

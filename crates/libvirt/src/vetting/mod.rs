@@ -63,10 +63,13 @@ impl Policy<'_> {
         {
             verdict.judge(None, || "qemu:env".into());
         }
-        // A second monitor, as ZStack gives its guests, is the one argument that adds no device.
+        // These add no device: ZStack's second monitor, and the data that Terraform and Ignition give a guest.
         let words = xml.all("qemu:commandline/qemu:arg").map(|it| it.attribute("value"));
-        let is_monitor = |pair: &[Option<&str>]| matches!(pair, [Some("-qmp"), Some(to)] if to.starts_with("unix:"));
-        if !Vec::from_iter(words).chunks(2).all(is_monitor) {
+        let is_known = |pair: &[Option<&str>]| match pair {
+            [Some("-qmp"), Some(to)] => to.starts_with("unix:"),
+            pair => matches!(pair, [Some("-fw_cfg" | "-smbios"), Some(_)]),
+        };
+        if !Vec::from_iter(words).chunks(2).all(is_known) {
             verdict.judge(None, || "commandline/arg".into());
         }
     }
@@ -109,6 +112,11 @@ impl Policy<'_> {
             Role::Listener => verdict.risk(format!(
                 "its socket {shown} is neither among libvirt's channels nor in `directories`"
             )),
+            Role::Image { .. } if path.starts_with("/dev") && !path.starts_with("/dev/shm") => {
+                verdict.refuse(format!(
+                    "{shown} is named as a file, and is not in `directories`; a device needs type='block'"
+                ));
+            }
             _ if path.is_relative() => verdict.refuse(format!("{shown} is no absolute path")),
             _ => verdict
                 .refuse(format!("{shown} is not in the shared storage that `directories` lists")),
@@ -150,7 +158,7 @@ fn vet_element(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
     // libvirt makes paths of some names, such as a channel's, and replaces what it finds there.
     let may_have_slash = |name| {
         PATH_ATTRIBUTES.contains(&name)
-            || ["passwd", "value", "usage"].contains(&name)
+            || ["passwd", "value", "usage", "rendernode"].contains(&name)
             || path == "devices/disk/source" && ["dev", "name"].contains(&name)
     };
     for odd in

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use decant_api::disks::{Location, Peer, ServedImage};
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Connection, Domain};
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use decant_vmm::disks::peers::{connections, reach};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,16 @@ impl Libvirt {
         match difference(&reach_first(there, &addresses)?, peers) {
             Some(difference) => Err(format!("{name} {difference}; {remedy}")),
             None => Ok(()),
+        }
+    }
+
+    /// For a dry run: fails unless this host has the secrets that the disks in a domain's `xml` name.
+    pub fn check_secrets(&self, xml: &str) -> Result<(), DiskError> {
+        match self.connect()?.check_disk_secrets(&DomainXml::parse(xml)?) {
+            Err(error @ Error::Refused { .. }) => {
+                Err(format!("{error}; see `virsh secret-define`").into())
+            }
+            checked => Ok(checked?),
         }
     }
 

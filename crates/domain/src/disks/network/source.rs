@@ -11,8 +11,9 @@ use decant_vmm::disks::peers::{await_answer, connections, describe, has_room_for
 use decant_vmm::qemu::await_completions;
 
 use super::servers::{VOUCH, carrying, node_sizes, provable, resolve};
-use crate::Libvirt;
+use crate::disks::error::DiskError;
 use crate::disks::text;
+use crate::{Found, Libvirt, find_qemu};
 
 /// Less than the engine waits for a disk, so that the failure names the server.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -85,6 +86,21 @@ impl ServerWatch {
 }
 
 impl Libvirt {
+    /// Fails unless a running domain is connected to the server of each network disk, and that answers.
+    pub fn check_storage_servers(&self, found: &Found) -> Result<(), DiskError> {
+        // Any other has its verdict already, and libvirt may not answer for it.
+        let uuid = found.settings.engine.and(found.settings.uuid.parse().ok());
+        let Some(domain) = uuid.map(|uuid| Domain { name: found.name.clone(), uuid }) else {
+            return Ok(());
+        };
+        let Some(qemu) = find_qemu(&domain)? else { return Ok(()) };
+        let disks = self.connect()?.disks(&domain, false)?;
+        let mut images = disks.iter().flat_map(provable);
+        let answers =
+            images.try_for_each(|it| Attached::new(self, it).answering(qemu.pid()).map(drop));
+        answers.map_err(DiskError::Unserved)
+    }
+
     /// Says what the destination must find for each network disk of the QEMU with that `pid`, other than
     /// the disks that are `copied`.
     pub(crate) fn describe_network_disks(

@@ -3,6 +3,7 @@
 //! No operator helps. The guest must go on from where it was, on one host, which alone has its
 //! definition and autostart. Only the death of the QEMU that has the guest's newest state may end it.
 
+mod leases;
 mod network_disks;
 mod owners;
 mod paused;
@@ -224,14 +225,20 @@ impl Table {
     }
 
     fn run(&self) -> Result<()> {
-        self.run_with(|name| Guest::boot(&self.rig, name, self.carrier))
+        self.run_with(|name| Guest::boot(&self.rig, name, self.carrier), |_| Ok(()))
     }
 
-    fn run_with(&self, boot: impl Fn(String) -> Result<Guest>) -> Result<()> {
+    /// `check` sees each guest that has outlived a trial.
+    fn run_with(
+        &self,
+        boot: impl Fn(String) -> Result<Guest>,
+        check: impl Fn(&Guest) -> Result<()>,
+    ) -> Result<()> {
         let (mut survivor, mut kills) = (None, 0);
         for (number, step) in steps(self.carrier).into_iter().enumerate() {
             let guest = survivor.map_or_else(|| boot(format!("web{number}")), Ok)?;
             survivor = self.trial(guest, step, &mut kills).with_context(|| format!("{step:?}"))?;
+            survivor.iter().try_for_each(&check).with_context(|| format!("{step:?}"))?;
         }
         // The engine's guard comes and goes with the pause, and a destination's QEMU with Prepare.
         let least = match self.victim {

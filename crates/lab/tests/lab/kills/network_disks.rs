@@ -241,6 +241,13 @@ fn a_server_that_hangs_fails_the_move_before_its_pause() {
             if protocol == Nbd {
                 let (has_moved, said) = decant(rig, "vm migrate nbd --to b")?;
                 ensure!(!has_moved && said.contains("does not answer"), "{said}");
+                let (program, host) = (rig.testbed.options.decant.display(), rig.testbed.host("a"));
+                let config = host.state_dir.with_file_name("agent.toml");
+                let said = rig.script(
+                    "a",
+                    &format!("! {program} doctor --agent-config {}", config.display()),
+                )?;
+                ensure!(said.contains("which serves nbd:nbd, does not answer"), "{said}");
             }
             server.signal_all(Signal::CONT).and_then(|()| set_state("resume"))?;
             guest.check_at_rest(rig).and_then(|()| expect_move(rig, &mut guest, Decant))?;
@@ -274,7 +281,7 @@ fn the_copy_that_has_left_an_rbd_image_cannot_be_resumed() {
 fn a_domain_on_rbd_outlives_its_sources_agent() {
     in_sandbox(|options| {
         let table = table(Victim::Agent(Source), options)?;
-        table.run_with(|name| boot(&table.rig, &name, Rbd, Decant))
+        table.run_with(|name| boot(&table.rig, &name, Rbd, Decant), |_| Ok(()))
     });
 }
 
@@ -282,7 +289,7 @@ fn a_domain_on_rbd_outlives_its_sources_agent() {
 fn a_domain_on_rbd_outlives_its_destinations_qemu_until_the_resume() {
     in_sandbox(|options| {
         let table = table(Victim::Qemu(Destination), options)?;
-        table.run_with(|name| boot(&table.rig, &name, Rbd, Decant))
+        table.run_with(|name| boot(&table.rig, &name, Rbd, Decant), |_| Ok(()))
     });
 }
 
@@ -296,6 +303,12 @@ fn hosts_that_do_not_trust_each_other_take_only_listed_servers() {
             &boot(rig, "web", Iscsi, Decant)?,
             "`san:3260` is not among `storage_servers`",
         )?;
+        let source = rig.storage()?.serve(Iscsi, "mail", MIB)?;
+        rig.script(
+            "b",
+            "virsh secret-undefine $(virsh -q secret-list | grep iscsi | cut -d' ' -f2)",
+        )?;
+        expect_refusal(rig, &boot_on(rig, "mail", &source, Decant)?, "Secret not found")?;
         // Its server has room for the two QEMUs, and for nobody else.
         let serve = format!(
             "truncate -s {MIB}M /var/db; qemu-nbd --fork -te 2 -f raw -b {FIRST} /var/db >/dev/null"
@@ -303,5 +316,45 @@ fn hosts_that_do_not_trust_each_other_take_only_listed_servers() {
         rig.storage()?.script(&serve)?;
         let source = format!("<source protocol='nbd'><host name='{FIRST}'/></source>");
         expect_move(rig, &mut boot_on(rig, "db", &source, Decant)?, Decant)
+    });
+}
+
+#[test]
+fn a_shareable_disk_moves_to_the_host_of_its_other_user() {
+    in_sandbox(|options| {
+        let Table { rig, .. } = &table(Victim::Controller, options)?;
+        let file = Libvirtd::shared_directory().join("quorum").display().to_string();
+        rig.run("a", &format!("truncate -s 1M {file}"))?;
+        let mut guests = Vec::new();
+        for name in ["web", "db"] {
+            let source = rig.storage()?.serve(Nbd, name, MIB)?;
+            guests.push(boot_on(rig, name, &(source + "<shareable/>"), Decant)?);
+            rig.virsh(
+                "a",
+                &format!("attach-disk {name} {file} vdb --mode shareable --persistent"),
+            )?;
+        }
+        guests.iter_mut().try_for_each(|guest| expect_move(rig, guest, Decant))
+    });
+}
+
+/// The control for `docs/promises.md`. No look from a host tells these disks from the guest's own.
+#[test]
+fn virsh_too_moves_a_guest_onto_a_disk_that_has_taken_its_name_or_its_address() {
+    in_sandbox(|options| {
+        let Table { rig, .. } = &table(Victim::Controller, options)?;
+        let guests = [boot(rig, "web", Rbd, Decant)?, boot(rig, "db", Iscsi, Decant)?];
+        rig.storage()?.script("rbd rename vms/web vms/old")?;
+        rig.storage()?.serve(Rbd, "web", MIB)?;
+        StorageServer::start(&rig.testbed, ("other", SECOND), None)?.serve(Iscsi, "db", MIB)?;
+        let chain = format!("type nat hook output priority 0; tcp dport 3260 dnat to {SECOND};");
+        rig.script("b", &format!("nft 'table ip lab {{ chain out {{ {chain} }}; }}'"))?;
+        guests.iter().try_for_each(|guest| {
+            rig.migrate_natively(&guest.name, "a", "b")?;
+            rig.retry("the guest to read the other disk", || {
+                ensure!(fs::read_to_string(&guest.console)?.contains("DISK is wrong"));
+                Ok(())
+            })
+        })
     });
 }
