@@ -9,6 +9,8 @@ CASE=$1 KIND=${2:-$1}
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
+# An agent that stands still relays no last page, so the stream must go round it.
+[[ $CASE = @(lazy|refused) ]] || COMMON+=$'\nfallback_migrate_uri = "tcp://{address}"'
 [ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
 host a; TABLE="socket = '$W/b.sock'" host b
 case $CASE in

@@ -35,9 +35,8 @@ pub fn run(
     (invitation, address): (Invitation, IpAddr),
     progress: &Arc<Progress>,
 ) -> Result<Duration, Error> {
-    let Dialer { this, flow, .. } = &**dialer;
-    // A caller sets and changes its limit in libvirt.
-    flow.set_cap(this.parameters().bandwidth.filter(|_| !this.is_supervised()));
+    // The flow gets no cap. The VMM keeps to the move's bandwidth, which libvirt may change.
+    let this = &dialer.this;
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);
     let (watched, guest_there, shared) = (dialer.clone(), guest.clone(), progress.clone());
     *progress.0.lock() = Some(Instant::now());
