@@ -24,7 +24,7 @@ says() { local words=$1; shift; decant "$@" >"$W/said" 2>&1; grep -Eq "$words" "
 if [ "$1" = storage ]; then
     says '^web .* a +c +decant' host drain a --dry-run
     says 'holds other data' vm migrate db --to b --dry-run
-    says '^db .* a +c +libvirt' vm migrate db --to c --dry-run
+    says '^db .* a +c +decant' vm migrate db --to c --dry-run
     decant vm migrate web --to b --dry-run 2>/dev/null && bug "the dry run of a move that is refused exits with 0"
 else
     says "^web .* a +b +libvirt.*$why" vm migrate web --to b --dry-run

@@ -13,7 +13,7 @@ for h in a b; do
     exec {fd}<>/dev/fuse; on $h mount -ni -t fuse -o fd=$fd,rootmode=40000,user_id=0,group_id=0,allow_other server /srv/vms/fuse || fail mount
     python3 "$LIB/client.py" $fd "$W/server" "${@:2}" & exec {fd}>&-
 done
-FILL=64 boot a web "$devices"
+FILL=64 boot a web "$devices" "$([ "$1" = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
 io() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null; }
 [ "$2" != checkpoints ] || v a checkpoint-create-as web first || fail "the checkpoint"

@@ -10,7 +10,7 @@ TABLE=$([ "$2" != late ] || echo "socket = '$W/a.sock'") host a; host b
 [ "$2" != late ] || { echo "34: $swap" >"$W/steps"; python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" & }
 devices=$(disk /srv/vms/one.qcow2; disk /srv/vms/two.qcow2 vdb); [ "$1" = engine ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdc)
 on a qemu-io -c 'write -P 0x31 0 1M' /srv/vms/one.qcow2 >/dev/null; on a qemu-io -c 'write -P 0x32 0 1M' /srv/vms/two.qcow2 >/dev/null
-FILL=64 boot a web "$devices"; fleet a b; await 60 listed web || fail "web is not listed"
+FILL=64 boot a web "$devices" "$([ "$1" = engine ] || echo "$BY_LIBVIRT")"; fleet a b; await 60 listed web || fail "web is not listed"
 await 60 compgen -G "$W/a/run/libvirt/decant-images/*.json" || fail "a has no record of its images"
 sector() { v $1 qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "read -v 0 16"' >/dev/null
     await 60 grep -aq '^00000000:' "$W/$1/var/log/libvirt/qemu/web.log"; grep -a '^00000000:' "$W/$1/var/log/libvirt/qemu/web.log" | tail -n 1; }

@@ -164,6 +164,9 @@ impl Config {
         }
         if let Some(libvirt) = &mut config.vmm.libvirt {
             libvirt.fallback_plaintext |= config.plaintext;
+            if !lists_local_directories(text) {
+                libvirt.local_directories = libvirt.default_local_directories();
+            }
             libvirt.validate().map_err(|cause| format!("[vmm.libvirt]: {cause}"))?;
         }
         for (name, launcher) in &config.vmm.launchers {
@@ -179,6 +182,12 @@ fn table_without_kind(text: &str) -> Option<String> {
     let lacks_kind = |it: &toml::Value| it.as_table().is_some_and(|it| !it.contains_key("kind"));
     let mut tables = file.get("vmm")?.as_table()?.iter();
     tables.find(|(name, it)| *name != LIBVIRT && lacks_kind(it)).map(|(name, _)| name.clone())
+}
+
+/// An empty list is the operator's choice too.
+fn lists_local_directories(text: &str) -> bool {
+    let listed = |it: toml::Table| it.get("vmm")?.get(LIBVIRT)?.get("local_directories").map(drop);
+    text.parse().ok().and_then(listed).is_some()
 }
 
 #[cfg(test)]
@@ -204,6 +213,19 @@ mod tests {
         assert!(!is_plain("certs = '/c'\n[vmm.libvirt]"));
         assert!(is_plain("certs = '/c'\n[vmm.libvirt]\nfallback_plaintext = true"));
         assert!(is_plain("plaintext = true\n[vmm.libvirt]"));
+    }
+
+    #[test]
+    fn libvirts_default_pool_is_local_unless_the_operator_says_otherwise() {
+        let local = |text| {
+            let config = parse(&format!("plaintext = true\n[vmm.libvirt]\n{text}")).unwrap();
+            config.vmm.libvirt.unwrap().local_directories
+        };
+        assert_eq!(local("directories = ['/srv']"), [PathBuf::from("/var/lib/libvirt/images")]);
+        for text in ["local_directories = []", "directories = ['/var/lib']", "proxy_socket = '/p'"]
+        {
+            assert!(local(text).is_empty(), "{text}");
+        }
     }
 
     #[test]

@@ -100,6 +100,12 @@ pub enum Expected {
         /// Whether its image is encrypted, so that only someone with the key can make the place.
         #[serde(default)]
         is_encrypted: bool,
+        /// The number of a marker beside the source's file. A destination that sees it has that very file.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        marker: Option<u32>,
+        /// The disk's backing files, which the copy may leave out if the destination has them too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        base: Option<Base>,
     },
 }
 
@@ -204,6 +210,18 @@ impl Peer {
         let (own, other) = differ(&self.mac, &other.mac)?;
         Some(format!("which has the MAC address {own} here, and {other} on the source"))
     }
+}
+
+/// The backing files of a qcow2 image that is copied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Base {
+    /// From the top down.
+    #[schema(no_recursion)]
+    pub images: Vec<Image>,
+    /// The format of the first.
+    pub format: String,
+    /// The space that a copy without them will take.
+    pub top_bytes: u64,
 }
 
 /// What a destination has found at an image's path.

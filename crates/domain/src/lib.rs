@@ -48,6 +48,7 @@ pub use crate::destination::Arrival;
 pub use crate::disks::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::disks::error::DiskError;
 pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
+pub use crate::disks::local_files::LocalFiles;
 pub use crate::disks::marking::Purpose;
 pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
 pub use crate::disks::own_files::{SetAside, set_aside_files};
@@ -102,7 +103,7 @@ pub struct Libvirt {
     pub fallback_migrate_uri: Option<String>,
     /// Lets a stream that goes there do without TLS. An agent with `plaintext = true` sets it.
     pub fallback_plaintext: bool,
-    /// Storage that no other host sees. libvirt's own migration copies the disks that are there.
+    /// Storage that no other host sees. A move copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
     /// controller may.
@@ -159,9 +160,7 @@ impl Default for Libvirt {
             // guests' memory and disks can then be read on the wire. Turn it on only if nobody else
             // can watch that network. See journal/bug-k39-fallback-in-the-clear.md.
             fallback_plaintext: false,
-            // Lets domains with local disks move; the gain was not measured. Empty because a peer's
-            // move then writes there. List them, with `fallback_uri`, if such domains must be
-            // drained. See journal/bug-l8-local-block-device-not-copied.md.
+            // See `Self::default_local_directories`.
             local_directories: Vec::new(),
             // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
             // (docs/openstack-lab.md). Off because no controller can then order this host's moves.
@@ -192,6 +191,15 @@ pub enum End {
 }
 
 impl Libvirt {
+    /// What `local_directories` is if the table leaves it out: libvirt's default pool, unless that is
+    /// shared. Under the proxy, each caller says what is copied.
+    pub fn default_local_directories(&self) -> Vec<PathBuf> {
+        let pool = Path::new("/var/lib/libvirt/images");
+        let is_shared =
+            self.directories.iter().any(|it| it.starts_with(pool) || pool.starts_with(it));
+        Vec::from_iter((!is_shared && self.proxy_socket.is_none()).then(|| pool.into()))
+    }
+
     /// Whether the table makes sense.
     pub fn validate(&self) -> Result<(), String> {
         let lists = [

@@ -31,6 +31,9 @@ pub struct Record {
     pub autostart: bool,
     #[serde(default)]
     pub disk_owners: Vec<DiskOwner>,
+    /// How many disks a source mirrors. Each may have a job and a node in its QEMU.
+    #[serde(default)]
+    pub mirrored_disks: usize,
     /// Whether a source keeps its definition when the domain has left.
     #[serde(default)]
     pub keeps_definition: bool,

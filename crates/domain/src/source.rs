@@ -4,6 +4,7 @@
 //! [The job](crate::job) is lost if libvirtd restarts. [The bar](crate::resume_blocker) then keeps the
 //! guest from being resumed.
 
+mod mirror;
 mod stream;
 
 use std::path::Path;
@@ -11,6 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use decant_api::agent::Offer;
+use decant_api::proxy::Copies;
 use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::disks::Disk;
@@ -25,6 +27,7 @@ use crate::carrier::saver::{Saver, private_directory};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
+use crate::disks::mirror::Mirror;
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::owners::DiskOwner;
@@ -34,9 +37,9 @@ use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::workarounds::interrupts;
-use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
+use crate::{End, Libvirt, Mover, Survey, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
-use decant_vmm::{Attachment, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
+use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -54,6 +57,7 @@ pub struct Departure {
     saver: Mutex<Option<Saver>>,
     /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
     sending: Option<Sending>,
+    mirror: Mirror,
     /// The engine gives it as the move starts.
     relay: OnceLock<Arc<dyn Relay>>,
     disks: Disks,
@@ -119,8 +123,14 @@ impl Departure {
         ask().map_err(|error| failed(&error))
     }
 
-    /// Opens the job for the domain that was offered, unless it has changed since.
-    pub fn begin(libvirt: &Libvirt, offer: &Offer, file: &Path) -> Result<Arc<Self>, Error> {
+    /// Opens the job for the domain that was offered, unless it has changed since. `copies` is what the
+    /// proxy's caller wants copied, if it has ordered the move.
+    pub fn begin(
+        libvirt: &Libvirt,
+        offer: &Offer,
+        copies: Option<&Copies>,
+        file: &Path,
+    ) -> Result<Arc<Self>, Error> {
         let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
         let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
         let domain = xml.domain().map_err(|error| failed(&error))?;
@@ -134,20 +144,17 @@ impl Departure {
                 && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
                 && (job.state(&domain)? == State::Paused(User)) == offer.is_paused()
                 && job.checkpoints(&domain)? == offer.checkpoints;
-            let refusal = match (is_same, &offer.stream) {
-                (true, None) => libvirt.refusal(&mut job, &domain, &process)?,
-                (true, Some(_)) => None,
-                (false, _) => {
-                    Some("it was changed while its destination was being prepared".into())
-                }
+            let mirrored = match (is_same, &offer.stream) {
+                (true, None) => libvirt.disks_to_mirror(&mut job, (&domain, &process), copies)?,
+                (true, Some(_)) => Ok(Vec::new()),
+                (false, _) => Err("it was changed while its destination was being prepared".into()),
             };
             let layout = offer.stream.is_none().then(|| Layout::query(&mut job, &domain));
-            Ok::<_, decant_libvirt::Error>((job, refusal, layout.transpose()?))
+            Ok::<_, decant_libvirt::Error>((job, mirrored, layout.transpose()?))
         };
-        let (mut job, refusal, layout) = open().map_err(|error| failed(&error))?;
-        if let Some(reason) = refusal {
-            return Err(failed(&reason));
-        }
+        let (mut job, mirrored, layout) = open().map_err(|error| failed(&error))?;
+        let mirrored =
+            mirrored.inspect_err(|_| Survey::doubt(&domain)).map_err(|it| failed(&it))?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
         if offer.is_paused() {
             activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
@@ -160,6 +167,7 @@ impl Departure {
             regions: regions.unwrap_or_default(),
             autostart: offer.autostart,
             disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
+            mirrored_disks: mirrored.len(),
             keeps_definition: false,
             stamp: None,
             stamp_to_replace: None,
@@ -182,7 +190,7 @@ impl Departure {
         } else {
             Disks::Drain
         };
-        Self::start(copy, Some(job), saver, disks, Some(offer))
+        Self::start(copy, Some(job), saver, (disks, Mirror::new(mirrored)), Some(offer))
     }
 
     /// Has `note` called, before the commit, with the stamp of the definition that the move may remove.
@@ -210,14 +218,16 @@ impl Departure {
         if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
             copy.set_side(Side::Source(Pause::Broken))?;
         }
-        Self::start(copy, None, None, Disks::Drain, None)
+        // The agent that relayed the copies is dead or stands still, and QEMU may be waiting for it.
+        Mirror::cut(&copy);
+        Self::start(copy, None, None, (Disks::Drain, Mirror::new(Vec::new())), None)
     }
 
     fn start(
         copy: DomainCopy,
         job: Option<Job>,
         saver: Option<Saver>,
-        disks: Disks,
+        (disks, mirror): (Disks, Mirror),
         offer: Option<&Offer>,
     ) -> Result<Arc<Self>, Error> {
         let offered_definition = offer.and_then(|offer| offer.definition.clone());
@@ -227,14 +237,15 @@ impl Departure {
             ServerWatch::new(&copy.libvirt, &watched.unwrap_or_default(), copy.attachment().pid);
         let sending = offer.and_then(|offer| offer.stream.clone()).map(Sending::new);
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
-        let on_stamp = OnceLock::new();
+        let (on_stamp, relay) = Default::default();
         let this = Self {
             copy,
             job,
             monitor,
             saver,
             sending,
-            relay: OnceLock::new(),
+            mirror,
+            relay,
             disks,
             servers,
             offered_definition,
@@ -457,6 +468,7 @@ impl Vmm for Departure {
 
     fn save(&self) -> Result<Vec<u8>, Error> {
         const ACTION: &str = "save its devices";
+        self.mirror.finish(&self.copy)?;
         let (mut job, mut saver) = (self.job.lock(), self.saver.lock());
         let ended = || Error::failed(ACTION, "its move has ended");
         let job = job.as_mut().ok_or_else(ended)?;
@@ -483,13 +495,14 @@ impl Vmm for Departure {
     }
 
     fn resume(&self) -> Result<(), Error> {
+        Mirror::cut(&self.copy);
         let mut job = self.interrupt_perform()?;
         if self.pause_reached() == Pause::None {
             *job = None;
             self.copy.process()?;
             // Someone may have paused it to force the move through, under a job that was then lost.
             if !read_status(&self.copy.domain).is_ok_and(|it| is_paused_for(&it, "migration")) {
-                return Ok(());
+                return self.mirror.clear(&self.copy);
             }
         }
         self.ensure_job(&mut job)?;
@@ -498,7 +511,11 @@ impl Vmm for Departure {
         self.take_steps("resume", &mut job, &RUN_AGAIN)?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);
-        Ok(())
+        self.mirror.clear(&self.copy)
+    }
+
+    fn disk_mirror(&self) -> Option<&dyn DiskMirror> {
+        (self.mirrored_disks() > 0).then_some(self)
     }
 
     fn stream_sender(&self) -> Option<&dyn StreamSender> {

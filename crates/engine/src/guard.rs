@@ -43,6 +43,8 @@ struct Orders {
     ram: PathBuf,
     epoch: u64,
     whereabouts: Whereabouts,
+    /// Whether the guest's disks are copied through the agent.
+    has_mirror: bool,
 }
 
 /// The agent's end. Dropping it ends the guard.
@@ -59,10 +61,12 @@ impl Guard {
         (vm, epoch): (&str, u64),
         ram: &Path,
         whereabouts: Whereabouts,
+        has_mirror: bool,
     ) -> io::Result<Self> {
         let adopt = |pid| Process::adopt(pid)?.ok_or(io::Error::from(ErrorKind::NotFound));
         let agent = adopt(std::process::id())?.identity()?;
-        let orders = Orders { agent, vm: vm.into(), ram: ram.into(), epoch, whereabouts };
+        let orders =
+            Orders { agent, vm: vm.into(), ram: ram.into(), epoch, whereabouts, has_mirror };
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
         // This path works after an upgrade has replaced the file. In a process group of its own, the
@@ -147,10 +151,23 @@ pub fn run(find_domain: FindDomain) -> io::Result<()> {
 }
 
 impl Orders {
-    /// Says whether the guest was the guard's to resume.
+    /// A silent agent relays nothing, and the guest may be waiting for the copies of its disks. Their end
+    /// can only fail the move, so this needs no marker. Says whether it has ended any.
+    fn abandon_mirror(&self, find_domain: FindDomain) -> io::Result<bool> {
+        if !self.has_mirror || !marker::is_in_precopy(&self.ram, self.epoch) {
+            return Ok(false);
+        }
+        let abandon = |vmm: Arc<dyn Vmm>| vmm.disk_mirror().map_or(Ok(()), |it| it.abandon());
+        match self.whereabouts.reach(&self.ram, find_domain).and_then(abandon) {
+            Ok(()) | Err(decant_vmm::Error::Exited) => Ok(true),
+            Err(error) => Err(io::Error::other(error)),
+        }
+    }
+
+    /// Says whether the guard had anything to do for the guest.
     fn step_in(&self, absence: Absence, find_domain: FindDomain) -> io::Result<bool> {
         if !marker::take_back(&self.ram, self.epoch, absence)? {
-            return Ok(false);
+            return self.abandon_mirror(find_domain);
         }
         if absence == Absence::Silent
             && let Some(agent) = Process::with_identity(&self.agent)?

@@ -44,6 +44,11 @@ pub fn has_stayed(ram: &Path, epoch: u64) -> bool {
     read(ram) == Some(Marker { epoch, step: Step::Source(Source::Stayed) })
 }
 
+/// Whether that attempt is the latest, and has yet to pause its guest.
+pub fn is_in_precopy(ram: &Path, epoch: u64) -> bool {
+    read(ram) == Some(Marker { epoch, step: Step::Source(Source::Precopy) })
+}
+
 /// A compare-and-swap, under `flock`. It never waits, since whoever has the lock may be frozen.
 fn swap(ram: &Path, epoch: u64, allows: impl Fn(Step) -> bool, to: Source) -> io::Result<bool> {
     let file = File::open(ram)?;

@@ -30,6 +30,18 @@ pub fn rewrite_cookie(cookie: &str) -> Result<String, Error> {
     Ok(edits.write(root) + "\0")
 }
 
+/// Adds the note that has Prepare export the copied disks, each with its target and its size.
+pub fn with_copied_disks<'a>(
+    cookie: &str,
+    disks: impl Iterator<Item = (&'a str, u64)>,
+) -> Result<String, Error> {
+    let document = parse_document(cookie.trim_end_matches('\0'), "qemu-migration")?;
+    let (root, mut edits) = (document.root_element(), Edits::default());
+    let note = |(target, bytes)| format!("<disk target='{}' capacity='{bytes}'/>", escaped(target));
+    edits.append(root, &format!("<nbd>{}</nbd>", String::from_iter(disks.map(note))));
+    Ok(edits.write(root) + "\0")
+}
+
 /// The job's statistics in Perform's cookie. `stopped` is when the guest was paused, in ms since 1970.
 pub fn cookie_statistics(cookie: &str) -> JobStats {
     let Ok(document) = parse_document(cookie.trim_end_matches('\0'), "qemu-migration") else {

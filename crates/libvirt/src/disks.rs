@@ -25,6 +25,8 @@ const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
 pub struct Disk {
     /// Its name in the guest, such as `vda`.
     pub target: String,
+    /// libvirt's name for its device, in a running domain.
+    pub alias: String,
     /// Its image's format.
     pub format: String,
     /// Whether the guest may write it.
@@ -41,6 +43,8 @@ pub struct Disk {
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
     pub below: Vec<Source>,
+    /// The format of each of its backing images, from the top down.
+    pub backing_formats: Vec<String>,
     /// Its images that QEMU itself reaches over the network, from the top down.
     pub on_network: Vec<NetworkImage>,
     /// The addresses among its sources that lead to another server on each host, such as a socket's.
@@ -85,6 +89,7 @@ impl Disk {
             local_servers: sources.clone().filter_map(local_server).collect(),
             numbered: sources.clone().filter_map(numbered).collect(),
             target: attribute("target", "dev").unwrap_or_default().into(),
+            alias: attribute("alias", "name").unwrap_or_default().into(),
             format: attribute("driver", "type").unwrap_or("raw").into(),
             is_writable: children(disk, "readonly").next().is_none(),
             is_shareable: children(disk, "shareable").next().is_some(),
@@ -93,6 +98,10 @@ impl Disk {
             is_encrypted: (own.into_iter().chain([disk]))
                 .any(|it| children(it, "encryption").next().is_some()),
             image: own.and_then(Source::read),
+            backing_formats: (children(disk, "backingStore").flat_map(|it| it.descendants()))
+                .filter(|it| it.has_tag_name("backingStore"))
+                .filter_map(|it| Some(children(it, "format").next()?.attribute("type")?.into()))
+                .collect(),
             data_file: (own.into_iter().flat_map(|it| children(it, "dataStore")))
                 .flat_map(|it| children(it, "source"))
                 .find_map(Source::read),

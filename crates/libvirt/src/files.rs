@@ -226,9 +226,13 @@ impl DomainXml<'_> {
     }
 
     /// The XML with each disk's backing chain written out to its end, so that libvirt reads no
-    /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended. A chain that
-    /// ends on the network or in a pool stays as it is, since nothing has read that header.
-    pub fn with_closed_chains<'a>(&self, backing_of: impl Fn(&Path) -> &'a [NamedFile]) -> String {
+    /// image's header. `backing_of` gives the files below a qcow2 image that is open-ended, or `None`
+    /// if it may stay so. A chain that ends on the network or in a pool stays as it is, since nothing has
+    /// read that header.
+    pub fn with_closed_chains<'a>(
+        &self,
+        backing_of: impl Fn(&Path) -> Option<&'a [NamedFile]>,
+    ) -> String {
         let mut edits = Edits::default();
         for disk in self.all("devices/disk") {
             let chain = std::iter::successors(Some(disk), |it| child(*it, "backingStore"));
@@ -236,7 +240,8 @@ impl DomainXml<'_> {
             let path = |name| child(last, "source")?.attribute(name).filter(|it| !it.is_empty());
             let Some(file) = path("file").or(path("dev")) else { continue };
             let is_qcow2 = format_of(last) == Some("qcow2");
-            let backing = if is_qcow2 { backing_of(Path::new(file)) } else { &[] };
+            let backing = if is_qcow2 { backing_of(Path::new(file)) } else { Some(&[][..]) };
+            let Some(backing) = backing else { continue };
             for image in backing {
                 let format = if image.is_qcow2 { "qcow2" } else { "raw" };
                 let file = escaped(&image.path.to_string_lossy());

@@ -31,7 +31,7 @@ use std::path::PathBuf;
 
 pub use crate::calls::{Begun, XmlView};
 pub use crate::connection::Connection;
-pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie};
+pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie, with_copied_disks};
 pub use crate::stream::Prepared;
 pub use crate::types::{Domain, JobStats, Lifecycle, Parameter, PauseReason, State, Uuid, flags};
 pub use crate::xml::DomainXml;

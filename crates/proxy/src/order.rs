@@ -11,8 +11,8 @@ const OWN_FLAGS: u32 = flags::LIVE
     | flags::UNDEFINE_SOURCE
     | flags::CHANGE_PROTECTION;
 
-/// The flags that go to QEMU's stream as they are. The engine heeds TLS and auto-converge, copies no
-/// disk, and chooses the rest by itself.
+/// The flags that go to QEMU's stream as they are. The engine heeds TLS, auto-converge and the
+/// copying of disks, and chooses the rest by itself.
 const STREAM_FLAGS: u32 = flags::NON_SHARED_DISK
     | flags::NON_SHARED_INC
     | flags::UNSAFE
@@ -51,9 +51,6 @@ pub fn order(
     let uri = match uri {
         _ if !has(flags::LIVE) => return Err("it is not live".into()),
         _ if unknown != 0 => return Err(format!("decant does not serve the flags {unknown:#x}")),
-        _ if copies != Copies::None && has(ENGINE_FLAGS) => {
-            return Err("it copies disks, and is tunnelled or allows postcopy".into());
-        }
         Some(uri) if has(flags::PEER2PEER) => uri,
         _ => return Err("it is not peer to peer".into()),
     };
@@ -197,8 +194,6 @@ mod tests {
     fn what_neither_carrier_would_honour_is_left_to_libvirt() {
         let uri = "qemu+tcp://b/system";
         for refused in [
-            ask(uri, &[], NOVA | flags::NON_SHARED_DISK | flags::POSTCOPY),
-            ask(uri, &[], NOVA | flags::NON_SHARED_INC | flags::TUNNELLED),
             ask(uri, &[("migrate_disks", "vda".into())], NOVA),
             ask(uri, &[("listen_address", "::".into())], NOVA),
             ask(uri, &[], NOVA | flags::PAUSED),
@@ -232,6 +227,16 @@ mod tests {
         ];
         assert_eq!(order.stream, Some(Stream { flags: tuning, parameters, ..Stream::default() }));
         assert_eq!(order.copies, Copies::Top(vec!["vda".into()]));
+    }
+
+    #[test]
+    fn a_call_that_copies_disks_and_allows_postcopy_or_is_tunnelled_is_for_the_engine_alone() {
+        for more in
+            [flags::NON_SHARED_DISK | flags::POSTCOPY, flags::NON_SHARED_INC | flags::TUNNELLED]
+        {
+            let order = ask("qemu+tcp://b/system", &[], NOVA | more).unwrap();
+            assert!(order.stream.is_none() && order.copies != Copies::None, "{order:?}");
+        }
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub enum Sabotage {
     /// The source remembers the tags of the guest's live page, not of the copy that it sent. The
     /// destination goes along with that too.
     TagFromLivePage,
+    /// The copies of a domain's local disks end as soon as they have caught up, while the guest runs on.
+    MirrorEndsEarly,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.

@@ -8,6 +8,7 @@ pub mod cgroup;
 pub mod console;
 pub mod disks;
 mod launcher;
+mod mirror;
 pub mod output;
 mod process;
 pub mod qemu;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 pub use decant_memory::Region;
 pub use launcher::{Kind, Launcher, Plan};
+pub use mirror::{DiskMirror, MirrorFigures, MirrorLimits};
 pub use process::Process;
 pub use qemu::{Installation, Monitor, is_tested_qemu};
 pub use relay::{Relay, Service};
@@ -120,7 +122,12 @@ pub trait Vmm: Send + Sync {
         None
     }
 
-    /// On such a destination: how its source can reach it. A later agent has none.
+    /// On a source whose local disks are copied beside the engine: what copies them.
+    fn disk_mirror(&self) -> Option<&dyn DiskMirror> {
+        None
+    }
+
+    /// On the destination of either: what its source needs to know. A later agent has none.
     fn invitation(&self) -> Option<Invitation> {
         None
     }

@@ -52,19 +52,7 @@ impl Whereabouts {
     /// Ends the connections by which `agent` keeps all others from the VMM: a VMM serves one at a time,
     /// and libvirt's job lasts as long as its own. If the agent goes on, it connects again.
     pub fn disconnect(&self, agent: &Process) -> io::Result<()> {
-        for entry in fs::read_dir(format!("/proc/{}/fd", agent.pid()))?.flatten() {
-            let target = fs::read_link(entry.path()).unwrap_or_default();
-            // Closing a copy of any other file could wait for its storage.
-            if target.to_string_lossy().starts_with("socket:")
-                && let Some(number) = entry.file_name().to_str().and_then(|it| it.parse().ok())
-                && let Ok(socket) = pidfd_getfd(agent.as_fd(), number, PidfdGetfdFlags::empty())
-                && let socket = UnixStream::from(socket)
-                && self.is_reached_by(&socket)
-            {
-                socket.shutdown(Shutdown::Both)?;
-            }
-        }
-        Ok(())
+        agent.shut_down_sockets(|socket| self.is_reached_by(socket))
     }
 
     fn is_reached_by(&self, socket: &UnixStream) -> bool {
@@ -81,5 +69,24 @@ impl Whereabouts {
                     || own.as_abstract_name().is_some_and(|it| it.starts_with(label.as_bytes()))
             }),
         }
+    }
+}
+
+impl Process {
+    /// Shuts down the sockets that it has open and that are meant, without its help.
+    pub fn shut_down_sockets(&self, is_meant: impl Fn(&UnixStream) -> bool) -> io::Result<()> {
+        for entry in fs::read_dir(format!("/proc/{}/fd", self.pid()))?.flatten() {
+            let target = fs::read_link(entry.path()).unwrap_or_default();
+            // Closing a copy of any other file could wait for its storage.
+            if target.to_string_lossy().starts_with("socket:")
+                && let Some(number) = entry.file_name().to_str().and_then(|it| it.parse().ok())
+                && let Ok(socket) = pidfd_getfd(self.as_fd(), number, PidfdGetfdFlags::empty())
+                && let socket = UnixStream::from(socket)
+                && is_meant(&socket)
+            {
+                socket.shutdown(Shutdown::Both)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -74,8 +74,10 @@ impl Agent {
     ) -> Result<(Option<DiskPlan>, Marks, Vec<Image>), Problem> {
         let name = &vm.name;
         Ok(if vm.vmm == LIBVIRT {
-            let (plan, marks, images) =
-                self.libvirt()?.mark_disks(&handle_of(vm)?, purpose).map_err(refusal)?;
+            let (plan, marks, images) = self
+                .libvirt()?
+                .mark_disks(&handle_of(vm)?, vm.engine(), purpose)
+                .map_err(refusal)?;
             (Some(plan), marks, images)
         } else {
             let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));

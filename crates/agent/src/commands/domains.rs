@@ -281,7 +281,7 @@ impl Agent {
         // Before Begin compares the definition with the one that was offered.
         let domain = handle_of(&attempt.vm)?;
         let stamp = Stamp::of(&domain).map_err(internal)?;
-        let departure = Departure::begin(self.libvirt()?, &offer, &file).map_err(internal)?;
+        let departure = Departure::begin(self.libvirt()?, &offer, None, &file).map_err(internal)?;
         leftover::save(attempt.id, &domain, stamp, offer.autostart).map_err(internal)?;
         leftover::follow_stamp(attempt.id, &departure, stamp);
         Ok((departure.clone(), Guest { vmm: departure, ram: file }))

@@ -62,7 +62,7 @@ impl Agent {
             return Ok(Consent::default());
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
-        libvirt.rehearse_disks(&domain, images, other_copies).map_err(conflict)?;
+        let local = libvirt.rehearse_disks(&domain, images, other_copies).map_err(conflict)?;
         definition::check_no_managed_save(&domain).map_err(internal)?;
         let engine_refusal = match offer {
             Some(offer @ Offer { stream: Some(stream), .. }) => {
@@ -70,9 +70,8 @@ impl Agent {
                 libvirt.rehearse_receiving(domain, offer, stream).map_err(internal)?;
                 None
             }
-            Some(offer) => {
-                Arrival::rehearse(libvirt, (&domain, vm.memory_mib), offer).map_err(internal)?
-            }
+            Some(offer) => Arrival::rehearse(libvirt, (&domain, vm.memory_mib), offer, &local)
+                .map_err(internal)?,
             None => None,
         };
         if vm.engine() != Some(MigrationEngine::Decant) || engine_refusal.is_some() {

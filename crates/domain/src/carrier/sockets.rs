@@ -32,11 +32,7 @@ impl Sockets {
         let (mut this, directory) = (Self::default(), private_directory(qemu)?);
         let owner = fs::metadata(format!("/proc/{}", qemu.pid()))?;
         for &service in services {
-            // No name is longer than `monitor.sock`, for which libvirt has left room.
-            let path = directory.join(match service {
-                Service::Migration => "decant-ram",
-                Service::Nbd => "decant-nbd",
-            });
+            let path = directory.join(sources_name(service));
             _ = fs::remove_file(&path);
             let listener = match confinement {
                 Confinement::SeLinux => bind_with_label_of(qemu, &path)?,
@@ -46,6 +42,19 @@ impl Sockets {
             relay.serve(service, listener).map_err(io::Error::other)?;
         }
         Ok(this)
+    }
+
+    /// On a source: breaks QEMU's connections to such a socket, whichever process has made that.
+    pub fn cut(qemu: &Process, service: Service) -> io::Result<()> {
+        let is_it = |path: &Path| path.ends_with(sources_name(service));
+        qemu.shut_down_sockets(|it| {
+            it.peer_addr().is_ok_and(|peer| peer.as_pathname().is_some_and(is_it))
+        })
+    }
+
+    /// The socket of a service that was asked for.
+    pub fn path(&self, service: Service) -> &Path {
+        &self.0[&service]
     }
 
     /// On a destination, before Prepare: chooses where QEMU is to listen.
@@ -92,6 +101,14 @@ impl Sockets {
 impl Drop for Sockets {
     fn drop(&mut self) {
         self.0.values().for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+/// No name is longer than `monitor.sock`, for which libvirt has left room.
+fn sources_name(service: Service) -> &'static str {
+    match service {
+        Service::Migration => "decant-ram",
+        Service::Nbd => "decant-nbd",
     }
 }
 

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use decant_libvirt::Error::{Disconnected, Unreachable};
-use decant_libvirt::{Connection, Domain, PauseReason, State, flags};
+use decant_libvirt::{Connection, Domain, PauseReason, State, flags, perform_cookie};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
 use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Arrival {
     copy: Arc<DomainCopy>,
     belongings: Belongings,
-    /// How the source's QEMU can reach this one. Only QEMU's stream has it.
+    /// How the source's QEMU can reach this one. Only QEMU's stream and mirrored disks have it.
     invitation: Option<Invitation>,
     /// `None` from Finish on, and in a later agent.
     waiting: Mutex<Option<Waiting>>,
@@ -118,7 +118,12 @@ impl Arrival {
             Some(Waiting { mut job, carrier, .. }) => {
                 proven.iter().try_for_each(|it| it.before_finish())?;
                 let (flags, cookie) = match carrier {
-                    Carrier::Engine(_) => (flags::LIVE, None),
+                    // Only with a cookie does Finish end the exports of mirrored disks.
+                    Carrier::Engine(_) => {
+                        let cookie =
+                            |_| perform_cookie(&domain.name, &domain.uuid.to_string(), None).into();
+                        (flags::LIVE, self.invitation.as_ref().map(cookie))
+                    }
                     Carrier::Stream { flags, cookie, .. } => (flags, cookie),
                 };
                 match job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default()) {

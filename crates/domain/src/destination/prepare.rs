@@ -7,7 +7,7 @@ use std::sync::Arc;
 use decant_api::agent::Offer;
 use decant_api::{MigrationEngine, prepare_timeout};
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
-use decant_vmm::{Error, Process, Region};
+use decant_vmm::{Error, Process, Region, Service};
 
 use super::{Arrival, Carrier, Waiting, with_last_words};
 use crate::carrier::confinement::Confinement;
@@ -18,6 +18,8 @@ use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::definition;
 use crate::disks::arriving::ArrivingDisks;
+use crate::disks::local_files::LocalFiles;
+use crate::disks::mirror::exports;
 use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
@@ -58,7 +60,8 @@ impl Arrival {
         untrusted.map(qemu::check_harmless).transpose().map_err(failed)?;
         let carrier =
             if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
-        let accepted = Accepted::for_carrier(libvirt, (domain, memory_mib), offer, carrier);
+        let admitting = &disks.local.admit(libvirt, offer).map_err(failed)?;
+        let accepted = Accepted::for_carrier(admitting, (domain, memory_mib), offer, carrier);
         let accepted = accepted.map_err(failed)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
         let socket = confinement.socket(domain).map_err(Error::Untested)?;
@@ -81,7 +84,7 @@ impl Arrival {
         }
         OwnersBeforePrepare::note(domain, &xml).map_err(failed)?;
         let timeout = prepare_timeout(memory_mib);
-        let mut sockets = Sockets::default();
+        let sockets;
         let invitation = match &offer.stream {
             Some(stream) => {
                 check_for_bitmaps(&stream.images_with_bitmaps).map_err(failed)?;
@@ -94,18 +97,20 @@ impl Arrival {
                 let _ram_files = RamFiles::request(libvirt, domain, confinement).map_err(failed)?;
                 confinement.make_room_for(&socket).map_err(failed)?;
                 let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
-                let uri = format!("unix://{}", socket.display());
-                job.prepare(&begun, &uri, flags::LIVE, timeout).map_err(failed)?;
-                None
+                let copied = disks.exports(&mut job, &xml).map_err(failed)?;
+                let services = if copied.is_empty() { &[][..] } else { &[Service::Nbd] };
+                sockets = Sockets::choose(services, domain, confinement).map_err(failed)?;
+                exports::prepare(&mut job, (domain, &begun), (&socket, &sockets), &copied, timeout)
+                    .map_err(failed)?
             }
         };
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
         let job = prepared.job.insert(job);
         let process = find_qemu(domain).map_err(failed)?.ok_or(Error::Exited)?;
         match offer.stream {
-            None => accepted.check_started(libvirt, job, (domain, &process))?,
+            None => accepted.check_started(admitting, job, (domain, &process))?,
             Some(_) if libvirt.trusts_sources() => {}
-            Some(_) => accepted.check_images(libvirt, &process).map_err(failed)?,
+            Some(_) => accepted.check_images(admitting, &process).map_err(failed)?,
         }
         // Before the copies get other names.
         let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;
@@ -135,6 +140,7 @@ impl Arrival {
             regions,
             autostart: offer.autostart,
             disk_owners,
+            mirrored_disks: 0,
             keeps_definition: false,
             stamp: None,
             stamp_to_replace: None,
@@ -161,11 +167,13 @@ impl Arrival {
         libvirt: &Libvirt,
         domain: (&Domain, u64),
         offer: &Offer,
+        local: &LocalFiles,
     ) -> Result<Option<String>, Error> {
         if let Err(refusal) = libvirt.check_destination() {
             return Ok(Some(refusal));
         }
-        let untested = Accepted::new(libvirt, domain, offer).and_then(|it| it.foresee());
+        let admitting = local.admit(libvirt, offer).map_err(failed)?;
+        let untested = Accepted::new(&admitting, domain, offer).and_then(|it| it.foresee());
         Ok(untested.map_err(failed)?.map(|why| Error::Untested(why).to_string()))
     }
 }

@@ -5,12 +5,12 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use decant_api::disks::{Expected, Image, ServedImage, Volume};
-use decant_libvirt::disks::Source;
+use decant_api::disks::{Base, Expected, Image, ServedImage, Volume};
+use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::Process;
 use decant_vmm::disks::{
-    Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, verify,
+    Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id, verify,
 };
 use decant_vmm::storage::{Stat, Storage};
 use rustix::fs::{FileType, OFlags};
@@ -21,6 +21,9 @@ use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::file_conflicts::Reservation;
 use crate::disks::guest_state::GuestState;
+use crate::disks::left_behind::{Original, note_arrival};
+use crate::disks::local_files::LocalFiles;
+use crate::disks::mirror::exports::Export;
 use crate::disks::own_files::{OwnFiles, partial_name};
 use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
@@ -43,15 +46,20 @@ pub struct ArrivingDisks {
     chooser: Chooser,
     targets: Vec<Target>,
     booking: Arc<Booking>,
+    pub(crate) local: LocalFiles,
     /// Keeps other arrivals off this domain's UEFI variables and logs.
     reservation: Option<Reservation>,
 }
 
 /// The outcome of the checks that a move and a dry run share.
 struct Checked {
-    images: Vec<((PathBuf, Stat), Expected)>,
+    images: Vec<CheckedImage>,
     targets: Vec<Target>,
+    local: LocalFiles,
 }
+
+/// An image's path, the file that was proven there, and what the source said of it.
+type CheckedImage = ((PathBuf, Stat), Expected);
 
 impl Libvirt {
     /// Proves the shared images, and then books and claims a place for each of the others.
@@ -67,7 +75,7 @@ impl Libvirt {
             _ => None,
         });
         let served = served.collect();
-        let Checked { images, targets } =
+        let Checked { images, targets, local } =
             self.check_images(&storage, (&mut connection, domain), images, chooser)?;
         let (images, expected) = images.into_iter().unzip();
         let mut disks = ArrivingDisks {
@@ -79,6 +87,7 @@ impl Libvirt {
             chooser,
             booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
             targets,
+            local,
             reservation: None,
         };
         for target in &mut disks.targets {
@@ -94,7 +103,7 @@ impl Libvirt {
         domain: &Domain,
         images: &[Image],
         planned: &[Image],
-    ) -> Result<(), DiskError> {
+    ) -> Result<LocalFiles, DiskError> {
         let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
         let checked =
             self.check_images(&storage, (&mut connection, domain), images, Chooser::Decant)?;
@@ -104,7 +113,8 @@ impl Libvirt {
             Some(Copy { file: pin(directory).ok()?, path, partial: None, bytes: space })
         });
         let planned = Vec::from_iter(planned);
-        Booking::check(domain.uuid, &copies(&checked.targets)?, &planned).map_err(no_room)
+        Booking::check(domain.uuid, &copies(&checked.targets)?, &planned).map_err(no_room)?;
+        Ok(checked.local)
     }
 
     fn check_images(
@@ -125,7 +135,7 @@ impl Libvirt {
                 self.check_listed(&path, expected)?;
             }
             if let Some(wanted) = wanted(image, path.clone()) {
-                copied.push(wanted);
+                copied.push((wanted, expected));
             } else if image.only_defined {
                 // No QEMU opens it in this move, so nothing later may expect to find it open.
                 let proof = verify(storage, &path, expected, &self.vouched_directories);
@@ -139,13 +149,56 @@ impl Libvirt {
             // What this domain has left here, or an earlier attempt, may still be in the way.
             self.tidy_disks();
         }
-        let check = |wanted: Wanted| {
+        let mut targets = Vec::new();
+        for (wanted, expected) in copied {
             let path = wanted.path.clone();
-            Target::check(storage, (connection, domain), wanted, chooser == Chooser::Caller)
-                .map_err(DiskError::of_target(&path))
+            let target =
+                Target::check(storage, (connection, domain), wanted, chooser == Chooser::Caller);
+            let mut target = target.map_err(DiskError::of_target(&path))?;
+            if let (Place::Missing, Expected::Vacant { base: Some(base), .. }) =
+                (target.place, expected)
+            {
+                match self.prove_base(storage, (connection, domain), base) {
+                    Ok(below) => {
+                        target.wanted.backing =
+                            below.first().map(|it| (it.0.0.clone(), base.format.clone()));
+                        target.wanted.space = base.top_bytes;
+                        proven.extend(below);
+                    }
+                    Err(why) => {
+                        tracing::info!(?path, why, "a disk is copied with its backing files")
+                    }
+                }
+            }
+            targets.push(target);
+        }
+        let is_compared = |it: &&Image| matches!(it.expected, Expected::Identical { .. });
+        let defined =
+            images.iter().filter(|it| it.only_defined && it.volume.is_none()).filter(is_compared);
+        let files = proven.iter().filter(|it| !it.0.1.is_device()).map(|it| it.0.0.clone());
+        let local = LocalFiles {
+            chooser,
+            copied: targets
+                .iter()
+                .map(|it| (it.wanted.path.clone(), it.wanted.format == "qcow2"))
+                .collect(),
+            proven: files.chain(defined.map(|it| it.path.clone())).collect(),
         };
-        let targets = copied.into_iter().map(check).collect::<Result<_, _>>()?;
-        Ok(Checked { images: proven, targets })
+        Ok(Checked { images: proven, targets, local })
+    }
+
+    fn prove_base(
+        &self,
+        storage: &Storage,
+        (connection, domain): (&mut Connection, &Domain),
+        base: &Base,
+    ) -> Result<Vec<CheckedImage>, String> {
+        let prove = |Image { path, expected, .. }: &Image| {
+            self.check_listed(path, expected)?;
+            let file = self.prove(storage, (connection, domain), path, expected)?;
+            Ok(((path.clone(), file), expected.clone()))
+        };
+        base.images.iter().map(prove).collect()
     }
 
     fn check_listed(&self, path: &Path, expected: &Expected) -> Result<(), String> {
@@ -173,6 +226,29 @@ impl Libvirt {
 }
 
 impl ArrivingDisks {
+    /// The disks of the XML that the engine's mirror is to fill. It fails unless each place has one.
+    pub(crate) fn exports(
+        &self,
+        libvirt: &mut Connection,
+        xml: &DomainXml<'_>,
+    ) -> Result<Vec<Export>, DiskError> {
+        let disks = xml.disks();
+        let export = |Target { wanted, is_empty_overlay, .. }: &Target| {
+            let Wanted { path, format, bytes, .. } = wanted;
+            let mut path_of = |disk: &Disk| libvirt.path_of(disk.image.as_ref()?).ok()?;
+            let disk =
+                disks.iter().find(|it| it.format == *format && path_of(it).as_ref() == Some(path));
+            let disk = disk
+                .ok_or_else(|| format!("its XML has no {format} disk at `{}`", path.display()))?;
+            Ok(Export {
+                target: disk.target.clone(),
+                bytes: *bytes,
+                is_empty_overlay: *is_empty_overlay,
+            })
+        };
+        self.targets.iter().map(export).collect()
+    }
+
     /// Sees to the files other than disks that Prepare, or the domain's next start, would write: UEFI
     /// variables, a TPM's state and logs. It refuses another domain's, and saves what any other holds.
     pub fn before_prepare(
@@ -217,6 +293,10 @@ impl ArrivingDisks {
     ) -> Result<ProvenFiles, DiskError> {
         let storage = Storage::spawn()?;
         let mut proven = self.account_for_open_files(&storage, connection, pid)?;
+        let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
+            Some(Original { path: it.real.clone(), place: place_id(&it.found?).ok()? })
+        });
+        note_arrival(&self.domain, &Vec::from_iter(new))?;
         for Target { wanted, real, place, found, .. } in &self.targets {
             let Some(found) = found.filter(|it| !it.is_device()) else { continue };
             let partial = (*place != Place::Given).then(|| partial_name(real));
@@ -384,12 +464,22 @@ fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
 
 /// Set if the image is to be copied to `path`.
 fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
-    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted } = image.expected.clone()
+    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted, marker, .. } =
+        image.expected.clone()
     else {
         return None;
     };
     let pool = image.volume.as_ref().map(|it| it.pool.clone());
-    Some(Wanted { path, pool, format, bytes, space: thin_bytes.unwrap_or(bytes), is_encrypted })
+    Some(Wanted {
+        path,
+        pool,
+        format,
+        bytes,
+        space: thin_bytes.unwrap_or(bytes),
+        is_encrypted,
+        marker,
+        backing: None,
+    })
 }
 
 fn copies(targets: &[Target]) -> io::Result<Vec<Copy>> {

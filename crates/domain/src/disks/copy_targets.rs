@@ -8,11 +8,14 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use decant_api::disks::marker_path;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::find_image;
 use decant_vmm::storage::{Stat, Storage};
 
 use crate::Libvirt;
+use crate::disks::left_behind::is_stranded;
+use crate::disks::own_files::OwnFiles;
 use crate::disks::qemu_img::{self, Alone, Contents};
 use crate::disks::real_paths::{follow, read_header};
 use crate::disks::space::Copy;
@@ -30,17 +33,30 @@ pub(crate) struct Wanted {
     /// The space that the copy will take.
     pub space: u64,
     pub is_encrypted: bool,
+    /// The number of a marker beside the source's file.
+    pub marker: Option<u32>,
+    /// The proven backing file for a new overlay, and its format.
+    pub backing: Option<(PathBuf, String)>,
 }
 
 /// What is at a target's path before the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Place {
-    /// Nothing, so the agent makes the file.
+    /// Nothing, or an [`Obstacle`]. The agent makes the file.
     Missing,
     /// A file that reads as zeros. A failed copy removes it, as it does a new one.
     BlankFile,
     /// A device, or what an operator or the proxy's caller has given the copy. It is never removed.
     Given,
+}
+
+/// A file at a target's path that gives way to a new one.
+#[derive(Clone, Copy, Debug)]
+enum Obstacle {
+    /// A copy of this domain's disk that a power cut has left. It is set aside.
+    StrandedCopy,
+    /// A blank overlay, whose backing file may not be the one that is wanted. It is removed.
+    BlankOverlay,
 }
 
 /// A place that has passed the checks.
@@ -53,6 +69,9 @@ pub(crate) struct Target {
     /// The file or device, once there is one.
     pub found: Option<Stat>,
     has_bitmaps: bool,
+    obstacle: Option<Obstacle>,
+    /// Whether it is an overlay that has nothing of its own.
+    pub is_empty_overlay: bool,
 }
 
 impl Target {
@@ -78,12 +97,21 @@ impl Target {
             }
             storage.find(path.parent().unwrap_or(path))?;
             let place = if is_ordered { Place::Given } else { Place::Missing };
-            return Ok(Self { wanted, real, place, found: None, has_bitmaps: false });
+            return Ok(Self::vacant(wanted, real, place, None));
         };
+        if wanted.marker.is_some_and(|it| storage.find(&marker_path(&real, it)).is_ok()) {
+            return refuse(
+                "it is the source's own file, so its storage is shared; list that in `directories`"
+                    .into(),
+            );
+        }
         let header = if format == "qcow2" { read_header(storage, file)? } else { Vec::new() };
         let header = Header(&header);
         // A definition of this very domain that names the place is an operator's word for it.
         let is_vouched = is_ordered || !users.is_empty();
+        if !is_vouched && wanted.can_be_made() && is_stranded(domain, &real, &stat)? {
+            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::StrandedCopy)));
+        }
         if !is_vouched {
             check_blank(&Alone::new(path, format, stat.is_device()), &header)?;
         }
@@ -92,7 +120,33 @@ impl Target {
         let directory = storage.cached_stat(storage.find(real.parent().unwrap_or(&real))?)?;
         let is_ours = !is_vouched && !stat.is_device() && directory.mount == stat.mount;
         let place = if is_ours && wanted.can_be_made() { Place::BlankFile } else { Place::Given };
-        Ok(Self { wanted, real, place, found: Some(stat), has_bitmaps })
+        if place == Place::BlankFile && header.has_backing_file() {
+            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::BlankOverlay)));
+        }
+        let is_empty_overlay = header.has_backing_file()
+            && !header.has_data_file()
+            && Alone::new(path, format, stat.is_device()).is_empty().unwrap_or(false);
+        Ok(Self {
+            wanted,
+            real,
+            place,
+            found: Some(stat),
+            has_bitmaps,
+            obstacle: None,
+            is_empty_overlay,
+        })
+    }
+
+    fn vacant(wanted: Wanted, real: PathBuf, place: Place, obstacle: Option<Obstacle>) -> Self {
+        Self {
+            wanted,
+            real,
+            place,
+            found: None,
+            has_bitmaps: false,
+            obstacle,
+            is_empty_overlay: false,
+        }
     }
 
     /// What to book for it. A device takes no file system's space.
@@ -108,10 +162,20 @@ impl Target {
 
     /// Gets the place ready for QEMU.
     pub fn claim(&mut self, storage: &Storage, libvirt: &mut Connection) -> io::Result<()> {
-        let Wanted { path, pool, format, bytes, .. } = &self.wanted;
+        let Wanted { path, pool, format, bytes, backing, .. } = &self.wanted;
+        match self.obstacle {
+            Some(Obstacle::StrandedCopy) => {
+                let name = OwnFiles::of_host().set_aside(&self.real)?;
+                tracing::warn!(path = ?name, "set aside the copy of a disk that a power cut had left");
+            }
+            Some(Obstacle::BlankOverlay) => fs::remove_file(&self.real)?,
+            None => {}
+        }
         if self.place == Place::Missing {
-            File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            qemu_img::format(path, format, *bytes).inspect_err(|_| _ = fs::remove_file(path))?;
+            File::options().write(true).create_new(true).mode(0o600).open(&self.real)?;
+            let made = qemu_img::format(&self.real, format, *bytes, backing.as_ref());
+            made.inspect_err(|_| _ = fs::remove_file(&self.real))?;
+            self.is_empty_overlay = backing.is_some();
             self.found = Some(find_image(storage, path)?.1);
             pool.iter().try_for_each(|it| libvirt.refresh_pool(it)).map_err(io::Error::other)?;
         }
@@ -170,6 +234,10 @@ fn check_blank(image: &Alone, header: &Header<'_>) -> io::Result<()> {
 struct Header<'a>(&'a [u8]);
 
 impl Header<'_> {
+    fn has_backing_file(&self) -> bool {
+        self.0.get(8..16).is_some_and(|offset| offset != [0; 8])
+    }
+
     fn is_encrypted(&self) -> bool {
         self.0.get(32..36).is_some_and(|method| method != [0; 4])
     }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Finding, Image, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain};
@@ -40,7 +41,7 @@ impl Libvirt {
         let mut libvirt = self.connect().map_err(text)?;
         let mut plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         plan.images.retain(|it| !it.is_copied());
-        let examined = self.have_examined(&mut libvirt, domain, (&plan, order), examine)?;
+        let examined = self.have_examined(&mut libvirt, domain, (&plan, order), None, examine)?;
         Ok((examined.may_miss_growth, examined.unlocked))
     }
 
@@ -49,13 +50,14 @@ impl Libvirt {
     pub fn mark_for_caller(
         &self,
         domain: &Domain,
+        carrier: MigrationEngine,
         order: Order<'_>,
         examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<(Marks, Vec<Image>), String> {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         let Examined { marks, images, .. } =
-            self.have_examined(&mut libvirt, domain, (&plan, order), examine)?;
+            self.have_examined(&mut libvirt, domain, (&plan, order), Some(carrier), examine)?;
         check_fit_to_leave(marks.pid(), Purpose::Move).map_err(text)?;
         Ok((marks, images))
     }
@@ -65,11 +67,12 @@ impl Libvirt {
         libvirt: &mut Connection,
         domain: &Domain,
         (plan, (_, destination_xml, definition)): (&DiskPlan, Order<'_>),
+        carrier: Option<MigrationEngine>,
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
         // What the caller's migration leaves on this host is the caller's to clear up.
         note_departure(domain, &[]);
-        let (marks, mut marked) = self.mark(libvirt, domain, plan)?;
+        let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
         if definition == Definition::GoesUnproven {

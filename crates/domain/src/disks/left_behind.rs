@@ -1,8 +1,11 @@
-//! The files that a domain's copied disks leave on its source.
+//! The files that a domain's copied disks leave on its source, or on a destination that loses power.
 //!
 //! They hold data, so no later copy may overwrite them. Once the domain has gone they get names of
 //! decant's own, and it can come back to a new file. The record outlasts a reboot, since a source may
 //! learn only after one that the domain is elsewhere.
+//!
+//! A destination that loses power as the guest arrives has a whole copy that no domain names. That may
+//! hold the guest's newest writes, so it keeps its name until the same domain needs the place again.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -11,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain, Uuid};
 use decant_vmm::disks::{find_image, place_id};
-use decant_vmm::storage::Storage;
+use decant_vmm::storage::{Stat, Storage};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,9 +25,11 @@ use crate::disks::space::Booking;
 use crate::disks::users::users;
 
 /// Has `UUID.leaving` from the start of a move, and `UUID.gone` until the files are set aside.
+/// A destination has `UUID.arriving` until its move is concluded.
 const DIRECTORY: &str = "/var/lib/libvirt/decant/departures";
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
+const ARRIVING: &str = "arriving";
 
 /// Where decant 0.1 noted the files that a returning domain could overwrite.
 const OLD_CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
@@ -32,7 +37,7 @@ const OLD_CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
 /// Held while files are set aside, so that an arrival finds each either done or not begun.
 static TIDYING: Mutex<()> = Mutex::new(());
 
-/// A file from which a disk is copied.
+/// A file from which a disk is copied, or into which.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Original {
     pub path: PathBuf,
@@ -54,18 +59,32 @@ struct OldClaim {
 /// A host whose disk is full must still be drained, so a failure only leaves them under their names.
 pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) {
     let path = record(domain.uuid, LEAVING);
-    let write = || {
-        DirBuilder::new().recursive(true).mode(0o755).create(DIRECTORY)?;
-        let mut file = File::create(&path)?;
-        file.write_all(&serde_json::to_vec(originals)?)?;
-        file.sync_all().and_then(|()| sync_directory(&path))
-    };
     _ = fs::remove_file(&path);
     if !originals.is_empty()
-        && let Err(error) = write()
+        && let Err(error) = write(&path, originals)
     {
         _ = fs::remove_file(&path);
         tracing::warn!(vm = domain.name, %error, "its copied disks will not be set aside");
+    }
+}
+
+/// Records the new files that a move copies into, before they hold anything.
+pub(crate) fn note_arrival(domain: &Domain, copies: &[Original]) -> io::Result<()> {
+    if copies.is_empty() { Ok(()) } else { write(&record(domain.uuid, ARRIVING), copies) }
+}
+
+/// The move has seen to those files.
+pub(crate) fn forget_arrival(uuid: Uuid) {
+    _ = fs::remove_file(record(uuid, ARRIVING));
+}
+
+/// Whether a move of the domain that was never concluded has copied a disk into this very file.
+pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Result<bool> {
+    match read::<Original>(&record(domain.uuid, ARRIVING)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        copies => Ok(copies?
+            .iter()
+            .any(|it| it.path == path && place_id(file).is_ok_and(|id| id == it.place))),
     }
 }
 
@@ -153,6 +172,13 @@ fn set_aside(
     let name = own.set_aside(path)?;
     tracing::info!(path = ?name, "set aside the old copy of a disk; remove it once nobody needs it");
     Ok(true)
+}
+
+fn write(path: &Path, files: &[Original]) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o755).create(DIRECTORY)?;
+    let mut file = File::create(path)?;
+    file.write_all(&serde_json::to_vec(files)?)?;
+    file.sync_all().and_then(|()| sync_directory(path))
 }
 
 /// A damaged record names no file, so none is touched.

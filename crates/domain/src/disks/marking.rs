@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
@@ -59,17 +60,21 @@ impl Libvirt {
     pub fn mark_disks(
         &self,
         domain: &Domain,
+        carrier: Option<MigrationEngine>,
         purpose: Purpose,
     ) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
         plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
-        let (marks, marked) = self.mark(&mut libvirt, domain, &plan)?;
+        let (marks, mut marked) = self.mark(&mut libvirt, domain, (&plan, carrier))?;
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         if purpose == Purpose::Move {
             let originals = marked.iter().filter_map(|it| original(&marks, it).transpose());
             note_departure(domain, &originals.collect::<io::Result<Vec<_>>>().map_err(text)?);
+        }
+        if carrier == Some(MigrationEngine::Decant) {
+            self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
         }
         let images = marked.into_iter().map(|it| it.image).collect();
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
@@ -81,7 +86,7 @@ impl Libvirt {
         &self,
         libvirt: &mut Connection,
         domain: &Domain,
-        plan: &DiskPlan,
+        (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
     ) -> Result<(Marks, Vec<Marked>), String> {
         check_not_swapped(libvirt, domain)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
@@ -94,9 +99,14 @@ impl Libvirt {
                 Handling::Copied { disk, format, is_top_only } => Expected::Vacant {
                     format: format.clone(),
                     bytes: libvirt.capacity(domain, &disk.target).map_err(text)?,
-                    thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only)
+                    thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only, carrier)
                         .map_err(text)?,
                     is_encrypted: disk.is_encrypted,
+                    marker: match marks.add(&path) {
+                        Ok(Expected::Marked { marker, .. }) => Some(marker),
+                        _ => None,
+                    },
+                    base: None,
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));
@@ -215,16 +225,17 @@ fn original(marks: &Marks, Marked { path, handling, .. }: &Marked) -> io::Result
 
 /// The space that a copy of the disk will take, if it stays thin.
 ///
-/// Unless libvirt has QEMU detect zeros, an image with preallocated metadata arrives in full. So does
+/// Unless QEMU is told to detect zeros, an image with preallocated metadata arrives in full. So does
 /// a raw one before QEMU 10.1, unless holes may be punched in it.
 fn thin_bytes(
     libvirt: &mut Connection,
     (disk, path): (&Disk, &Path),
     format: &str,
     is_top_only: bool,
+    carrier: Option<MigrationEngine>,
 ) -> Result<Option<u64>, decant_libvirt::Error> {
     let (data, file) = (|| qemu_img::measure(path, &disk.format).ok(), || path.metadata().ok());
-    Ok(match (format, libvirt.can_detect_zeroes()?) {
+    Ok(match (format, carrier == Some(MigrationEngine::Decant) || libvirt.can_detect_zeroes()?) {
         ("qcow2", _) if is_top_only => file().map(|it| it.blocks() * 512),
         ("qcow2", true) => data(),
         ("qcow2", false) => data().zip(file()).map(|(data, file)| data.max(file.len())),

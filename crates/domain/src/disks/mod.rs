@@ -7,6 +7,7 @@
 
 pub(crate) mod activation;
 pub(crate) mod arriving;
+pub(crate) mod bases;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;
 pub(crate) mod error;
@@ -15,7 +16,9 @@ pub(crate) mod file_conflicts;
 pub(crate) mod flush;
 pub(crate) mod guest_state;
 pub(crate) mod left_behind;
+pub(crate) mod local_files;
 pub(crate) mod marking;
+pub(crate) mod mirror;
 pub(crate) mod network;
 pub(crate) mod open_images;
 pub(crate) mod own_files;

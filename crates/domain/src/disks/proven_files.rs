@@ -16,6 +16,7 @@ use crate::Libvirt;
 use crate::disks::descriptors::{FileId, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::guest_state::GuestState;
+use crate::disks::left_behind::forget_arrival;
 use crate::disks::network::destination::{ProvenNode, check_nodes};
 use crate::disks::own_files::{OwnFiles, rename};
 use crate::disks::space::Booking;
@@ -57,7 +58,9 @@ impl ProvenFiles {
     pub fn before_finish(&self) -> Result<(), DiskError> {
         Booking::stop_watch(Uuid(self.uuid));
         for PartialCopy { path, partial, .. } in &self.copies {
-            match rename(partial, path) {
+            // QEMU has flushed the copy, unless the disk has `cache='unsafe'`.
+            let synced = fs::File::open(partial).and_then(|it| it.sync_data());
+            match synced.and_then(|()| rename(partial, path)) {
                 // It has been renamed already. If it has gone instead, `before_resume` finds out.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 renamed => renamed.map_err(DiskError::of_target(path))?,
@@ -125,6 +128,9 @@ impl ProvenFiles {
             if let Some(pool) = &copy.pool {
                 _ = libvirt.connect().and_then(|mut it| it.refresh_pool(pool));
             }
+        }
+        if !self.copies.is_empty() {
+            forget_arrival(Uuid(self.uuid));
         }
         Booking::release(Uuid(self.uuid));
     }

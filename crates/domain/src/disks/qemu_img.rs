@@ -1,7 +1,7 @@
 //! What decant asks of `qemu-img`.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use decant_vmm::disks::READ_TIMEOUT;
@@ -44,6 +44,12 @@ impl Alone {
         }
     }
 
+    /// Whether a guest would read all of it from its backing file. Zeros of its own would hide that.
+    pub fn is_empty(&self) -> io::Result<bool> {
+        let map: Vec<Value> = serde_json::from_slice(&ask(&["map", "--output=json", &self.0])?)?;
+        Ok(map.iter().all(|extent| extent["present"] == false))
+    }
+
     pub fn remove_bitmaps(&self) -> io::Result<()> {
         let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.0])?)?;
         let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
@@ -52,9 +58,21 @@ impl Alone {
     }
 }
 
-/// Makes `path` a thin, blank image. It overwrites what is there.
-pub fn format(path: &Path, format: &str, bytes: u64) -> io::Result<()> {
-    ask(&["create", "-q", "-f", format, &path.to_string_lossy(), &bytes.to_string()]).map(drop)
+/// Makes `path` a thin, blank image, over any `backing` file of that format. It overwrites what is there.
+pub fn format(
+    path: &Path,
+    format: &str,
+    bytes: u64,
+    backing: Option<&(PathBuf, String)>,
+) -> io::Result<()> {
+    let (path, bytes) = (path.to_string_lossy(), bytes.to_string());
+    let backing = backing.map(|(file, format)| (file.to_string_lossy(), format));
+    // With `-u` it opens no backing file, whose header could name any other.
+    let over = backing.iter().flat_map(|(file, format)| ["-u", "-b", file, "-F", format]);
+    ask(&Vec::from_iter(
+        ["create", "-q", "-f", format].into_iter().chain(over).chain([&*path, &bytes]),
+    ))
+    .map(drop)
 }
 
 /// The bytes that hold data in an image and its backing files, once they are uncompressed, with the

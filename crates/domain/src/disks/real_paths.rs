@@ -28,6 +28,8 @@ pub struct Resolved {
     images: Vec<Stat>,
     /// The files below each image that the XML leaves open-ended.
     chains: BTreeMap<PathBuf, Vec<NamedFile>>,
+    /// Those of the images whose whole chain is this host's own, so that no other can change a header.
+    own_chains: Vec<PathBuf>,
 }
 
 impl Resolved {
@@ -51,6 +53,12 @@ impl Resolved {
                 chain.extend(this.files.last().map(|it| it.0.clone()));
             }
             if !chain.is_empty() {
+                let is_own = chain
+                    .iter()
+                    .map(|it| &it.path)
+                    .chain([&top])
+                    .all(|it| is_local(it, &host.directories));
+                this.own_chains.extend(is_own.then(|| top.clone()));
                 this.chains.insert(top, chain);
             }
         }
@@ -96,7 +104,8 @@ impl Resolved {
         self.files.push((file.clone(), inside));
         let is_image = matches!(file.role, Role::Image { .. });
         let Some(handle) = handle else {
-            return if is_image && is_live {
+            // A dry run makes no file for a copy.
+            return if is_image && is_live && !is_local(&file.path, directories) {
                 Err(format!("{shown} does not exist"))
             } else {
                 Ok(None)
@@ -136,8 +145,13 @@ impl Resolved {
     }
 
     /// The XML with every backing chain written out. A header that changes now has no say.
+    ///
+    /// A local chain stays open, since every later destination would need the files that the XML lists.
     pub fn close_chains(&self, xml: &DomainXml<'_>) -> String {
-        xml.with_closed_chains(|path| self.chains.get(path).map_or(&[], Vec::as_slice))
+        xml.with_closed_chains(|path| {
+            let chain = self.chains.get(path).map_or(&[][..], Vec::as_slice);
+            self.own_chains.iter().all(|it| it != path).then_some(chain)
+        })
     }
 
     /// Whether the process has the very images open that were checked, and none in their place.
@@ -152,6 +166,11 @@ impl Resolved {
             open.iter().position(|it| it.is_same(image)).map(|at| open.swap_remove(at)).is_some()
         }))
     }
+}
+
+/// A [local file](super::local_files) is listed by itself, among the shared directories.
+fn is_local(path: &Path, directories: &[PathBuf]) -> bool {
+    directories.iter().any(|it| it == path)
 }
 
 /// The real path, and the file if it exists.

@@ -52,9 +52,9 @@ pub fn start(
     let destination = Destination::new(attempt.parameters, Instant::now())
         .timed_by_controller(attempt.timed_by_controller);
     let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
-    let (stage, record) = match guest.vmm.invitation() {
-        Some(_) => (None, Record::of_stream(attempt, None, guest.vmm.stream_connections())),
-        None => {
+    let (stage, record) = match guest.carrier() {
+        Carrier::Qemu => (None, Record::of_stream(attempt, None, guest.vmm.stream_connections())),
+        Carrier::Engine => {
             let stage = Stage::fresh(GuestMemory::create(&guest)?);
             let bytes = stage.all().bytes().len() as u64;
             (Some(stage), Record::new(attempt, None, bytes))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_core::{Carrier, timeout};
@@ -30,6 +30,8 @@ pub struct Dialer {
     pub host: Arc<Host>,
     pub deltas: Encoder,
     pub relayed: Streams,
+    /// Whether the VMM copies disks beside the engine, so that its destination invites it too.
+    pub has_mirror: AtomicBool,
     acknowledged_bytes: AtomicU64,
     address: SocketAddr,
     next_session: AtomicU64,
@@ -42,7 +44,7 @@ pub struct Opening {
     pub features: BTreeSet<String>,
     pub peer: Peer,
     pub reason: Option<Reason>,
-    /// From a destination that waits for QEMU's own stream.
+    /// From a destination that waits for QEMU's own stream, or for copies of disks.
     pub invitation: Option<Invitation>,
     /// How long the handshake took.
     pub setup: Duration,
@@ -59,6 +61,7 @@ impl Dialer {
             relayed: Streams::default(),
             this,
             host,
+            has_mirror: false.into(),
             acknowledged_bytes: 0.into(),
             address,
             next_session: first.into(),
@@ -86,7 +89,9 @@ impl Dialer {
             return Err(unexpected().into());
         };
         let mut invitation = None;
-        if self.this.carrier() == Carrier::Qemu && peer == Peer::Receiving {
+        let is_invited =
+            self.this.carrier() == Carrier::Qemu || self.has_mirror.load(Ordering::Relaxed);
+        if is_invited && peer == Peer::Receiving {
             control.receiver.allow_messages_of(MAX_INVITATION_BYTES);
             let ToSource::Invitation { cookie, port } = control.receiver.message()? else {
                 return Err(unexpected().into());

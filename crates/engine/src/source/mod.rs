@@ -15,6 +15,7 @@ mod deltas;
 mod dialer;
 mod dirty_log;
 mod disk_barrier;
+mod mirror;
 mod orphan;
 mod outbox;
 mod parking;
@@ -78,7 +79,8 @@ pub fn start(
     }
     let threads = Threads::reserve()?;
     let guard = host.guard_arguments.get().zip(guest.vmm.whereabouts()).map(|(arguments, it)| {
-        Guard::spawn(arguments, (&attempt.vm.name, attempt.epoch), &guest.ram, it)
+        let has_mirror = guest.vmm.disk_mirror().is_some();
+        Guard::spawn(arguments, (&attempt.vm.name, attempt.epoch), &guest.ram, it, has_mirror)
     });
     let guard = guard.transpose().map_err(Error::Guard)?;
     // Before tracking starts, so that a successor undoes it even if there is no record yet.

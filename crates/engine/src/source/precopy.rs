@@ -18,6 +18,7 @@ use decant_vmm::Vmm;
 use super::connections::{Machine, StuckSockets};
 use super::deltas::Encoder;
 use super::dialer::Dialer;
+use super::mirror::Mirror;
 use super::outbox::{DirtySnapshot, Outbox, Totals};
 use super::policy::{Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
@@ -83,6 +84,7 @@ pub struct Precopy<'a> {
     throttle: &'a Throttle,
     deltas: Option<&'a Encoder>,
     suspension: Suspension<'a>,
+    mirror: Option<&'a Mirror>,
     policy: Policy,
     ration: Ration,
     sampler: Sampler,
@@ -116,8 +118,9 @@ pub fn run(
     control: Option<&WeakSender>,
     throttle: &Throttle,
     deltas: Option<&Encoder>,
-    suspension: Suspension<'_>,
+    (suspension, mirror): (Suspension<'_>, Option<&Mirror>),
 ) -> Result<String, Error> {
+    mirror.iter().try_for_each(|it| it.catch_up(outbox, outbox.all().bytes().len() as u64))?;
     let holes = outbox.reader.holes()?;
     let data: Vec<_> = holes.gaps(outbox.all()).collect();
     if let Some(control) = control {
@@ -140,6 +143,7 @@ pub fn run(
         throttle,
         deltas,
         suspension,
+        mirror,
         ration: Ration::new(this.attempt().parameters),
         policy: Policy::new(this.attempt().parameters, data_pages),
         sampler: Sampler::new(&data, block_bytes, began, |page, into| {
@@ -152,7 +156,7 @@ pub fn run(
         pages_until_peek: 0,
     };
     let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
-    let reason = precopy.rounds().and_then(|reason| look_for_poison().map(|()| reason));
+    let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
     precopy.end_round();
     let reason = reason.and_then(|it| outbox.dirty_log().disks.check_before_pause().map(|()| it));
     // Wait for running scans even after a failure: one could clear a dirty bit that the next
@@ -172,12 +176,25 @@ pub fn run(
 }
 
 impl Precopy<'_> {
+    /// Runs rounds until the policy decides on the switchover at a moment when the disks are ready too.
+    fn converge(&mut self) -> Result<String, Error> {
+        loop {
+            let (reason, began) = (self.rounds()?, Instant::now());
+            match self.mirror {
+                Some(mirror) if !mirror.is_in_step()? => mirror.catch_up(self.outbox, 0)?,
+                _ => return Ok(reason),
+            }
+            self.began += began.elapsed();
+        }
+    }
+
     fn rounds(&mut self) -> Result<String, Error> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / PEEKS_PER_PASS);
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
             self.flow.set_cap(self.this.parameters().bandwidth);
             self.suspension.has_come();
+            self.mirror.map(Mirror::is_in_step).transpose()?;
             let progress = self.outbox.await_progress(due, self.round, TICK)?;
             let has_rolled_over = progress.round > self.round;
             if has_rolled_over {

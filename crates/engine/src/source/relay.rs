@@ -5,6 +5,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use decant_core::Carrier;
 use decant_protocol::cast::narrow;
 use decant_protocol::frame::HEADER_BYTES;
 use decant_protocol::handshake::Lane;
@@ -127,7 +128,11 @@ impl Pacing for Scheduled {
         let delivered = sender.traffic().delivered;
         match delivered.saturating_sub(std::mem::replace(&mut self.delivered, delivered)) {
             0 => {}
-            acknowledged => self.dialer.flow.on_ack(narrow(acknowledged)),
+            acknowledged => self.dialer.on_acknowledged(narrow(acknowledged)),
+        }
+        // QEMU counts the bytes of its own stream.
+        if self.dialer.this.carrier() == Carrier::Engine {
+            self.dialer.this.stats(|stats| stats.sent_bytes += bytes as u64);
         }
         // QEMU takes what it has written for sent, so whatever waits here lengthens its pause.
         sender.limit_unsent(self.frame_bytes().next_multiple_of(MIN_FRAME_BYTES));

@@ -2,6 +2,7 @@
 //! out the actions. It never waits for the VMM or for a dial, which get threads of their own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use decant_vmm::Invitation;
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
+use super::mirror::Mirror;
 use super::outbox::Outbox;
 use super::precopy;
 use super::precopy::Suspension;
@@ -100,6 +102,8 @@ impl Runner {
             let (dialer, vmm_pid) = (Arc::downgrade(&dialer), vmm.attachment().pid);
             vmm.use_relay(Arc::new(Relay { dialer, vmm_pid }));
         }
+        let has_mirror = vmm.as_ref().is_some_and(|vmm| vmm.disk_mirror().is_some());
+        dialer.has_mirror.store(has_mirror, Ordering::Relaxed);
         let runner = Self {
             queue: threads.queue,
             workers: threads.workers,
@@ -370,6 +374,7 @@ impl Runner {
         let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
         let (machine, throttle, guest) =
             (self.machine.clone(), self.throttle.clone(), self.guest());
+        let invitation = self.invitation.take();
         let precopy = self.spawn_or_fail("precopy", move |report| {
             let Dialer { this, flow, deltas, .. } = &*dialer;
             if let Err(error) = outbox.reader.look_for_poison(|| outbox.is_closed()) {
@@ -392,7 +397,11 @@ impl Runner {
             report(Event::Dequeued);
             let deltas = has_deltas.then_some(deltas);
             let control = control.as_ref();
-            match precopy::run(&dialer, &outbox, &machine, control, &throttle, deltas, suspension) {
+            let run = |mirror: Option<Mirror>| {
+                let guest = (suspension, mirror.as_ref());
+                precopy::run(&dialer, &outbox, &machine, control, &throttle, deltas, guest)
+            };
+            match Mirror::start(&dialer, &guest.vmm, invitation).and_then(run) {
                 Ok(reason) => {
                     this.stats(|stats| stats.switchover_reason = Some(reason));
                     report(Event::Converged);

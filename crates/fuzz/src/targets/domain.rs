@@ -34,7 +34,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
     verdict.for_engine(false).ok()?;
 
     // Whatever passes, its edited form passes too, and is the same domain with the same files.
-    let closed = offered.with_closed_chains(|_| &[]);
+    let closed = offered.with_closed_chains(|_| Some(&[]));
     let given = DomainXml::parse(&closed).ok()?.with_preload(LIBRARY);
     let given = DomainXml::parse(&given).ok()?;
     let paths = |xml: &DomainXml<'_>| Vec::from_iter(xml.files().into_iter().map(|it| it.path));

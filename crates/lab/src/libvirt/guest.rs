@@ -44,6 +44,7 @@ impl<'a> Guest<'a> {
         }
         Devices::backend_of(domain.kind).map_or(Ok(()), |it| it.create(rig, host, &domain))?;
         rig.hosts().iter().try_for_each(|host| prepare_host(rig, host, &domain))?;
+        make_local_disks(rig, host, &domain)?;
         if let Some(script) = devices.and_then(|it| it.virt_install(&domain)) {
             rig.script(host, &script)?;
         } else {
@@ -185,11 +186,28 @@ pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         rig.run(host, &format!("ip tuntap add {} mode tap vnet_hdr", domain.name))?;
         rig.run(host, &format!("ip link set {} master {BRIDGE} up", domain.name))?;
     }
+    rig.run(host, &format!("mkdir -p {LOCAL_DIRECTORY}"))?;
     if domain.kind == Kind::Unshared {
-        rig.run(host, &format!("mkdir -p {LOCAL_DIRECTORY}"))?;
         rig.run(host, &format!("truncate -s 16M {}", domain.local_disk()))?;
     }
+    if domain.kind == Kind::LocalOverlay {
+        let (base, bytes) = (domain.local_disk(), linux::DISK_BYTES);
+        rig.script(host, &format!("seq 2000000 >{base}; truncate -s {bytes} {base}"))?;
+    }
     Ok(())
+}
+
+/// Makes the disks that only the domain's first host has.
+fn make_local_disks(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
+    let (disk, raw, bytes) = (domain.checked_disk(), domain.local_disk(), linux::DISK_BYTES);
+    let create = format!("qemu-img create -f qcow2 {} {bytes}", disk.display());
+    let script = match domain.kind {
+        // As `virt-install` does.
+        Kind::LocalDisk => format!("{create} -o preallocation=metadata; truncate -s 16M {raw}"),
+        Kind::LocalOverlay => format!("{create} -F raw -b {raw}"),
+        _ => return Ok(()),
+    };
+    rig.script(host, &script).map(drop)
 }
 
 fn make_disk(rig: &Rig, host: &str, path: &Path) -> Result<()> {

@@ -87,7 +87,7 @@ fn check_network(rig: &Rig, host: &str, name: &str, bridge: &str) -> Result<()> 
 
 /// QEMU's own lock keeps `qemu-img` out, and the host's virtlockd holds a lease.
 fn check_disk_locks(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
-    let disk = domain.file("qcow2");
+    let disk = domain.checked_disk();
     let refusal = rig.run(host, &format!("qemu-img info {}", disk.display())).err();
     ensure!(
         refusal.is_some_and(|it| it.to_string().contains("lock")),
@@ -96,7 +96,7 @@ fn check_disk_locks(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
 
     let libvirtd = rig.testbed.host(host).libvirtd.as_ref();
     let holder = libvirtd.and_then(|it| it.locks.pid()).context("virtlockd does not run")?;
-    let metadata = fs::metadata(&disk)?;
+    let metadata = rig.testbed.host(host).enter(|| Ok(fs::metadata(&disk)?))?;
     let (holder, inode) = (format!("WRITE {holder} "), format!(":{} ", metadata.ino()));
     let is_lease = |line: &str| line.contains(&holder) && line.contains(&inode);
     ensure!(fs::read_to_string("/proc/locks")?.lines().any(is_lease), "its disk is not leased");

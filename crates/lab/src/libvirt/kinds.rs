@@ -94,6 +94,10 @@ impl Outcome {
         guest.expect_on("a")?;
         for (to, in_postcopy) in [("b", false), ("a", carrier == MigrationEngine::Decant)] {
             let migration = rig.await_end(match in_postcopy {
+                // A crawl would hold for its disks too.
+                true if guest.domain.kind.has_local_disk() => {
+                    rig.send(&name, to, Postcopy::Force)?
+                }
                 true => rig.send_in_postcopy(&name, to)?,
                 false => rig.send(&name, to, Postcopy::Never)?,
             })?;

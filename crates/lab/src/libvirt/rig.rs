@@ -73,6 +73,7 @@ impl Rig {
             });
             if !needs_fallback && !backends.iter().any(|it| it.needs_trust()) {
                 table.remove("fallback_uri");
+                table.remove("local_directories");
             }
         })
     }

@@ -24,6 +24,10 @@ pub const MEMORY_MIB: u64 = 512;
 pub const POSTCOPY: &str =
     "live_migration_permit_post_copy = true\n[DEFAULT]\nmax_concurrent_live_migrations = 0";
 
+/// Nova copies the disks of servers that it keeps here. Its check of images fails on a kernel.
+pub const LOCAL_DISKS: &str = "[DEFAULT]\ninstances_path = /var/lib/nova/instances\n\
+                               [workarounds]\ndisable_deep_image_inspection = true";
+
 /// Whom a host's Nova asks to migrate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "lowercase")]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::Phase;
 use serde::Serialize;
 
-use super::cloud::{Cloud, Mover, POSTCOPY};
+use super::cloud::{Cloud, LOCAL_DISKS, Mover, POSTCOPY};
 use super::server::{Move, Record, Server};
 use crate::clock::{self, Seconds};
 use crate::libvirt::side_by_side;
@@ -29,10 +29,6 @@ const SETTLING_TIME: Seconds = 45.0;
 
 const SERVERS_AT_ONCE: usize = 4;
 
-/// Nova copies the disks of servers that it keeps here. Its check of images fails on a kernel.
-const LOCAL_DISKS: &str = "[DEFAULT]\ninstances_path = /var/lib/nova/instances\n\
-                           [workarounds]\ndisable_deep_image_inspection = true";
-
 /// A part of the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Part {
@@ -40,7 +36,7 @@ pub enum Part {
     Steering,
     /// Deaths under decant, and under stock libvirt
     Kills,
-    /// A block migration, which the proxy leaves to libvirt
+    /// A block migration that is aborted, and one that completes
     Block,
 }
 
@@ -164,12 +160,18 @@ impl<'a> Run<'a> {
     fn migrate_blocks(&mut self) -> Result<()> {
         self.cloud.configure([Mover::Decant; 2], &format!("{POSTCOPY}\n{LOCAL_DISKS}"))?;
         let mut server = self.create_servers(1)?.remove(0);
+        let (it, heal) = self.crawl(&server)?;
+        it.order("abort")?;
+        it.expect_end("cancelled")?;
+        heal()?;
+        server.expect_on(it.from)?;
+        self.pass("an abort of a block migration", &it, Some(Phase::Cancelled))?;
+
         let it = server.migrate()?;
         it.expect_end("completed")?;
         server.expect_on(it.to)?;
-        ensure!(it.last_words().contains("leaving a migration to libvirt"), it.last_words());
         self.add(server.finish()?)?;
-        self.pass("a block migration, by libvirt", &it, None)
+        self.pass("a block migration", &it, Some(Phase::Completed))
     }
 
     fn kill_each(&mut self, victims: &[Victim]) -> Result<()> {

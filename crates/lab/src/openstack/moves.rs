@@ -1,4 +1,5 @@
 //! `decant-lab openstack --moves N`: a server moves to and fro, every fifth time with postcopy forced.
+//! Then a server with a local disk moves there and back.
 
 use std::fmt;
 
@@ -6,12 +7,14 @@ use anyhow::{Context, Result, ensure};
 use decant_api::{MigrationEngine, Phase};
 use serde::Serialize;
 
-use super::cloud::{Cloud, Mover, POSTCOPY};
+use super::cloud::{Cloud, LOCAL_DISKS, Mover, POSTCOPY};
 use super::server::{Move, Server};
 use crate::qemu;
 use crate::testbed::Options;
 
 const LINK_GBIT: f64 = 10.0;
+
+const BLOCK_MOVES: u64 = 2;
 
 /// Keeps a move in its first round while the client starts.
 const CRAWL_GBIT: f64 = 0.01;
@@ -27,21 +30,41 @@ pub struct Report {
     pub moves: qemu::Report,
     /// The moves that decant's engine made. One that libvirt makes instead fails the run.
     pub moves_by_decant: u64,
+    /// The moves of a server with a local disk, which come after those, and must be the engine's too.
+    pub block_moves_by_decant: u64,
 }
 
-/// Starts a cloud and one server, and moves it between the compute hosts.
+/// Starts a cloud and moves its servers between the compute hosts.
 pub fn to_and_fro(moves: u64, options: Options) -> Result<Report> {
     let (cloud, mut report) = (Cloud::start(LINK_GBIT, options)?, qemu::Report::default());
-    let outcome = move_and_check(&cloud, moves, &mut report);
+    let mut of_blocks = qemu::Report::default();
+    let outcome = move_and_check(&cloud, (0, POSTCOPY), moves, &mut report)
+        .and_then(|()| cloud.delete_servers())
+        .and_then(|()| {
+            let settings = format!("{POSTCOPY}\n{LOCAL_DISKS}");
+            move_and_check(&cloud, (1, &settings), BLOCK_MOVES, &mut of_blocks)
+        });
+    let block_moves_by_decant = of_blocks.moves;
+    let of_blocks = of_blocks.conclude(Ok(()), &cloud.rig.testbed);
+    let outcome = outcome.and_then(|()| {
+        ensure!(of_blocks.ok, "with a local disk: {of_blocks}");
+        Ok(())
+    });
     Ok(Report {
         moves_by_decant: report.moves,
+        block_moves_by_decant,
         moves: report.conclude(outcome, &cloud.rig.testbed),
     })
 }
 
-fn move_and_check(cloud: &Cloud, moves: u64, report: &mut qemu::Report) -> Result<()> {
-    cloud.configure([Mover::Decant; 2], POSTCOPY)?;
-    let mut server = Server::create(cloud, 0, "a")?;
+fn move_and_check(
+    cloud: &Cloud,
+    (number, settings): (u8, &str),
+    moves: u64,
+    report: &mut qemu::Report,
+) -> Result<()> {
+    cloud.configure([Mover::Decant; 2], settings)?;
+    let mut server = Server::create(cloud, number, "a")?;
     for number in 0..moves {
         let it = if number % 5 == 1 { force(cloud, &server)? } else { server.migrate()? };
         it.expect_end("completed")?;
@@ -70,6 +93,7 @@ fn force<'a>(cloud: &Cloud, server: &Server<'a>) -> Result<Move<'a>> {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}; {} moves by decant", self.moves, self.moves_by_decant)
+        let Self { moves, moves_by_decant, block_moves_by_decant: more } = self;
+        write!(f, "{moves}; {moves_by_decant} moves by decant, and {more} more with a local disk")
     }
 }

@@ -116,6 +116,17 @@ fn the_soak_test_notices_a_stale_page_and_a_second_copy() {
     }
 }
 
+/// `kinds::local_disks_move_while_in_use` is the same run without the bug.
+#[test]
+fn a_guest_finds_the_writes_that_a_mirror_misses_if_it_ends_before_the_pause() {
+    let mut kinds = Command::new(armed("decant-lab"));
+    kinds.args(["libvirt", "kinds", "--only", "local-disk", "--json"]);
+    let output = kinds.env(VARIABLE, format!("{:?}", Sabotage::MirrorEndsEarly)).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let is_caught = report["kinds"][0]["guest_check_failures"].as_u64() > Some(0);
+    assert!(is_caught && report["ok"] == false && !output.status.success(), "{}", text(&output));
+}
+
 #[test]
 fn only_the_armed_build_has_any_of_it() {
     let is_armed = |program: &Path| {

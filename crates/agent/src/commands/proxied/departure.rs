@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
-use decant_api::disks::Image;
+use decant_api::disks::{Expected, Image};
 use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
-use decant_api::{MigrationId, Parameters, Postcopy, Problem, ProblemKind};
+use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
 use decant_domain::definition::Stamp;
 use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
@@ -111,11 +111,7 @@ impl Agent {
             host.vm_dir(&name).expect("an entry has a directory").ram.clone()
         };
         let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
-        let by_engine = match order.copies {
-            Copies::None => set_up.by_engine(),
-            _ => Err(invalid("it copies disks").into()),
-        };
-        match (by_engine, &order.stream) {
+        match (set_up.by_engine(), &order.stream) {
             (Err(StartError::Declined(why)), Some(stream)) => {
                 tracing::info!(vm = name, %why, "trying QEMU's own stream");
                 // The destination may have noted the first try.
@@ -142,7 +138,10 @@ impl SetUp<'_> {
             }
         }
         self.start(&own, sent, |sent| {
-            let marked = libvirt.mark_disks(domain, Purpose::Move);
+            if order.copies != Copies::None {
+                return self.mark_callers_disks(MigrationEngine::Decant);
+            }
+            let marked = libvirt.mark_disks(domain, None, Purpose::Move);
             let (disks, marks, mut images) = marked.map_err(refusal).map_err(StartError::Failed)?;
             images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
@@ -151,19 +150,26 @@ impl SetUp<'_> {
     }
 
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
-        let Self { libvirt, order, domain, peers, .. } = self;
+        let Self { libvirt, domain, .. } = self;
         let own = Departure::offer_stream(libvirt, domain, self.complete(stream.clone())?);
         let own = own.map_err(internal)?;
-        self.start(&own, own.clone(), |_| {
-            let name = peers.virsh.hostname(&order.uri)?;
-            let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
-            let examine = |images| peers.examine(destination, &order.uuid, images);
-            let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
-            // A call that is passed on has the same proof.
-            let marked = libvirt
-                .mark_for_caller(domain, disks, |it| examine(it).map_err(|it| it.to_string()));
-            Ok(marked.map_err(refusal)?)
-        })
+        self.start(&own, own.clone(), |_| self.mark_callers_disks(MigrationEngine::Libvirt))
+    }
+
+    /// Proves the disks where the caller has put them, whatever this host's lists say.
+    fn mark_callers_disks(
+        &self,
+        carrier: MigrationEngine,
+    ) -> Result<(Marks, Vec<Image>), StartError> {
+        let Self { libvirt, order, domain, peers, .. } = self;
+        let name = peers.virsh.hostname(&order.uri)?;
+        let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
+        let examine = |images| peers.examine(destination, &order.uuid, images);
+        let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
+        // A call that is passed on has the same proof.
+        let marked = libvirt
+            .mark_for_caller(domain, carrier, disks, |it| examine(it).map_err(|it| it.to_string()));
+        Ok(marked.map_err(refusal)?)
     }
 
     /// Adds to the caller's stream what only this host knows.
@@ -197,12 +203,16 @@ impl SetUp<'_> {
         let offer = self.with_callers_definition(sent).map_err(internal)?;
         // Before Begin compares the definition with the one that was offered.
         let stamp = Stamp::of(domain).map_err(internal)?;
-        let departure = Departure::begin(libvirt, own, file).map_err(internal)?;
+        let departure =
+            Departure::begin(libvirt, own, Some(&order.copies), file).map_err(internal)?;
         let start = || {
             if !order.undefines_source {
                 departure.keep_definition().map_err(internal)?;
             }
             let (_marks, images) = mark_disks(&offer)?;
+            if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
+                return Err(invalid("it copies a disk to the network").into());
+            }
             let mut outgoing = self.prepare_destination(offer, images)?;
             let asked = leftover::Asked {
                 destination: outgoing.attempt.destination.clone(),
@@ -278,8 +288,12 @@ impl SetUp<'_> {
                     Err(decant_http::Error::Refused(Problem { kind, message })) => {
                         let problem =
                             Problem::new(kind, format!("{destination} refuses: {message}"));
-                        // A conflict is of disks or files, which no other way to move would mend.
-                        return Err(match was_sent || kind == ProblemKind::Conflict {
+                        // A conflict is of disks or files, which no other way to move would mend. But
+                        // the last release so refuses the engine every copy, and the stream checks again.
+                        let is_mirrored =
+                            incoming.offer.stream.is_none() && copies_in(&incoming.images) > 0;
+                        let is_final = kind == ProblemKind::Conflict && !is_mirrored;
+                        return Err(match was_sent || is_final {
                             true => StartError::Failed(problem),
                             false => StartError::Declined(problem),
                         });
@@ -298,6 +312,10 @@ impl SetUp<'_> {
         }
         Err(StartError::NoAgent(last))
     }
+}
+
+fn copies_in(images: &[Image]) -> usize {
+    images.iter().filter(|it| matches!(it.expected, Expected::Vacant { .. })).count()
 }
 
 fn timeout_ms(libvirt: &Libvirt) -> u64 {

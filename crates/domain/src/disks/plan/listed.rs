@@ -182,13 +182,8 @@ impl Libvirt {
         Ok(DiskPlan { chooser, images, defined, sizes, refusal })
     }
 
-    /// What the XML does not show: that a device or a volume is local, or where a volume is.
+    /// What the XML does not show: where a volume is.
     pub(crate) fn engine_refusal_of(&self, plan: &DiskPlan) -> Option<String> {
-        if let Some(disk) = plan.copied().next() {
-            return Some(format!(
-                "its disk {disk} is local, and only QEMU's own stream copies one"
-            ));
-        }
         let mut volumes = plan
             .images
             .iter()

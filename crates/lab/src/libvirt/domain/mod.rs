@@ -51,8 +51,12 @@ pub enum Kind {
     VhostNet,
     /// Every other device and setting that decant's engine accepts, and autostart
     Assorted,
-    /// A second disk on the host's own storage, which only libvirt can move
+    /// A second disk on the host's own storage, and a mark that asks for QEMU's stream
     Unshared,
+    /// Its disks, of qcow2 and raw, are on the host's own storage
+    LocalDisk,
+    /// Its disk is an overlay on the host's own storage, over a base of which each host has a copy
+    LocalOverlay,
     /// As Nova makes them: its metadata, virtio video, and a tap that libvirt does not plug
     Nova,
     /// Its guest uses little of its RAM
@@ -135,6 +139,11 @@ impl Kind {
         if self.engine() == MigrationEngine::Decant { 0.4 } else { 10.0 }
     }
 
+    /// Whether the engine must copy the disk that its guest checks.
+    pub fn has_local_disk(self) -> bool {
+        matches!(self, Self::LocalDisk | Self::LocalOverlay)
+    }
+
     /// Who should move it.
     pub fn engine(self) -> MigrationEngine {
         match self {
@@ -199,6 +208,16 @@ impl Domain {
         Libvirtd::shared_directory().join(&self.name).with_extension(extension)
     }
 
+    /// The image of the disk that its guest checks.
+    pub fn checked_disk(&self) -> PathBuf {
+        match self.kind {
+            kind if kind.has_local_disk() => {
+                format!("{LOCAL_DIRECTORY}/{}.qcow2", self.name).into()
+            }
+            _ => self.file("qcow2"),
+        }
+    }
+
     pub(super) fn uuid(&self) -> String {
         format!("{:08x}-d0a1-4000-8000-000000000000", self.number)
     }
@@ -217,8 +236,9 @@ impl Domain {
             return devices.xml(self);
         }
         let Self { name, kind, memory_mib, vcpus, .. } = self;
-        let [kernel, initrd, disk, console] =
-            ["kernel", "initrd", "qcow2", "console"].map(|it| self.file(it).display().to_string());
+        let [kernel, initrd, console] =
+            ["kernel", "initrd", "console"].map(|it| self.file(it).display().to_string());
+        let disk = self.checked_disk().display().to_string();
         let (general, firmware, cells, devices) =
             (self.general(), self.firmware(), self.cells(), self.devices());
         let machine = if *kind == Kind::I440fx { "pc" } else { "q35" };
@@ -316,6 +336,10 @@ impl Domain {
                 format!("<cputune>{}</cputune>", String::from_iter((0..self.vcpus).map(pin)))
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
+            Kind::Unshared => {
+                "<metadata><d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine></metadata>"
+                    .into()
+            }
             Kind::Nova => "<metadata>
                 <nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>
                 </metadata>"
@@ -380,7 +404,7 @@ impl Domain {
                  </disk>",
                 self.vhost_user_socket()
             ),
-            Kind::Unshared => format!(
+            Kind::Unshared | Kind::LocalDisk => format!(
                 "<disk type='file' device='disk'>
                    <driver type='raw'/><source file='{}'/><target dev='vdb' bus='virtio'/>
                  </disk>",
@@ -412,7 +436,7 @@ impl Domain {
         }
     }
 
-    /// The second disk of a [`Kind::Unshared`] domain.
+    /// The second disk of a [`Kind::Unshared`] or [`Kind::LocalDisk`] domain, or an overlay's base.
     pub fn local_disk(&self) -> String {
         format!("{LOCAL_DIRECTORY}/{}.raw", self.name)
     }

@@ -4,6 +4,7 @@
 //! definition and autostart. Only the death of the QEMU that has the guest's newest state may end it.
 
 mod leases;
+mod mirror;
 mod network_disks;
 mod owners;
 mod paused;
@@ -100,6 +101,8 @@ struct Guest {
     name: String,
     home: &'static str,
     console: PathBuf,
+    /// Its image, if that is on its host's own storage.
+    local_disk: Option<String>,
 }
 
 impl Guest {
@@ -127,7 +130,18 @@ impl Guest {
         rig: &Rig,
         name: String,
         carrier: MigrationEngine,
+        disk: (&str, &str),
+    ) -> Result<Self> {
+        Self::boot_with(rig, name, carrier, disk, "")
+    }
+
+    /// With these `devices` too.
+    fn boot_with(
+        rig: &Rig,
+        name: String,
+        carrier: MigrationEngine,
         (kind, disk): (&str, &str),
+        devices: &str,
     ) -> Result<Self> {
         let shared = Libvirtd::shared_directory().display().to_string();
         let mark = match carrier {
@@ -142,6 +156,7 @@ impl Guest {
              <devices><emulator>/usr/bin/qemu-system-x86_64</emulator>
                <disk type='{kind}'>{disk}
                  <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>
+               {devices}
                <serial type='pty'><log file='{shared}/{name}.console' append='on'/></serial>
              </devices></domain>"
         );
@@ -149,7 +164,12 @@ impl Guest {
         rig.virsh("a", &format!("define {shared}/{name}.xml"))?;
         rig.virsh("a", &format!("autostart {name}"))?;
         rig.virsh("a", &format!("start {name}"))?;
-        let guest = Self { console: format!("{shared}/{name}.console").into(), name, home: "a" };
+        let guest = Self {
+            console: format!("{shared}/{name}.console").into(),
+            name,
+            home: "a",
+            local_disk: None,
+        };
         guest.await_tick(rig)?;
         rig.settle(&guest.name)?;
         Ok(guest)
@@ -196,10 +216,13 @@ impl Guest {
             }
             let job = rig.virsh(home, &format!("domjobinfo {name}"))?;
             ensure!(job.contains("None"), "a job is left: {job}");
-            Ok(())
+            self.local_disk.iter().try_for_each(|_| self.check_no_mirror(rig))
         })?;
         // A resume blocker that was left would refuse this.
         rig.virsh(home, &format!("suspend {name}"))?;
+        self.local_disk
+            .iter()
+            .try_for_each(|disk| self.check_image(rig, home, disk, self.ticks()?))?;
         rig.virsh(home, &format!("resume {name}"))?;
         self.await_tick(rig)?;
         self.ticks().and(rig.settle(name)).map(drop)
@@ -211,6 +234,7 @@ struct Table {
     relays: Vec<Relay>,
     carrier: MigrationEngine,
     victim: Victim,
+    has_local_disk: bool,
 }
 
 impl Table {
@@ -221,11 +245,15 @@ impl Table {
         let relays = relays.collect::<Result<_>>()?;
         rig.testbed.start_agents()?;
         Guest::build()?;
-        Ok(Self { rig, relays, carrier, victim })
+        Ok(Self { rig, relays, carrier, victim, has_local_disk: false })
     }
 
     fn run(&self) -> Result<()> {
-        self.run_with(|name| Guest::boot(&self.rig, name, self.carrier), |_| Ok(()))
+        let boot = |name: String| match self.has_local_disk {
+            true => Guest::boot_local(&self.rig, &name, "", ""),
+            false => Guest::boot(&self.rig, name, self.carrier),
+        };
+        self.run_with(boot, |_| Ok(()))
     }
 
     /// `check` sees each guest that has outlived a trial.
@@ -235,7 +263,8 @@ impl Table {
         check: impl Fn(&Guest) -> Result<()>,
     ) -> Result<()> {
         let (mut survivor, mut kills) = (None, 0);
-        for (number, step) in steps(self.carrier).into_iter().enumerate() {
+        let steps = if self.has_local_disk { mirror::steps() } else { steps(self.carrier) };
+        for (number, step) in steps.into_iter().enumerate() {
             let guest = survivor.map_or_else(|| boot(format!("web{number}")), Ok)?;
             survivor = self.trial(guest, step, &mut kills).with_context(|| format!("{step:?}"))?;
             survivor.iter().try_for_each(&check).with_context(|| format!("{step:?}"))?;
@@ -333,15 +362,19 @@ impl Table {
 
 macro_rules! tests {
     ($($name:ident: $victim:expr,)*) => {
-        tests!(by_the_engine, Decant, $($name: $victim,)*);
-        tests!(by_qemus_stream, Libvirt, $($name: $victim,)*);
+        tests!(with_a_local_disk, Decant, true, $($name: $victim,)*);
+        tests!(by_the_engine, Decant, false, $($name: $victim,)*);
+        tests!(by_qemus_stream, Libvirt, false, $($name: $victim,)*);
     };
-    ($module:ident, $carrier:ident, $($name:ident: $victim:expr,)*) => {
+    ($module:ident, $carrier:ident, $has_local_disk:literal, $($name:ident: $victim:expr,)*) => {
         mod $module {
             use super::*;
             $(#[test]
             fn $name() {
-                in_sandbox(|it| Table::start(MigrationEngine::$carrier, $victim, it)?.run());
+                in_sandbox(|options| {
+                    let table = Table::start(MigrationEngine::$carrier, $victim, options)?;
+                    Table { has_local_disk: $has_local_disk, ..table }.run()
+                });
             })*
         }
     };

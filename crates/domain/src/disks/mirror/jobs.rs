@@ -1,0 +1,192 @@
+//! The mirror's jobs and NBD nodes in the source's QEMU. Each disk's have its index in their names.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use decant_libvirt::{Connection, Domain, Error};
+use serde_json::{Value, json};
+
+use super::machine::{Command, Job, JobState, next_in_clearing};
+
+/// A job ends at once when its connection is cut, unless it waits for the source's own storage.
+const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The least and the most that a job has in flight. Any drain waits for that, with the guest frozen.
+const BUFFER_BYTES: (u64, u64) = (128 << 10, 4 << 20);
+
+/// Between those, it is what the link carries in this share of a second.
+const BUFFERS_PER_SECOND: u64 = 25;
+
+/// QEMU's version: major, minor and micro.
+pub type Version = (u64, u64, u64);
+
+/// How a job copies its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Manner {
+    pub is_top_only: bool,
+    may_punch_holes: bool,
+}
+
+impl Manner {
+    /// `has_base` is the destination's word that its copy lies on the same backing files.
+    ///
+    /// Some QEMUs miss a write that allocates a cluster while a job is listing the allocated ones. They
+    /// are made to visit the whole disk instead. See `journal/mirror.md`.
+    pub fn choose(version: Version, format: &str, has_base: bool) -> Self {
+        let misses_writes = format != "raw"
+            && matches!(version, (8, 2, _) | (9, ..) | (10, 0, ..9) | (10, 1, ..5) | (10, 2, ..2));
+        Self {
+            is_top_only: has_base && !misses_writes,
+            // QEMU skips that listing if it may not punch holes, and from 10.1 on if it may.
+            may_punch_holes: !misses_writes || version >= (10, 1, 0),
+        }
+    }
+}
+
+/// A domain's monitor.
+pub struct Jobs<'a>(pub &'a mut Connection, pub &'a Domain);
+
+impl Jobs<'_> {
+    pub fn version(&mut self) -> Result<Version, Error> {
+        let version = self.qmp("query-version", json!({}))?;
+        Ok(["major", "minor", "micro"].map(|it| version["qemu"][it].as_u64().unwrap_or(0)).into())
+    }
+
+    /// The node through which the guest reaches the disk with that alias.
+    pub fn node_of(&mut self, alias: &str) -> Result<String, Error> {
+        let drives = self.qmp("query-block", json!({}))?;
+        let is_it = |drive: &&Value| {
+            drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
+        };
+        let drive = drives.as_array().into_iter().flatten().find(is_it);
+        let node = drive.and_then(|it| it["inserted"]["node-name"].as_str());
+        node.map(String::from).ok_or_else(|| Error::Monitor(format!("it has no disk `{alias}`")))
+    }
+
+    /// Connects QEMU, through the relay's socket at `path`, to the export of the disk with that alias.
+    ///
+    /// A descriptor would not do: after a cut, QEMU closes that number twice.
+    pub fn add_node(
+        &mut self,
+        (index, alias): (usize, &str),
+        manner: Manner,
+        path: &Path,
+    ) -> Result<(), Error> {
+        let node = json!({
+            "driver": "nbd",
+            "node-name": name(index),
+            "server": { "type": "unix", "path": path },
+            "export": format!("drive-{alias}"),
+            "discard": if manner.may_punch_holes { "unmap" } else { "ignore" },
+            "detect-zeroes": if manner.may_punch_holes { "unmap" } else { "on" },
+        });
+        self.qmp("blockdev-add", node).map(drop)
+    }
+
+    /// `rate` is what the link gives the move, in bytes a second, if that is known.
+    pub fn start(
+        &mut self,
+        (index, node): (usize, &str),
+        manner: Manner,
+        rate: Option<u64>,
+    ) -> Result<(), Error> {
+        let buffer = rate.unwrap_or(u64::MAX) / BUFFERS_PER_SECOND;
+        let job = json!({
+            "job-id": name(index),
+            "device": node,
+            "target": name(index),
+            "sync": if manner.is_top_only { "top" } else { "full" },
+            "buf-size": buffer.clamp(BUFFER_BYTES.0, BUFFER_BYTES.1),
+            // Its error must be seen, and libvirt passes on no event of a job that is not its own.
+            "auto-dismiss": false,
+        });
+        self.qmp("blockdev-mirror", job).map(drop)
+    }
+
+    /// The jobs of the first `count` disks.
+    pub fn query(&mut self, count: usize) -> Result<Vec<Option<Job>>, Error> {
+        let all = self.qmp("query-block-jobs", json!({}))?;
+        let find = |index| all.as_array()?.iter().find(|it| it["device"] == name(index)).map(read);
+        Ok((0..count).map(find).collect())
+    }
+
+    pub fn ask(&mut self, index: usize, command: Command) -> Result<(), Error> {
+        let name = name(index);
+        let (command, arguments) = match command {
+            Command::BlockWrites => (
+                "block-job-change",
+                json!({ "id": name, "type": "mirror", "copy-mode": "write-blocking" }),
+            ),
+            // `job-complete` would switch the guest over to the NBD node.
+            Command::Complete => ("block-job-cancel", json!({ "device": name })),
+            Command::Abort => ("job-cancel", json!({ "id": name })),
+            Command::Dismiss => ("job-dismiss", json!({ "id": name })),
+            Command::DeleteNode => ("blockdev-del", json!({ "node-name": name })),
+        };
+        self.qmp(command, arguments).map(drop)
+    }
+
+    /// Removes whatever there is of the first `count` disks' jobs and nodes.
+    pub fn clear(&mut self, count: usize) -> Result<(), Error> {
+        let (mut index, deadline) = (0, Instant::now() + CLEARING_TIMEOUT);
+        while index < count {
+            let command = next_in_clearing(self.query(count)?[index].as_ref());
+            match (command, self.ask(index, command)) {
+                (Command::DeleteNode, Ok(())) => index += 1,
+                // Listing the nodes would wait for every disk of the guest's.
+                (Command::DeleteNode, Err(Error::Monitor(why))) if why.contains("find node") => {
+                    index += 1;
+                }
+                // A job can end, or be dismissed by another, between the query and the command.
+                (_, Ok(()) | Err(Error::Monitor(_))) if Instant::now() < deadline => {}
+                (_, outcome) => return outcome.and(Err(Error::Monitor("a copy goes on".into()))),
+            }
+            if command == Command::Abort {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+        Ok(())
+    }
+
+    fn qmp(&mut self, command: &str, arguments: Value) -> Result<Value, Error> {
+        self.0.qmp(self.1, command, arguments)
+    }
+}
+
+fn name(index: usize) -> String {
+    format!("decant-mirror-{index}")
+}
+
+fn read(job: &Value) -> Job {
+    let [copied, length] = ["offset", "len"].map(|it| job[it].as_u64().unwrap_or(0));
+    let state = if job["status"] == "concluded" {
+        JobState::Concluded(job["error"].as_str().map(String::from))
+    } else if job["ready"] != true {
+        JobState::Copying
+    } else if job["actively-synced"] == true {
+        JobState::Synchronous
+    } else {
+        JobState::Ready
+    };
+    Job { state, copied, backlog: length.saturating_sub(copied) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_qemu_that_can_miss_an_early_write_visits_the_whole_disk() {
+        let choose = |version, format| {
+            let Manner { is_top_only, may_punch_holes } = Manner::choose(version, format, true);
+            (is_top_only, may_punch_holes)
+        };
+        for sound in [(7, 2, 22), (10, 0, 9), (10, 1, 5), (10, 2, 2), (11, 1, 2)] {
+            assert_eq!(choose(sound, "qcow2"), (true, true), "{sound:?}");
+        }
+        for older in [(8, 2, 2), (9, 1, 0), (10, 0, 8)] {
+            assert_eq!((choose(older, "qcow2"), choose(older, "raw").1), ((false, false), true));
+        }
+        assert_eq!(choose((10, 1, 4), "qcow2"), (false, true));
+    }
+}

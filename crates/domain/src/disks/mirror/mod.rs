@@ -1,0 +1,215 @@
+//! Copies a domain's local disks while the engine moves its RAM. See `journal/mirror.md`.
+//!
+//! ```text
+//! source's QEMU: a mirror job ─ NBD ─> agent ═ relay ═> agent ─> destination's QEMU: libvirt's export
+//! ```
+//!
+//! The jobs start before precopy, and are completed in the pause, before the devices are saved. So no
+//! commit can follow a copy that is not whole. libvirt knows nothing of them: whoever lets the guest
+//! stay must clear them.
+
+pub(crate) mod exports;
+mod jobs;
+mod machine;
+#[cfg(test)]
+mod model;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use decant_libvirt::disks::Disk;
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay, Service};
+use parking_lot::Mutex;
+
+use self::jobs::{Jobs, Manner};
+use self::machine::{Command, Machine};
+use crate::carrier::confinement::Confinement;
+use crate::carrier::sockets::Sockets;
+use crate::copy::DomainCopy;
+use crate::disks::bases::{Chain, chain_of};
+
+const ACTION: &str = "copy its disks";
+
+/// A longer gap between two reports means that this host was frozen, which is not the copy's fault.
+const MAX_GAP: Duration = Duration::from_secs(1);
+
+/// The first and the longest interval between two looks at the jobs in the pause.
+const COMPLETION_POLL: (Duration, Duration) =
+    (Duration::from_micros(200), Duration::from_millis(20));
+
+/// The invitation's cookie: the disks that the destination awaits, by their targets. One that is an
+/// empty overlay there has its proven backing files. Only if those are the source's is less than the
+/// whole disk copied.
+type Awaited = BTreeMap<String, Option<Chain>>;
+
+/// The source's end.
+pub(crate) struct Mirror {
+    /// Empty in the guard and in a later agent, which only clear up.
+    disks: Vec<Disk>,
+    /// Held over each query and its use, so that no report from before the pause is used after it.
+    state: Mutex<State>,
+}
+
+enum State {
+    Unstarted,
+    Running(Box<Running>),
+    /// Nothing of it is left in QEMU, and nothing may be added.
+    Cleared,
+    /// Nothing may be added.
+    Abandoned,
+}
+
+struct Running {
+    monitor: Connection,
+    machine: Machine,
+    asked_at: Instant,
+}
+
+impl Mirror {
+    pub fn new(disks: Vec<Disk>) -> Self {
+        Self { disks, state: State::Unstarted.into() }
+    }
+
+    /// `rate` is what the link gives the move, in bytes a second, if that is known.
+    pub fn start(
+        &self,
+        copy: &DomainCopy,
+        (relay, rate): (&dyn Relay, Option<u64>),
+        invitation: &Invitation,
+    ) -> Result<(), Error> {
+        let failed = |error: &dyn ToString| copy.blame(ACTION, error.to_string());
+        let awaited: Awaited =
+            serde_json::from_str(&invitation.cookie).map_err(|it| failed(&it))?;
+        if awaited.len() != self.disks.len()
+            || !self.disks.iter().all(|it| awaited.contains_key(&it.target))
+        {
+            return Err(failed(&"the destination awaits other disks"));
+        }
+        let (mut state, qemu) = (self.state.lock(), copy.process()?);
+        if !matches!(*state, State::Unstarted) {
+            return Err(ended());
+        }
+        let mut monitor = copy.connect(ACTION)?;
+        let confinement = Confinement::of_host(&mut monitor).map_err(|it| failed(&it))?;
+        // The socket goes when this returns, so QEMU cannot reconnect after a cut.
+        let sockets = Sockets::listen(&[Service::Nbd], (qemu, confinement), relay)
+            .map_err(|it| failed(&it))?;
+        let socket = sockets.path(Service::Nbd);
+        let mut start = || {
+            let (mut jobs, mut sources) = (Jobs(&mut monitor, &copy.domain), Vec::new());
+            // An earlier move's record may have been lost.
+            jobs.clear(self.disks.len())?;
+            let version = jobs.version()?;
+            // The nodes come first, since adding one may wait for the requests of a job.
+            for (index, disk @ Disk { target, alias, format, .. }) in self.disks.iter().enumerate()
+            {
+                let has_base = awaited[target].is_some() && awaited[target] == chain_of(disk);
+                let manner = Manner::choose(version, format, has_base);
+                sources.push((jobs.node_of(alias)?, manner));
+                jobs.add_node((index, alias), manner, socket)?;
+            }
+            for (index, (node, manner)) in sources.iter().enumerate() {
+                jobs.start((index, node), *manner, rate)?;
+            }
+            Ok::<_, decant_libvirt::Error>(())
+        };
+        start().map_err(|it| failed(&it))?;
+        let running = Running { monitor, machine: Machine::default(), asked_at: Instant::now() };
+        *state = State::Running(running.into());
+        Ok(())
+    }
+
+    pub fn poll(&self, copy: &DomainCopy, limits: MirrorLimits) -> Result<MirrorFigures, Error> {
+        let State::Running(running) = &mut *self.state.lock() else { return Err(ended()) };
+        running.advance(copy, self.disks.len(), limits)
+    }
+
+    /// Call it once the guest is paused. It returns when every copy is whole and flushed.
+    pub fn finish(&self, copy: &DomainCopy) -> Result<(), Error> {
+        let count = copy.record().mirrored_disks;
+        if count == 0 {
+            return Ok(());
+        }
+        let (mut state, began) = (self.state.lock(), Instant::now());
+        let State::Running(running) = &mut *state else { return Err(ended()) };
+        running.machine.on_paused();
+        loop {
+            running.advance(copy, count, MirrorLimits::default())?;
+            if running.machine.is_whole() {
+                break;
+            }
+            std::thread::sleep((began.elapsed() / 8).clamp(COMPLETION_POLL.0, COMPLETION_POLL.1));
+        }
+        let cleared = Jobs(&mut running.monitor, &copy.domain).clear(count);
+        cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame(ACTION, it))
+    }
+
+    /// Fails the copies' requests, so that neither the guest nor QEMU's monitor waits for them.
+    /// It needs no answer from QEMU.
+    pub fn cut(copy: &DomainCopy) {
+        if copy.record().mirrored_disks > 0
+            && let Ok(Err(error)) = copy.process().map(|qemu| Sockets::cut(qemu, Service::Nbd))
+        {
+            tracing::warn!(vm = copy.domain.name, %error, "cannot cut the copies of its disks");
+        }
+    }
+
+    /// Removes the jobs and their nodes, whoever has made them. It may be repeated.
+    pub fn clear(&self, copy: &DomainCopy) -> Result<(), Error> {
+        Self::cut(copy);
+        let (count, mut state) = (copy.record().mirrored_disks, self.state.lock());
+        if count == 0 || matches!(*state, State::Cleared) {
+            return Ok(());
+        }
+        *state = State::Abandoned;
+        copy.process()?;
+        let cleared =
+            copy.libvirt.connect().and_then(|mut it| Jobs(&mut it, &copy.domain).clear(count));
+        cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame("end its copies", it))
+    }
+}
+
+impl Running {
+    /// Gives the machine QEMU's report, and carries out its command.
+    fn advance(
+        &mut self,
+        copy: &DomainCopy,
+        count: usize,
+        limits: MirrorLimits,
+    ) -> Result<MirrorFigures, Error> {
+        let failed = |error: &dyn ToString| copy.blame(ACTION, error.to_string());
+        copy.process()?;
+        let mut jobs = Jobs(&mut self.monitor, &copy.domain);
+        let report = jobs.query(count).map_err(|it| failed(&it))?;
+        let gap = std::mem::replace(&mut self.asked_at, Instant::now()).elapsed().min(MAX_GAP);
+        if let Some(command) =
+            self.machine.on_jobs(&report, gap, limits).map_err(|it| failed(&it))?
+        {
+            match (command, (0..count).try_for_each(|index| jobs.ask(index, command))) {
+                (Command::BlockWrites, Ok(())) => {
+                    tracing::info!("the guest outpaces its disks' copies, and now waits for them");
+                }
+                (Command::BlockWrites, Err(decant_libvirt::Error::Monitor(why))) => {
+                    tracing::warn!(why, "the guest outpaces its disks' copies, and is not slowed");
+                    self.machine.on_unblockable();
+                }
+                (_, outcome) => outcome.map_err(|it| failed(&it))?,
+            }
+        }
+        let remaining = report.iter().flatten().map(|it| it.backlog).sum();
+        Ok(MirrorFigures { remaining, is_in_step: self.machine.is_in_step() })
+    }
+}
+
+/// Whether the domain's QEMU can be trusted to copy an overlay without its backing files.
+pub(crate) fn can_copy_top_only(
+    monitor: &mut Connection,
+    domain: &Domain,
+) -> Result<bool, decant_libvirt::Error> {
+    Ok(Manner::choose(Jobs(monitor, domain).version()?, "qcow2", true).is_top_only)
+}
+
+fn ended() -> Error {
+    Error::failed(ACTION, "its move has ended")
+}

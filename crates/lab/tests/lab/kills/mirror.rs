@@ -1,0 +1,379 @@
+//! Local disks that the engine mirrors: what is copied, and the faults that only a copy can meet.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use decant_api::{Migration, MigrationEngine, Phase, Postcopy, VmOutcome};
+use decant_lab::history::Harm;
+use decant_lab::libvirt::Rig;
+use decant_lab::libvirt::strikes::Side::Source;
+use decant_lab::testbed::{Libvirtd, Options};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::relay::Call::Qmp;
+use super::relay::Moment::{self, After, Before};
+use super::relay::{Relay, Release};
+use super::{Guest, RESUME, SUSPEND, Stage, Step, Table, Victim};
+use crate::qemu::in_sandbox;
+
+const LOCAL: &str = "/var/lib/libvirt/images";
+
+/// The engine's steps, with the start and the end of the mirror for two that it does not change.
+pub fn steps() -> [Step; 10] {
+    let mut steps = super::steps(MigrationEngine::Decant);
+    steps[0] = (Source, After(Qmp("blockdev-mirror")), Stage::Uncommitted);
+    steps[4] = (Source, After(Qmp("block-job-cancel")), Stage::Uncommitted);
+    steps
+}
+
+impl Guest {
+    /// `options` are for `qemu-img create`.
+    pub fn boot_local(rig: &Rig, name: &str, options: &str, devices: &str) -> Result<Self> {
+        rig.hosts()
+            .iter()
+            .try_for_each(|it| rig.run(it, &format!("mkdir -p {LOCAL}")).map(drop))?;
+        let disk = format!("{LOCAL}/{name}");
+        rig.run("a", &format!("qemu-img create -f qcow2 {options} {disk} 16M"))?;
+        let xml = format!("<driver type='qcow2' cache='none'/><source file='{disk}'/>");
+        let guest =
+            Self::boot_with(rig, name.into(), MigrationEngine::Decant, ("file", &xml), devices)?;
+        Ok(Self { local_disk: Some(disk), ..guest })
+    }
+
+    /// Neither its QEMU nor either host's storage has anything left of a mirror.
+    pub fn check_no_mirror(&self, rig: &Rig) -> Result<()> {
+        self.check_no_jobs(rig)?;
+        let files = rig.hosts().iter().map(|host| rig.run(host, &format!("ls {LOCAL}")));
+        let files = files.collect::<Result<String>>()?;
+        ensure!(!files.contains(".decant-partial-"), "a partial copy is left: {files}");
+        Ok(())
+    }
+
+    fn check_no_jobs(&self, rig: &Rig) -> Result<()> {
+        let ask = |command| {
+            rig.virsh(
+                self.home,
+                &format!("qemu-monitor-command {} --return-value {command}", self.name),
+            )
+        };
+        let left = ask("query-jobs")? + &ask("query-block-exports")?;
+        ensure!(left == "[][]", "a job or an export is left: {left}");
+        ensure!(!ask("query-named-block-nodes")?.contains("\"nbd\""), "a node is left");
+        Ok(())
+    }
+
+    /// The image has the block of each of that many ticks but the last, whose write may be under way.
+    pub fn check_image(&self, rig: &Rig, host: &str, image: &str, ticks: usize) -> Result<()> {
+        let contents = read_image(rig, host, image)?;
+        for tick in ticks.saturating_sub(250)..ticks - 1 {
+            let expected = (0..1024).flat_map(|word| ((tick * 1024 + word) as u32).to_le_bytes());
+            let found = contents[(tick % 256) << 16..][..4096].iter().copied();
+            ensure!(found.eq(expected), "{} has lost the write of tick {tick}", self.name);
+        }
+        Ok(())
+    }
+}
+
+/// What a guest would read from a qcow2 image.
+fn read_image(rig: &Rig, host: &str, image: &str) -> Result<Vec<u8>> {
+    let raw = Libvirtd::shared_directory().join("converted");
+    rig.run(host, &format!("qemu-img convert -U -f qcow2 {image} {}", raw.display()))?;
+    Ok(fs::read(raw)?)
+}
+
+impl Table {
+    fn for_mirrors(options: Options) -> Result<Self> {
+        let table = Self::start(MigrationEngine::Decant, Victim::Guard, options)?;
+        for host in table.rig.hosts() {
+            table.rig.run(host, &format!("mkdir -p {LOCAL}"))?;
+        }
+        Ok(table)
+    }
+
+    /// Puts `b`'s local storage on a disk of its own, whose contents are in `/var/disk`.
+    fn give_b_a_disk(&self) -> Result<()> {
+        let script = format!("mkfs.ext4 -q /var/disk 64M; mount -n -o loop /var/disk {LOCAL}");
+        self.rig.script("b", &script).map(drop)
+    }
+
+    fn migrate(&self, guest: &mut Guest, to: &'static str) -> Result<Migration> {
+        let ended = self.rig.await_end(self.rig.send(&guest.name, to, Postcopy::Never)?)?;
+        ensure!(ended.phase == Phase::Completed, "{ended:?}");
+        guest.home = to;
+        guest.check_at_rest(&self.rig).map(|()| ended)
+    }
+
+    /// Starts a move to `b`, and has `act` once `host` has come to that moment.
+    fn at(
+        &self,
+        guest: &Guest,
+        (host, moment): (&str, Moment),
+        act: impl FnOnce(Release) -> Result<()>,
+    ) -> Result<()> {
+        let held = self.relays[usize::from(host == "b")].hold(moment);
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.order(&guest.name, "b"));
+            act(held.recv_timeout(Duration::from_secs(120)).context("it never came")?)
+        })
+    }
+
+    /// Gives the reason for which the last move has left the guest on `a`.
+    fn expect_stayed(&self, guest: &Guest) -> Result<String> {
+        ensure!(self.rig.settle(&guest.name)? == Some("a"), "it has not stayed");
+        guest.check_at_rest(&self.rig)?;
+        let moves = self.rig.testbed.insist(async |api| api.migrations().await)?;
+        let failure = moves.into_iter().max_by_key(|it| it.epoch).and_then(|it| it.failure);
+        let failure = failure.filter(|it| it.vm_outcome == VmOutcome::Stayed);
+        Ok(failure.context("the move is not said to have left it there")?.message)
+    }
+}
+
+#[test]
+fn an_overlay_leaves_out_only_a_base_that_the_destination_has_too() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, shared) = (&table.rig, Libvirtd::shared_directory().join("base"));
+        let shared = shared.display().to_string();
+        rig.run("a", &format!("dd if=/dev/urandom of={shared} bs=1M count=16"))?;
+        for (name, on_b, keeps_base) in [
+            ("shared", "true", true),
+            ("identical", "cp $original $base", true),
+            ("different", "cp $original $base; echo x | dd of=$base seek=9 conv=notrunc", false),
+            ("missing", "true", false),
+        ] {
+            let base =
+                if name == "shared" { shared.clone() } else { format!("{LOCAL}/{name}.base") };
+            let variables = format!("original={shared} base={base}");
+            rig.script("a", &format!("{variables}; [ -e $base ] || cp $original $base"))?;
+            rig.script("b", &format!("{variables}; {on_b}"))?;
+            let mut guest = Guest::boot_local(rig, name, &format!("-F raw -b {base}"), "")?;
+            for to in ["b", "a"] {
+                // A domain that has once found its base is not tied to the hosts that have that.
+                let has_lost_base = (name, to) == ("identical", "a");
+                if has_lost_base {
+                    rig.run("a", &format!("rm {base}"))?;
+                }
+                assert_eq!(table.migrate(&mut guest, to)?.engine, MigrationEngine::Decant);
+                let info = rig.run(to, &format!("qemu-img info -U {LOCAL}/{name}"))?;
+                assert_eq!(info.contains(&base), keeps_base && !has_lost_base, "{name}: {info}");
+                let (now, first) =
+                    (read_image(rig, to, &format!("{LOCAL}/{name}"))?, fs::read(&shared)?);
+                let mut clusters = now.chunks(1 << 16).zip(first.chunks(1 << 16));
+                assert!(
+                    clusters.all(|(now, first)| now[4096..] == first[4096..]),
+                    "{name} on {to}"
+                );
+            }
+            rig.virsh("a", &format!("destroy {name}"))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_paused_guest_takes_all_its_disks_along_on_any_bus() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, buses) = (&table.rig, ["scsi", "sata", "usb"]);
+        let mut devices = String::from("<controller type='scsi' model='virtio-scsi'/>");
+        for (bus, letter) in buses.iter().zip('a'..) {
+            rig.run("a", &format!("dd if=/dev/urandom of={LOCAL}/{bus} bs=1M count=3 seek=1"))?;
+            devices += &format!(
+                "<disk type='file'><driver type='raw'/><source file='{LOCAL}/{bus}'/>\
+                 <target dev='sd{letter}' bus='{bus}'/></disk>"
+            );
+        }
+        let sums = |host| rig.script(host, &format!("cd {LOCAL}; md5sum {}", buses.join(" ")));
+        let (mut guest, before) = (Guest::boot_local(rig, "web", "", &devices)?, sums("a")?);
+        rig.virsh("a", "suspend web")?;
+        for to in ["b", "a", "b"] {
+            let ended =
+                rig.retry("the order to be taken", || rig.send("web", to, Postcopy::Never))?;
+            let ended = rig.await_end(ended)?;
+            assert_eq!(
+                (ended.phase, ended.engine),
+                (Phase::Completed, MigrationEngine::Decant),
+                "{ended:?}"
+            );
+            assert_eq!(
+                (sums(to)?, rig.virsh(to, "domstate web")?),
+                (before.clone(), "paused".into())
+            );
+        }
+        rig.virsh("b", "resume web")?;
+        guest.home = "b";
+        guest.check_at_rest(rig)
+    });
+}
+
+#[test]
+fn checkpoints_go_by_qemus_stream_and_once_they_are_deleted_the_engine_is_used() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let await_reason = |has_one: bool| {
+            rig.retry("the agent to notice", || {
+                let vms = rig.testbed.insist(async |api| api.vms().await)?;
+                let why = vms[0].spec.why_not_decant().unwrap_or_default();
+                ensure!(why.contains("persistent bitmaps") == has_one, "it says {why:?}");
+                Ok(())
+            })
+        };
+        // With no record in libvirt, only a move's own look finds this one.
+        rig.virsh("a", "checkpoint-create-as web unrecorded")?;
+        rig.virsh("a", "checkpoint-delete web unrecorded --metadata")?;
+        let first = rig.send("web", "b", Postcopy::Never).and_then(|id| rig.await_end(id));
+        match first {
+            Ok(ended) if ended.phase == Phase::Completed => {
+                assert_eq!(ended.engine, MigrationEngine::Libvirt);
+                table.migrate(&mut guest, "a")?;
+            }
+            refused => {
+                assert!(format!("{refused:?}").contains("persistent bitmaps"), "{refused:?}")
+            }
+        }
+        await_reason(true)?;
+        rig.virsh("a", "checkpoint-create-as web monday")?;
+        assert_eq!(table.migrate(&mut guest, "b")?.engine, MigrationEngine::Libvirt);
+        let nodes = rig.virsh("b", "qemu-monitor-command web query-named-block-nodes")?;
+        assert!(nodes.contains("monday") && nodes.contains("unrecorded"), "{nodes}");
+
+        rig.virsh("b", "checkpoint-delete web monday")?;
+        let bitmap = r#"{"node":"libvirt-1-format","name":"unrecorded"}"#;
+        rig.virsh("b", &format!("qemu-monitor-command web block-dirty-bitmap-remove {bitmap}"))?;
+        await_reason(false)?;
+        assert_eq!(table.migrate(&mut guest, "a")?.engine, MigrationEngine::Decant);
+        Ok(())
+    });
+}
+
+/// A definition on the destination vouches for the place, so only the marker tells.
+#[test]
+fn a_disk_is_not_copied_onto_itself() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, shared) = (&table.rig, Libvirtd::shared_directory().display().to_string());
+        for host in rig.hosts() {
+            rig.script(
+                host,
+                &format!("mkdir -p {shared}/pool; mount -n --bind {shared}/pool {LOCAL}"),
+            )?;
+        }
+        let guest = Guest::boot_local(rig, "web", "", "")?;
+        rig.script("a", &format!("virsh dumpxml --inactive web >{shared}/web.xml"))?;
+        rig.virsh("b", &format!("define {shared}/web.xml"))?;
+        let refusal = rig.send("web", "b", Postcopy::Never).unwrap_err().to_string();
+        assert!(refusal.contains("the source's own file"), "{refusal}");
+        rig.virsh("b", "undefine web")?;
+        guest.check_at_rest(rig)
+    });
+}
+
+#[test]
+fn a_link_that_is_cut_or_reset_with_writes_on_their_way_leaves_the_guest_running() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let (b, tick) = (rig.testbed.host("b"), || guest.await_tick(rig));
+        table.at(&guest, ("a", Before(SUSPEND)), |release| {
+            let heal = b.with_link(|link| link.cut())?;
+            (0..3).try_for_each(|_| tick())?;
+            release.send(true)?;
+            rig.retry("the source to give up", || guest.check_no_jobs(rig))?;
+            tick().and(heal())
+        })?;
+        table.expect_stayed(&guest)?;
+
+        table.at(&guest, ("a", After(Qmp("blockdev-mirror"))), |release| {
+            rig.run("b", "ss -K state established")?;
+            (0..2).try_for_each(|_| tick())?;
+            Ok(release.send(true)?)
+        })?;
+        assert!(table.expect_stayed(&guest)?.contains("a copy failed"));
+        table.migrate(&mut guest, "b").map(drop)
+    });
+}
+
+#[test]
+fn the_guard_ends_the_mirror_of_an_agent_that_stands_still() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let agent = rig.testbed.host("a").agent.pid().and_then(|it| Pid::from_raw(it as i32));
+        let agent = agent.context("it has no agent")?;
+        for moment in [After(Qmp("blockdev-mirror")), Before(SUSPEND)] {
+            table.at(&guest, ("a", moment), |release| {
+                kill_process(agent, Signal::STOP)?;
+                // The suspend then waits for a write that nobody relays.
+                let outcome = (0..2).try_for_each(|_| guest.await_tick(rig)).and_then(|()| {
+                    _ = release.send(true);
+                    rig.retry("the guard to step in", || guest.check_no_jobs(rig))?;
+                    guest.await_tick(rig)
+                });
+                kill_process(agent, Signal::CONT)?;
+                outcome
+            })?;
+            table.expect_stayed(&guest)?;
+        }
+        table.migrate(&mut guest, "b").map(drop)
+    });
+}
+
+#[test]
+fn a_destinations_disk_that_fails_just_before_the_pause_leaves_the_guest_on_its_source() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        table.give_b_a_disk()?;
+        let (rig, guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        table.at(&guest, ("a", Before(SUSPEND)), |release| {
+            rig.script(
+                "b",
+                &format!("truncate -s 4K /var/disk; losetup -c $(findmnt -no SOURCE {LOCAL})"),
+            )?;
+            (0..2).try_for_each(|_| guest.await_tick(rig))?;
+            Ok(release.send(true)?)
+        })?;
+        rig.settle("web")?;
+        rig.run("b", &format!("umount -nl {LOCAL}"))?;
+        let reason = table.expect_stayed(&guest)?;
+        assert!(reason.contains("the destination's storage"), "{reason}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_power_cut_just_after_the_resume_loses_no_write_and_bars_no_later_move() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        table.give_b_a_disk()?;
+        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let (resumed, mut ticks) = (table.relays[1].hold(After(RESUME)), 0);
+        table.at(&guest, ("a", Before(SUSPEND)), |release| {
+            // These come after the flush with which the job became ready.
+            (0..3).try_for_each(|_| guest.await_tick(rig))?;
+            ticks = guest.ticks()?;
+            release.send(true)?;
+            let _held = resumed.recv_timeout(Duration::from_secs(120))?;
+            // Only what has reached the disk outlasts the power.
+            rig.run("b", "cp /var/disk /var/disk-at-the-cut")?;
+            (rig.testbed.host("b").power_off(Harm::Crashed, None)?.heal)()
+        })?;
+        rig.testbed.host("b").enter(|| Ok(Relay::start()?))?;
+        rig.run("b", &format!("mount -n -o loop /var/disk-at-the-cut {LOCAL}"))?;
+        guest.check_image(rig, "b", &format!("{LOCAL}/web"), ticks)?;
+
+        rig.retry("the old copy to end", || {
+            _ = rig.testbed.cli()?.args(["vm", "resolve", "web", "--discard"]).output()?;
+            ensure!(rig.copies("web")?.is_empty());
+            Ok(())
+        })?;
+        rig.settle("web")?;
+        fs::write(&guest.console, "")?;
+        rig.virsh("a", "start web").and(rig.virsh("a", "autostart web"))?;
+        guest.await_tick(rig).and(rig.settle("web"))?;
+        table.migrate(&mut guest, "b")?;
+        let old = rig.script("b", &format!("echo {LOCAL}/web.decant-old-*"))?;
+        guest.check_image(rig, "b", &old, ticks)
+    });
+}

@@ -1,0 +1,44 @@
+# Local disks beside the engine
+
+## The problem
+
+`virt-install` and Nova both default to local disks. Such a domain went only by QEMU's stream, which needed consent that makes every peer root. So under default settings it blocked a drain.
+
+## The decision
+
+QEMU's own `blockdev-mirror` writes to the NBD export that libvirt's Prepare makes, through the agents' relay. The jobs are completed in the pause, before the devices are saved.
+The handover did not change: it commits only after a save, and a save fails unless the copies are whole.
+
+A state machine with no I/O reads QEMU's reports. A job counts as whole only if it was seen *ready* after the pause, and then ended with no error. The model check runs it against two disks,
+a writing guest, failing jobs, others' commands and deaths. It also finds five planted mistakes, such as using a report from before the pause, which one lock now rules out.
+
+| question | options | choice |
+| --- | --- | --- |
+| Who copies | The agent, from the files | QEMU. A running qcow2 image cannot be read from outside, and QEMU has the dirty bitmap. |
+| When | Beside the first round of RAM | Disks first. With `io='native'` each round drains the disks, and a drain waits for the mirror's requests with the guest frozen. For that too, a job has only 40 ms of the link in flight, and 4 MiB at most. |
+| A fast writer | `write-blocking` from the start; an I/O throttle; the vCPU throttle | `write-blocking`, but only once the backlog fails to shrink. From the start, every guest's writes would wait for the link. An I/O throttle must be undone after a crash, and collides with `<iotune>`. QEMU 7.2 cannot switch, so there the move fails. |
+| An overlay | Always flatten; always need the base | The source offers a proof of the base, and the destination says what it has opened below its new file. Anything but the same chain means a whole copy. The chain is left out of the live XML, or the next host would need that base too. |
+| Bitmaps | Carry them | Not built. QEMU moves bitmaps only in its own stream, so such a domain goes that way. |
+| Which files a source may name | All of `local_directories` | Only the places that it has claimed, in their formats, and read-only the files whose hashes it has given. |
+| The default | No local directory | libvirt's default pool. If that is in truth shared, a copy would zero its own source, so the source leaves a marker, and a destination that sees it refuses. |
+
+## A socket by path, not by descriptor
+
+A descriptor looked like the way past AppArmor and SELinux. But QEMU's NBD client keeps only its number, and reconnects to that after an error. Under `strace`, with the server killed:
+
+    4964  close(12) = 0
+    6946  getsockopt(12, SOL_SOCKET, SO_TYPE, ...) = -1 EBADF
+    6946  close(12) = -1 EBADF
+
+The second thread would close, or speak NBD to, whatever got that number in between, and a failed move is just when QEMU opens its images again. One try on each of 7.2, 10.0 and 11.1 did not hit that race.
+The socket is instead in the directory that libvirt makes for that QEMU alone, and is unlinked once QEMU has connected.
+
+## A QEMU that misses writes
+
+From 8.2 on, a mirror did not track writes while it listed the allocated clusters. QEMU's commit 0f51f9c342 mends that in 10.0.9, 10.1.5, 10.2.2 and 11.0. A job that marks the whole disk dirty at once has no such window.
+By `block/mirror.c`, a full copy does so if it may not punch holes in its target, and from 10.1 on if it may. So those versions get that, and never a copy of the top alone. This is read from the source: no such QEMU was at hand.
+
+## A copy that a power cut leaves
+
+A destination that lost power between Finish and the definition kept a file with data, which barred every later move there. Removing it could lose the guest's newest writes, and renaming it at boot would hide
+the very file that an operator needs. So a record that outlasts the reboot names the file, and it is set aside only when the same domain wants the place.
