@@ -37,7 +37,7 @@ use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::workarounds::interrupts;
-use crate::{End, Libvirt, Mover, Survey, check_no_mapped_file, find_qemu, read_status};
+use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
@@ -153,8 +153,7 @@ impl Departure {
             Ok::<_, decant_libvirt::Error>((job, mirrored, layout.transpose()?))
         };
         let (mut job, mirrored, layout) = open().map_err(|error| failed(&error))?;
-        let mirrored =
-            mirrored.inspect_err(|_| Survey::doubt(&domain)).map_err(|it| failed(&it))?;
+        let mirrored = mirrored.map_err(|it| failed(&it))?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
         if offer.is_paused() {
             activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
@@ -474,7 +473,7 @@ impl Vmm for Departure {
         let job = job.as_mut().ok_or_else(ended)?;
         let stream = match (saver.as_mut(), &self.sending) {
             (Some(saver), _) => saver
-                .save(job, &self.copy, self.copy.process()?)
+                .save(job, &self.copy, self.copy.process()?, &self.mirror)
                 .map_err(|error| self.copy.blame(ACTION, error))?,
             (None, sending) => {
                 sending.as_ref().and_then(Sending::take_cookie).ok_or_else(ended)?.into()

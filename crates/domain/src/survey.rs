@@ -8,7 +8,6 @@ use decant_api::{DomainSettings, MigrationEngine};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
 };
-use parking_lot::Mutex;
 
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
@@ -41,9 +40,6 @@ const MAX_REASON_CHARS: usize = 1000;
 const BUSY: &str = "a call of libvirt's on it does not return, as when its storage hangs";
 
 const PROXIED: &str = "its host has `proxy_socket` set, so only libvirt's callers order its moves";
-
-/// The domains that the engine has refused as their moves began, though a verdict had passed them.
-static DOUBTED: Mutex<BTreeSet<Uuid>> = Mutex::new(BTreeSet::new());
 
 /// A domain that has a QEMU.
 #[derive(Clone, Debug, PartialEq)]
@@ -103,8 +99,8 @@ struct Answer {
 struct Verdict {
     /// The QEMU that it is of.
     process: String,
-    /// The domain's XML, its definition and its checkpoints.
-    texts: (String, Option<String>, Vec<String>),
+    /// The domain's XML and definition.
+    texts: (String, Option<String>),
     refusal: Option<String>,
     at: Instant,
 }
@@ -124,11 +120,6 @@ impl Survey {
             is_for_callers: false,
             last_event: Some(Instant::now()),
         })
-    }
-
-    /// Has the next scan inspect the domain afresh. A new bitmap, for one, shows in no XML.
-    pub(crate) fn doubt(domain: &Domain) {
-        DOUBTED.lock().insert(domain.uuid);
     }
 
     /// A survey of how each domain would move if a caller of the proxy asked for that.
@@ -356,12 +347,7 @@ impl Survey {
         activity: &Activity,
     ) -> Result<Option<String>, Box<dyn std::error::Error>> {
         let qemu = find_qemu(domain)?.ok_or(format!("{STATUS_DIR} does not lead to its QEMU"))?;
-        let texts =
-            (xml, self.connection.definition(domain)?, self.connection.checkpoints(domain)?);
-        let process = qemu.identity()?;
-        if DOUBTED.lock().remove(&domain.uuid) {
-            self.verdicts.remove(&domain.uuid);
-        }
+        let (process, texts) = (qemu.identity()?, (xml, self.connection.definition(domain)?));
         let last = self.verdicts.get(&domain.uuid).filter(|last| last.process == process);
         let uses_kvm = DomainXml::parse(&texts.0)?.uses_kvm();
         let is_unchanged = last.is_some_and(|last| last.texts == texts);

@@ -1,8 +1,8 @@
 //! A stream in the format of QEMU's own migration, which never mentions guest RAM.
 //!
 //! So neither QEMU needs `x-ignore-shared`, which libvirt cannot set on a destination, and never
-//! clears on a source. All numbers are big-endian. The names are those of QEMU's `migration/savevm.c`
-//! and `migration/ram.c`.
+//! clears on a source. All numbers are big-endian. The names are those of QEMU's `migration/savevm.c`,
+//! `migration/ram.c` and `migration/block-dirty-bitmap.c`.
 //!
 //! The destination writes the head as soon as its QEMU waits. Only the tail is sent in the pause.
 //!
@@ -10,6 +10,7 @@
 //! head   "QEVM" 3 | machine type | open the return path
 //!        section "ram": each small block's size, and all its pages as zeros | ping
 //! tail   section "ram": the sizes again, and the pages that are not zero
+//!        section "dirty-bitmap": those of the disks that were copied, if they have any
 //!        the devices' sections, as `xen-save-devices-state` wrote them | an empty description
 //! ```
 
@@ -17,6 +18,8 @@ use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use decant_memory::{DirtyRun, PAGE_BYTES};
+
+use crate::disks::bitmaps::Bitmap;
 
 const MAGIC_AND_VERSION: &[u8] = b"QEVM\0\0\0\x03";
 
@@ -38,6 +41,22 @@ const FLAG_MEM_SIZE: u64 = 0x04;
 const FLAG_PAGE: u64 = 0x08;
 const FLAG_EOS: u64 = 0x10;
 const FLAG_CONTINUE: u64 = 0x20;
+
+const BITMAP_SECTION: u32 = RAM_SECTION - 1;
+const BITMAP_VERSION: u32 = 1;
+
+const BITMAP_EOS: u8 = 0x01;
+/// The node's name and the bitmap's follow. They hold for the records after this one too.
+const BITMAP_NAMES: u8 = 0x0c;
+const BITMAP_START: u8 = 0x10;
+const BITMAP_COMPLETE: u8 = 0x20;
+const BITMAP_BITS: u8 = 0x40;
+const START_PERSISTENT: u8 = 0x02;
+
+const SECTOR_BYTES: u64 = 512;
+
+/// The most bytes of a bitmap in one record, and the most sectors that they may stand for.
+const MAX_BITMAP_RECORD: (u64, u64) = (1024, 1 << 31);
 
 /// Far more than any ROM or video memory that is tested.
 const MAX_BLOCK_BYTES: u64 = 256 << 20;
@@ -93,8 +112,14 @@ pub fn head(machine: &str, sizes: &Sizes) -> Option<Vec<u8>> {
 }
 
 /// What follows a [`head`] that was made with the `offered` sizes. `None` if `sizes` or `devices`
-/// is not what QEMU gives.
-pub fn tail(offered: &Sizes, sizes: &Sizes, pages: &SmallPages, devices: &[u8]) -> Option<Vec<u8>> {
+/// is not what QEMU gives. Each of the `bitmaps` comes after the destination's name for its node.
+pub fn tail(
+    offered: &Sizes,
+    sizes: &Sizes,
+    pages: &SmallPages,
+    bitmaps: &[(String, Bitmap)],
+    devices: &[u8],
+) -> Option<Vec<u8>> {
     let devices = devices.strip_prefix(MAGIC_AND_VERSION).filter(|_| are_plausible(sizes))?;
     let mut stream = Stream(Vec::with_capacity(devices.len() + (pages.0.len() + 32) * PAGE_BYTES));
     stream.u8(SECTION_END).u32(RAM_SECTION).ram(sizes, |index, name, offset| {
@@ -102,6 +127,16 @@ pub fn tail(offered: &Sizes, sizes: &Sizes, pages: &SmallPages, devices: &[u8]) 
         let page = pages.0.get(&(index, offset)).map(Vec::as_slice);
         (page.is_some() || !is_zeroed).then_some(page)
     });
+    if !bitmaps.is_empty() {
+        stream
+            .u8(SECTION_START)
+            .u32(BITMAP_SECTION)
+            .name("dirty-bitmap")
+            .u32(0)
+            .u32(BITMAP_VERSION);
+        bitmaps.iter().for_each(|(node, bitmap)| stream.bitmap(node, bitmap));
+        stream.u8(BITMAP_EOS).u8(SECTION_FOOTER).u32(BITMAP_SECTION);
+    }
     stream.bytes(devices).u8(VMDESCRIPTION).text("{}");
     Some(stream.0)
 }
@@ -148,6 +183,29 @@ impl Stream {
             }
         }
         self.u64(FLAG_EOS).u8(SECTION_FOOTER).u32(RAM_SECTION);
+    }
+
+    /// A new bitmap is clear, so only the records that have a bit set are written.
+    fn bitmap(&mut self, node: &str, bitmap: &Bitmap) {
+        let Bitmap { name, granularity, is_enabled, disk_bytes, parts } = bitmap;
+        self.u8(BITMAP_START | BITMAP_NAMES).name(node).name(name);
+        self.u32(*granularity).u8(START_PERSISTENT | u8::from(*is_enabled));
+        let sectors_per_byte = u64::from(*granularity) * 8 / SECTOR_BYTES;
+        let step = MAX_BITMAP_RECORD.0.min(MAX_BITMAP_RECORD.1 / sectors_per_byte) as usize;
+        let records =
+            parts.iter().flat_map(|(at, part)| (*at..).step_by(step).zip(part.chunks(step)));
+        for (at, bits) in records.filter(|(_, bits)| bits.iter().any(|it| *it != 0)) {
+            let first = (at as u64).saturating_mul(sectors_per_byte);
+            let left = disk_bytes.div_ceil(SECTOR_BYTES).saturating_sub(first);
+            let sectors = left.min(bits.len() as u64 * sectors_per_byte);
+            // QEMU drops every bitmap unless a record has just the 64-bit words that its sectors need.
+            let length = sectors.div_ceil(sectors_per_byte).next_multiple_of(8);
+            if sectors > 0 {
+                self.u8(BITMAP_BITS).u64(first).u32(sectors as u32);
+                self.u64(length).bytes(&bits[..length as usize]);
+            }
+        }
+        self.u8(BITMAP_COMPLETE);
     }
 
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
@@ -202,7 +260,10 @@ mod tests {
         expected.u64(0x2000 | FLAG_ZERO | FLAG_CONTINUE).u8(0);
         expected.u64(FLAG_EOS).u8(SECTION_FOOTER).u32(RAM_SECTION);
         expected.bytes(b"devices").u8(VMDESCRIPTION).text("{}");
-        assert_eq!(tail(&sizes(2), &sizes(3), &pages, b"QEVM\0\0\0\x03devices"), Some(expected.0));
+        assert_eq!(
+            tail(&sizes(2), &sizes(3), &pages, &[], b"QEVM\0\0\0\x03devices"),
+            Some(expected.0)
+        );
         assert_eq!(head("pc", &sizes(1 << 30)), None);
     }
 
@@ -210,7 +271,8 @@ mod tests {
     #[test]
     fn a_block_that_claims_to_have_grown_huge_gets_no_tail() {
         let sizes = |bytes| Sizes::from([("/rom@acpi".into(), bytes)]);
-        let tail = tail(&sizes(4096), &sizes(64 << 30), &SmallPages::default(), MAGIC_AND_VERSION);
+        let tail =
+            tail(&sizes(4096), &sizes(64 << 30), &SmallPages::default(), &[], MAGIC_AND_VERSION);
         assert_eq!(tail.map(|stream| stream.len()), None);
     }
 }

@@ -16,6 +16,7 @@ use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
 use crate::copy::DomainCopy;
 use crate::disks::flush::WritableDisks;
+use crate::disks::mirror::Mirror;
 use decant_vmm::attach::message::MAX_STATE_BYTES;
 use decant_vmm::{Attachment, Process, Region};
 
@@ -59,12 +60,13 @@ impl Saver {
     }
 
     /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
-    /// gives up the disks' locks.
+    /// gives up the disks' locks. Only then are the bitmaps of the `mirror`'s disks in their images.
     pub fn save(
         &mut self,
         job: &mut Connection,
         copy: &DomainCopy,
         qemu: &Process,
+        mirror: &Mirror,
     ) -> io::Result<Vec<u8>> {
         // It may have begun since the move did.
         if self.uses_kvm
@@ -86,7 +88,9 @@ impl Saver {
             return Err(io::Error::other("its RAM blocks changed during the move"));
         }
         self.pages.update(dirty);
-        let stream = device_stream::tail(&self.offered, &self.sizes, &self.pages, &devices);
+        let bitmaps = mirror.bitmaps()?;
+        let stream =
+            device_stream::tail(&self.offered, &self.sizes, &self.pages, &bitmaps, &devices);
         stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
     }
 }

@@ -244,6 +244,7 @@ impl ArrivingDisks {
                 target: disk.target.clone(),
                 bytes: *bytes,
                 is_empty_overlay: *is_empty_overlay,
+                qcow2: (format == "qcow2").then(|| path.clone()),
             })
         };
         self.targets.iter().map(export).collect()

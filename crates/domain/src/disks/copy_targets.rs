@@ -16,6 +16,7 @@ use decant_vmm::storage::{Stat, Storage};
 use crate::Libvirt;
 use crate::disks::left_behind::is_stranded;
 use crate::disks::own_files::OwnFiles;
+use crate::disks::qcow2::Header;
 use crate::disks::qemu_img::{self, Alone, Contents};
 use crate::disks::real_paths::{follow, read_header};
 use crate::disks::space::Copy;
@@ -230,42 +231,17 @@ fn check_blank(image: &Alone, header: &Header<'_>) -> io::Result<()> {
     )))
 }
 
-/// The start of a qcow2 image, or nothing for another format. See QEMU's `docs/interop/qcow2.rst`.
-struct Header<'a>(&'a [u8]);
-
 impl Header<'_> {
-    fn has_backing_file(&self) -> bool {
-        self.0.get(8..16).is_some_and(|offset| offset != [0; 8])
-    }
-
-    fn is_encrypted(&self) -> bool {
-        self.0.get(32..36).is_some_and(|method| method != [0; 4])
-    }
-
-    fn has_snapshots(&self) -> bool {
-        self.0.get(60..64).is_some_and(|count| count != [0; 4])
-    }
-
-    fn has_data_file(&self) -> bool {
-        self.has_feature(79, 2)
-    }
-
     /// Fails if it has bitmaps that must stay: QEMU would fail the migration at its end, once the copy had
     /// brought one of the same name. `qemu-img` would need the key, or follow a data file's name as root.
     fn has_removable_bitmaps(&self) -> io::Result<bool> {
-        match self.has_feature(95, 0) {
+        match self.has_bitmaps() {
             true if self.is_encrypted() || self.has_data_file() => Err(io::Error::other(
                 "it has old bitmaps, which decant cannot remove from an image that is encrypted or \
                  has a data file; remove them with `qemu-img bitmap --remove`",
             )),
             has_bitmaps => Ok(has_bitmaps),
         }
-    }
-
-    /// Version 2 has no such fields.
-    fn has_feature(&self, byte: usize, bit: u8) -> bool {
-        self.0.starts_with(b"QFI\xfb\0\0\0\x03")
-            && self.0.get(byte).is_some_and(|it| it & 1 << bit != 0)
     }
 }
 

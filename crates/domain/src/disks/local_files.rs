@@ -18,9 +18,9 @@ use serde_json::{Value, json};
 use crate::Libvirt;
 use crate::disks::plan::{Chooser, Definition, DiskPlan, Handling};
 
-/// Why the engine leaves a domain to QEMU's stream, which does carry bitmaps.
-const HAS_BITMAPS: &str = "a disk that is copied has checkpoints or other persistent bitmaps, which \
-                           decant's engine does not carry; see `virsh checkpoint-delete`";
+/// Why the engine leaves a domain to QEMU's stream, for which libvirt merges a chain's bitmaps.
+const HAS_BITMAPS: &str = "a backing file of a disk that is copied has persistent bitmaps, and \
+                           decant's engine carries only the top image's; see `virsh blockcommit`";
 
 /// What a destination has proven or claimed outside its shared storage.
 #[derive(Clone, Debug)]
@@ -125,14 +125,14 @@ impl Libvirt {
 }
 
 impl DiskPlan {
-    /// It asks QEMU, since bitmaps outlive libvirt's record of their checkpoints.
+    /// Whether a copied disk's backing file has some. It asks QEMU, since bitmaps outlive libvirt's record of their checkpoints.
     fn would_lose_bitmaps(
         &self,
         libvirt: &mut Connection,
         domain: &Domain,
         copied: &[Disk],
     ) -> Result<bool, Error> {
-        if copied.iter().all(|it| it.format == "raw") {
+        if copied.iter().all(|it| it.backing_formats.iter().all(|format| format == "raw")) {
             return Ok(false);
         }
         let stays = |node: &Value| {
@@ -142,7 +142,7 @@ impl DiskPlan {
         };
         let is_lost = |node: &Value| {
             let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
-            bitmaps.any(|it| it["persistent"] == true) && !stays(node)
+            node["ro"] == true && bitmaps.any(|it| it["persistent"] == true) && !stays(node)
         };
         let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
         Ok(nodes.as_array().into_iter().flatten().any(is_lost))

@@ -8,6 +8,7 @@
 pub(crate) mod activation;
 pub(crate) mod arriving;
 pub(crate) mod bases;
+pub(crate) mod bitmaps;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;
 pub(crate) mod error;
@@ -25,6 +26,7 @@ pub(crate) mod own_files;
 pub(crate) mod owners;
 pub(crate) mod plan;
 pub(crate) mod proven_files;
+pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
 pub(crate) mod real_paths;
 pub(crate) mod space;

@@ -12,13 +12,11 @@ use decant_libvirt::vetting::lists_device;
 use rustix::fs::{FileType, OFlags};
 
 use crate::Libvirt;
+use crate::disks::qcow2::{DAMAGED, HEADER_BYTES, Header, bytes_in, number_in};
 use decant_vmm::storage::{Handle, Stat, Storage, open_files};
 
 /// Backing files count, and a header can name itself as one.
 const MAX_FILES: usize = 600;
-
-/// A header, its extensions and the backing file's name are all in the first cluster, at its start.
-const HEADER_BYTES: u64 = 64 << 10;
 
 /// A domain's files, all of which are where the host allows them.
 #[derive(Debug, Default)]
@@ -193,42 +191,19 @@ pub(crate) fn read_header(storage: &Storage, file: Handle) -> io::Result<Vec<u8>
     copy.read_to_end(&mut header).map(|_| header)
 }
 
-/// The name of a qcow2 image's backing file, and whether that is qcow2 too. See QEMU's
-/// `docs/interop/qcow2.rst`.
+/// The name of a qcow2 image's backing file, and whether that is qcow2 too.
 fn backing_in(header: &[u8]) -> Result<Option<(&str, bool)>, &'static str> {
-    const HAS_DATA_FILE: usize = 1 << 2;
     const BACKING_FORMAT: usize = 0xe279_2aca;
     const DATA_FILE_NAME: usize = 0x4441_5441;
-    const DAMAGED: &str = "is not a sound qcow2 image";
-    let bytes = |at: usize, length: usize| header.get(at..)?.get(..length);
-    let number = |at, length| {
-        let digits = bytes(at, length).ok_or(DAMAGED)?;
-        Ok(digits.iter().fold(0, |sum: usize, byte| sum << 8 | usize::from(*byte)))
-    };
-    let (features, mut at) = match (bytes(0, 4), number(4, 4)?) {
-        (Some(b"QFI\xfb"), 2) => (0, 72),
-        (Some(b"QFI\xfb"), 3) => (number(72, 8)?, number(100, 4)?),
-        _ => return Err(DAMAGED),
-    };
-    let (name_at, name_length, mut format) = (number(8, 8)?, number(16, 4)?, None);
-    let mut has_data_file = features & HAS_DATA_FILE != 0;
-    while name_at == 0 || at < name_at {
-        let (kind, length) = (number(at, 4)?, number(at + 4, 4)?);
-        match kind {
-            0 => break,
-            BACKING_FORMAT => format = bytes(at + 8, length),
-            DATA_FILE_NAME => has_data_file = true,
-            _ => {}
-        }
-        at += 8 + length.next_multiple_of(8);
-    }
-    if has_data_file {
+    let format = Header(header).extension(BACKING_FORMAT)?;
+    let (name_at, name_length) = (number_in(header, 8, 8)?, number_in(header, 16, 4)?);
+    if Header(header).has_data_file() || Header(header).extension(DATA_FILE_NAME)?.is_some() {
         return Err("has an external data file, which is untested with decant's engine");
     }
     if name_at == 0 || name_length == 0 {
         return Ok(None);
     }
-    let name = bytes(name_at, name_length).and_then(|it| str::from_utf8(it).ok()).ok_or(DAMAGED)?;
+    let name = str::from_utf8(bytes_in(header, name_at, name_length)?).or(Err(DAMAGED))?;
     if name.split('/').next().is_some_and(|start| start.contains(':')) {
         return Err("has a backing image that is no file");
     }

@@ -1,15 +1,18 @@
 //! The destination's end of the mirror: Prepare has QEMU export the copies by NBD, at a socket that
 //! only the relay reaches, and Finish ends that.
 
-use std::path::Path;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use decant_libvirt::{Begun, Connection, Domain, Error, flags, with_copied_disks};
 use decant_vmm::Invitation;
 
-use super::Awaited;
+use super::{Awaited, AwaitedCopy};
 use crate::carrier::sockets::Sockets;
 use crate::disks::bases::chain_of;
+use crate::disks::qcow2::Header;
 
 /// A disk that is to be copied here.
 pub(crate) struct Export {
@@ -19,6 +22,17 @@ pub(crate) struct Export {
     pub bytes: u64,
     /// Whether its place is an overlay that has nothing of its own.
     pub is_empty_overlay: bool,
+    /// Its place, if that is qcow2.
+    pub qcow2: Option<PathBuf>,
+}
+
+impl Export {
+    /// Call it after Prepare, which may have made the image.
+    fn can_hold_bitmaps(&self) -> bool {
+        let mut start = [0; 8];
+        let read = |path| File::open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok();
+        self.qcow2.as_ref().is_some_and(read) && Header(&start).is_version_3()
+    }
 }
 
 /// Calls Prepare for the engine. QEMU will listen for its devices' state at `state`, and for the `disks`
@@ -45,10 +59,18 @@ pub fn prepare(
 
     // The move fails unless every file that QEMU has open is then found to be a proven one.
     let opened = job.disks(domain, false)?;
-    let base_of = |disk: &Export| {
-        chain_of(opened.iter().find(|it| it.target == disk.target && disk.is_empty_overlay)?)
-    };
-    let awaited = Awaited::from_iter(disks.iter().map(|it| (it.target.clone(), base_of(it))));
+    let mut awaited = Awaited::new();
+    for disk in opened {
+        let Some(export) = disks.iter().find(|it| it.target == disk.target) else { continue };
+        let base = chain_of(&disk).filter(|_| export.is_empty_overlay);
+        // libvirt keeps the monitor to itself until Finish, but names each node by its source's number.
+        let node = disk
+            .numbered
+            .first()
+            .filter(|_| export.can_hold_bitmaps())
+            .map(|(index, _)| format!("libvirt-{index}-format"));
+        awaited.insert(disk.target, AwaitedCopy { base, node });
+    }
     let cookie = serde_json::to_string(&awaited).expect("its keys and paths are text");
     Ok(Some(Invitation { cookie, ..Invitation::default() }))
 }

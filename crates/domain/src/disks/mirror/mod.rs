@@ -15,12 +15,16 @@ mod machine;
 mod model;
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay, Service};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use self::jobs::{Jobs, Manner};
 use self::machine::{Command, Machine};
@@ -28,8 +32,12 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
 use crate::disks::bases::{Chain, chain_of};
+use crate::disks::bitmaps::{self, Bitmap};
 
 const ACTION: &str = "copy its disks";
+
+/// QEMU's own limit.
+const MAX_NODE_NAME_BYTES: usize = 31;
 
 /// A longer gap between two reports means that this host was frozen, which is not the copy's fault.
 const MAX_GAP: Duration = Duration::from_secs(1);
@@ -38,10 +46,17 @@ const MAX_GAP: Duration = Duration::from_secs(1);
 const COMPLETION_POLL: (Duration, Duration) =
     (Duration::from_micros(200), Duration::from_millis(20));
 
-/// The invitation's cookie: the disks that the destination awaits, by their targets. One that is an
-/// empty overlay there has its proven backing files. Only if those are the source's is less than the
-/// whole disk copied.
-type Awaited = BTreeMap<String, Option<Chain>>;
+/// The invitation's cookie: the copies that the destination awaits, by their disks' targets.
+type Awaited = BTreeMap<String, AwaitedCopy>;
+
+#[derive(Serialize, Deserialize)]
+struct AwaitedCopy {
+    /// Its proven backing files, if it is an empty overlay. Only if those are the source's is less than
+    /// the whole disk copied.
+    base: Option<Chain>,
+    /// Its node in the destination's QEMU, if its format can hold bitmaps.
+    node: Option<String>,
+}
 
 /// The source's end.
 pub(crate) struct Mirror {
@@ -49,6 +64,8 @@ pub(crate) struct Mirror {
     disks: Vec<Disk>,
     /// Held over each query and its use, so that no report from before the pause is used after it.
     state: Mutex<State>,
+    /// The images whose bitmaps go along, each after its copy's node.
+    images: OnceLock<Vec<(String, File)>>,
 }
 
 enum State {
@@ -68,7 +85,7 @@ struct Running {
 
 impl Mirror {
     pub fn new(disks: Vec<Disk>) -> Self {
-        Self { disks, state: State::Unstarted.into() }
+        Self { disks, state: State::Unstarted.into(), images: OnceLock::new() }
     }
 
     /// `rate` is what the link gives the move, in bytes a second, if that is known.
@@ -83,6 +100,7 @@ impl Mirror {
             serde_json::from_str(&invitation.cookie).map_err(|it| failed(&it))?;
         if awaited.len() != self.disks.len()
             || !self.disks.iter().all(|it| awaited.contains_key(&it.target))
+            || awaited.values().flat_map(|it| &it.node).any(|it| it.len() > MAX_NODE_NAME_BYTES)
         {
             return Err(failed(&"the destination awaits other disks"));
         }
@@ -91,6 +109,15 @@ impl Mirror {
             return Err(ended());
         }
         let mut monitor = copy.connect(ACTION)?;
+        let mut images = Vec::new();
+        for disk in self.disks.iter().filter(|it| it.format == "qcow2") {
+            if let (Some(node), Some(image)) = (&awaited[&disk.target].node, &disk.image)
+                && let Some(path) = monitor.path_of(image).map_err(|it| failed(&it))?
+            {
+                images.push((node.clone(), File::open(path).map_err(|it| failed(&it))?));
+            }
+        }
+        _ = self.images.set(images);
         let confinement = Confinement::of_host(&mut monitor).map_err(|it| failed(&it))?;
         // The socket goes when this returns, so QEMU cannot reconnect after a cut.
         let sockets = Sockets::listen(&[Service::Nbd], (qemu, confinement), relay)
@@ -104,7 +131,8 @@ impl Mirror {
             // The nodes come first, since adding one may wait for the requests of a job.
             for (index, disk @ Disk { target, alias, format, .. }) in self.disks.iter().enumerate()
             {
-                let has_base = awaited[target].is_some() && awaited[target] == chain_of(disk);
+                let has_base =
+                    awaited[target].base.is_some() && awaited[target].base == chain_of(disk);
                 let manner = Manner::choose(version, format, has_base);
                 sources.push((jobs.node_of(alias)?, manner));
                 jobs.add_node((index, alias), manner, socket)?;
@@ -143,6 +171,18 @@ impl Mirror {
         }
         let cleared = Jobs(&mut running.monitor, &copy.domain).clear(count);
         cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame(ACTION, it))
+    }
+
+    /// The copied disks' bitmaps, each after its copy's node. Call it once QEMU has given up its disks.
+    pub fn bitmaps(&self) -> io::Result<Vec<(String, Bitmap)>> {
+        let (mut all, mut budget) = (Vec::new(), bitmaps::MAX_BYTES);
+        for (node, image) in self.images.get().into_iter().flatten() {
+            let read = bitmaps::read(image, &mut budget).map_err(|why| {
+                io::Error::other(format!("cannot take a disk's bitmaps along: {why}"))
+            })?;
+            all.extend(read.into_iter().map(|it| (node.clone(), it)));
+        }
+        Ok(all)
     }
 
     /// Fails the copies' requests, so that neither the guest nor QEMU's monitor waits for them.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::{Migration, MigrationEngine, Phase, Postcopy, VmOutcome};
 use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
-use decant_lab::libvirt::strikes::Side::Source;
+use decant_lab::libvirt::strikes::Side::{Destination, Source};
 use decant_lab::testbed::{Libvirtd, Options};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -207,44 +207,85 @@ fn a_paused_guest_takes_all_its_disks_along_on_any_bus() {
     });
 }
 
+/// After a move that fails in its pause, and two that complete, each incremental backup has exactly the
+/// clusters that were written since its checkpoint. The disk's last cluster is a short one.
+pub fn takes_checkpoints_along(options: Options) -> Result<()> {
+    const CLUSTER: u64 = 1 << 16;
+    const LAST: u64 = (100 << 30) / CLUSTER + 3;
+    let table = Table { victim: Victim::Qemu(Destination), ..Table::for_mirrors(options)? };
+    let (rig, shared) = (&table.rig, Libvirtd::shared_directory().display().to_string());
+    rig.run("a", &format!("qemu-img create -f qcow2 {LOCAL}/data {}", LAST * CLUSTER + 4096))?;
+    let data = format!(
+        "<disk type='file'><driver type='qcow2'/><source file='{LOCAL}/data'/>\
+         <target dev='vdb' bus='virtio'/></disk>"
+    );
+    let write = |host, clusters: &[u64]| {
+        clusters.iter().try_for_each(|cluster| {
+            let io = "qemu-io -d /machine/peripheral/virtio-disk1/virtio-backend";
+            let at = cluster * CLUSTER;
+            rig.virsh(host, &format!("qemu-monitor-command --hmp web -- {io} \"write {at} 4k\""))
+                .map(drop)
+        })
+    };
+    let guest = Guest::boot_local(rig, "web", "", &data)?;
+    write("a", &[7])?;
+    rig.virsh("a", "checkpoint-create-as web monday")?;
+    write("a", &[0, 600_000, LAST])?;
+    let saved = (Source, After(Qmp("xen-save-devices-state")), Stage::Uncommitted);
+    let survivor = table.trial(guest, saved, &mut 0)?;
+    let mut guest = survivor.filter(|it| it.home == "a").context("it did not stay")?;
+    rig.virsh("a", "checkpoint-create-as web tuesday")?;
+    write("a", &[8191])?;
+    for (to, cluster) in [("b", 8193), ("a", 900_001)] {
+        assert_eq!(table.migrate(&mut guest, to)?.engine, MigrationEngine::Decant);
+        write(to, &[cluster])?;
+    }
+    // The bitmaps must be in the image too.
+    rig.virsh("a", "destroy web").and(rig.virsh("a", "start web --paused"))?;
+    for (checkpoint, expected) in [
+        ("monday", &[0, 8191, 8193, 600_000, 900_001, LAST][..]),
+        ("tuesday", &[8191, 8193, 900_001]),
+    ] {
+        let backup = format!(
+            "<domainbackup><incremental>{checkpoint}</incremental><disks><disk name='vdb' type='file'>\
+             <target file='{shared}/{checkpoint}'/></disk></disks></domainbackup>"
+        );
+        fs::write(format!("{shared}/backup.xml"), backup)?;
+        rig.virsh("a", &format!("backup-begin web {shared}/backup.xml"))?;
+        let map = rig.retry("the backup to end", || {
+            ensure!(rig.virsh("a", "domjobinfo web")?.contains("None"));
+            rig.run("a", &format!("qemu-img map --output=json {shared}/{checkpoint}"))
+        })?;
+        let map: Vec<serde_json::Value> = serde_json::from_str(&map)?;
+        let clusters = map.iter().filter(|it| it["data"] == true).flat_map(|extent| {
+            let [start, length] = ["start", "length"].map(|it| extent[it].as_u64().unwrap());
+            start / CLUSTER..(start + length).div_ceil(CLUSTER)
+        });
+        assert_eq!(Vec::from_iter(clusters), expected, "since {checkpoint}");
+    }
+    Ok(())
+}
+
 #[test]
-fn checkpoints_go_by_qemus_stream_and_once_they_are_deleted_the_engine_is_used() {
+fn incremental_backups_go_on_from_checkpoints_that_were_made_on_another_host() {
+    in_sandbox(takes_checkpoints_along);
+}
+
+/// The top image's bitmap alone would pass for the checkpoint's, and a backup would miss writes.
+#[test]
+fn a_checkpoint_that_began_in_a_backing_file_is_left_to_qemus_stream() {
     in_sandbox(|options| {
         let table = Table::for_mirrors(options)?;
-        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
-        let await_reason = |has_one: bool| {
-            rig.retry("the agent to notice", || {
-                let vms = rig.testbed.insist(async |api| api.vms().await)?;
-                let why = vms[0].spec.why_not_decant().unwrap_or_default();
-                ensure!(why.contains("persistent bitmaps") == has_one, "it says {why:?}");
-                Ok(())
-            })
-        };
-        // With no record in libvirt, only a move's own look finds this one.
-        rig.virsh("a", "checkpoint-create-as web unrecorded")?;
-        rig.virsh("a", "checkpoint-delete web unrecorded --metadata")?;
-        let first = rig.send("web", "b", Postcopy::Never).and_then(|id| rig.await_end(id));
-        match first {
-            Ok(ended) if ended.phase == Phase::Completed => {
-                assert_eq!(ended.engine, MigrationEngine::Libvirt);
-                table.migrate(&mut guest, "a")?;
-            }
-            refused => {
-                assert!(format!("{refused:?}").contains("persistent bitmaps"), "{refused:?}")
-            }
-        }
-        await_reason(true)?;
+        let rig = &table.rig;
+        Guest::boot_local(rig, "web", "", "")?;
         rig.virsh("a", "checkpoint-create-as web monday")?;
-        assert_eq!(table.migrate(&mut guest, "b")?.engine, MigrationEngine::Libvirt);
-        let nodes = rig.virsh("b", "qemu-monitor-command web query-named-block-nodes")?;
-        assert!(nodes.contains("monday") && nodes.contains("unrecorded"), "{nodes}");
-
-        rig.virsh("b", "checkpoint-delete web monday")?;
-        let bitmap = r#"{"node":"libvirt-1-format","name":"unrecorded"}"#;
-        rig.virsh("b", &format!("qemu-monitor-command web block-dirty-bitmap-remove {bitmap}"))?;
-        await_reason(false)?;
-        assert_eq!(table.migrate(&mut guest, "a")?.engine, MigrationEngine::Decant);
-        Ok(())
+        rig.virsh("a", "snapshot-create-as web top --disk-only --no-metadata")?;
+        rig.retry("the agent to notice", || {
+            let vms = rig.testbed.insist(async |api| api.vms().await)?;
+            let why = vms[0].spec.why_not_decant().unwrap_or_default();
+            ensure!(why.contains("persistent bitmaps"), "it says {why:?}");
+            Ok(())
+        })
     });
 }
 

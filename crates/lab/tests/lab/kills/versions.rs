@@ -37,6 +37,11 @@ macro_rules! rows {
             }
 
             #[test]
+            fn local_disks_take_their_checkpoints_along() {
+                run_under($suite, mirror::takes_checkpoints_along);
+            }
+
+            #[test]
             fn a_paused_domain_moves_twice_by_the_engine() {
                 run_under($suite, |it| paused::moves_there_and_back(MigrationEngine::Decant, it));
             }
