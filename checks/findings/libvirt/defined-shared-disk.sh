@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; mkdir "$W/shared/data" "$W/other"; truncate -s 1M "$W/shared/data/disk" "$W/other/disk"
 devices=$(disk /srv/vms/web.qcow2); [ "$1" = engine ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdb)
-boot a web "$devices"
+boot a web "$devices" "$([ "$1" = engine ] || echo "$BY_LIBVIRT")"
 define a web "$devices<disk type='file'><driver type='raw'/><source file='/srv/vms/data/disk'/><target dev='vdc' bus='virtio'/></disk>
     <disk type='file' device='cdrom'><source file='/srv/vms/later.iso'/><target dev='sda' bus='sata'/></disk>"
 on b mount -n --bind "$W/other" /srv/vms/data || fail "mount"

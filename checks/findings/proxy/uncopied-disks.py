@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Moves that the proxy leaves to libvirt, in each of its callers' manners. Each must be refused while the destination has
 other contents in an image that libvirt does not copy, or cannot say, and must succeed once it has the same.
-With `stream`, QEMU's stream makes those that are peer to peer."""
+That is with `libvirt`. With `stream` or `engine`, that carrier makes those that are peer to peer."""
 from rig import *
 
 def test():
@@ -25,13 +25,13 @@ def test():
     for host in a, b:
         host.sh(f"mkdir -m 777 /var/own && cd /var/own && echo {host.name} >base && truncate -s 16M base"
                 " && qemu-img create -qf qcow2 -b /var/own/base -F raw top && chmod 666 *")
-    a.define("block", mib=32)
+    a.define("block", mib=32, more=BY_STREAM * (WAY == "stream"))
     a.sh(f"sed -i \"s,type='raw',type='qcow2',; s,{W}/shared/block.raw,/var/own/top,\" {W}/shared/block.xml")
     a.virsh(f"create {W}/shared/block.xml")
-    expect("block", f"--p2p --copy-storage-inc {PASSED_ON * (WAY != 'stream')}", "has other contents")
+    expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", "has other contents")
     b.sh(f"cp {a.dir}/var/own/base /var/own")
-    wrong or expect("block", f"--p2p --copy-storage-inc {PASSED_ON * (WAY != 'stream')}", None)
-    assert wrong or a.last_way() == ("stream" if WAY == "stream" else "libvirt")
+    wrong or expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", None)
+    assert wrong or a.last_way() == WAY
 
     a.define("marked", mib=32, more=BY_STREAM)
     a.sh(f"cd {W}/shared && qemu-img create -qf qcow2 marked.raw 16M && sed -i \"s,type='raw',type='qcow2',\" marked.xml")
@@ -39,7 +39,7 @@ def test():
     b.kill("agent")
     expect("marked", "--p2p", "needs a running agent")
     b.start("agent")
-    wrong or expect("marked", f"--p2p --persistent {PASSED_ON * (WAY != 'stream')}", None)
+    wrong or expect("marked", f"--p2p --persistent {WAY_OPTION}", None)
     wrong += ["its checkpoint is lost"] * ("monday" not in b.virsh("checkpoint-list marked", check=False))
     return wrong + ["a grant is left"] * ("grant" in b.virsh("list --all"))
 
