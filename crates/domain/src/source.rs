@@ -217,8 +217,6 @@ impl Departure {
         if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
             copy.set_side(Side::Source(Pause::Broken))?;
         }
-        // The agent that relayed the copies is dead or stands still, and QEMU may be waiting for it.
-        Mirror::cut(&copy);
         Self::start(copy, None, None, (Disks::Drain, Mirror::new(Vec::new())), None)
     }
 
@@ -494,7 +492,7 @@ impl Vmm for Departure {
     }
 
     fn resume(&self) -> Result<(), Error> {
-        Mirror::cut(&self.copy);
+        self.cut_mirror();
         let mut job = self.interrupt_perform()?;
         if self.pause_reached() == Pause::None {
             *job = None;

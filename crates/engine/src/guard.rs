@@ -157,6 +157,9 @@ impl Orders {
         if !self.has_mirror || !marker::is_in_precopy(&self.ram, self.epoch) {
             return Ok(false);
         }
+        if let Some(agent) = Process::with_identity(&self.agent)? {
+            self.whereabouts.cut_relay(&agent)?;
+        }
         let abandon = |vmm: Arc<dyn Vmm>| vmm.disk_mirror().map_or(Ok(()), |it| it.abandon());
         match self.whereabouts.reach(&self.ram, find_domain).and_then(abandon) {
             Ok(()) | Err(decant_vmm::Error::Exited) => Ok(true),

@@ -52,7 +52,27 @@ impl Whereabouts {
     /// Ends the connections by which `agent` keeps all others from the VMM: a VMM serves one at a time,
     /// and libvirt's job lasts as long as its own. If the agent goes on, it connects again.
     pub fn disconnect(&self, agent: &Process) -> io::Result<()> {
-        agent.shut_down_sockets(|socket| self.is_reached_by(socket))
+        sockets_of(agent)?
+            .filter(|it| self.is_reached_by(it))
+            .try_for_each(|it| it.shutdown(Shutdown::Both))?;
+        self.cut_relay(agent)
+    }
+
+    /// Ends the streams that `agent` relays for the VMM. A QEMU that waits for one may answer no command.
+    pub fn cut_relay(&self, agent: &Process) -> io::Result<()> {
+        let Self::Domain { directory: Some(directory), .. } = self else { return Ok(()) };
+        let is_relayed = |socket: &UnixStream| {
+            socket
+                .local_addr()
+                .is_ok_and(|own| own.as_pathname().and_then(Path::parent) == Some(directory))
+        };
+        for mut socket in sockets_of(agent)?.filter(is_relayed) {
+            socket.shutdown(Shutdown::Both)?;
+            // That wakes neither a QEMU that polls for room to write, nor one that waits to be accepted.
+            _ = io::copy(&mut socket, &mut io::sink());
+            while rustix::net::accept(&socket).is_ok() {}
+        }
+        Ok(())
     }
 
     fn is_reached_by(&self, socket: &UnixStream) -> bool {
@@ -60,33 +80,21 @@ impl Whereabouts {
             Self::Launched(_, directory) => socket
                 .peer_addr()
                 .is_ok_and(|peer| peer.as_pathname().and_then(Path::parent) == Some(directory)),
-            Self::Domain { uuid, directory, .. } => socket.local_addr().is_ok_and(|own| {
-                // In its stream's pause, a QEMU that waits to write answers no command.
-                let is_relayed =
-                    own.as_pathname().is_some_and(|it| it.parent() == directory.as_deref());
-                let label = job_label(uuid);
-                is_relayed
-                    || own.as_abstract_name().is_some_and(|it| it.starts_with(label.as_bytes()))
+            Self::Domain { uuid, .. } => socket.local_addr().is_ok_and(|own| {
+                own.as_abstract_name().is_some_and(|it| it.starts_with(job_label(uuid).as_bytes()))
             }),
         }
     }
 }
 
-impl Process {
-    /// Shuts down the sockets that it has open and that are meant, without its help.
-    pub fn shut_down_sockets(&self, is_meant: impl Fn(&UnixStream) -> bool) -> io::Result<()> {
-        for entry in fs::read_dir(format!("/proc/{}/fd", self.pid()))?.flatten() {
-            let target = fs::read_link(entry.path()).unwrap_or_default();
-            // Closing a copy of any other file could wait for its storage.
-            if target.to_string_lossy().starts_with("socket:")
-                && let Some(number) = entry.file_name().to_str().and_then(|it| it.parse().ok())
-                && let Ok(socket) = pidfd_getfd(self.as_fd(), number, PidfdGetfdFlags::empty())
-                && let socket = UnixStream::from(socket)
-                && is_meant(&socket)
-            {
-                socket.shutdown(Shutdown::Both)?;
-            }
-        }
-        Ok(())
-    }
+/// Copies of the sockets that a process has open, taken without its help.
+fn sockets_of(process: &Process) -> io::Result<impl Iterator<Item = UnixStream>> {
+    Ok(fs::read_dir(format!("/proc/{}/fd", process.pid()))?.flatten().filter_map(|entry| {
+        // Closing a copy of any other file could wait for its storage.
+        fs::read_link(entry.path())
+            .ok()
+            .filter(|it| it.to_string_lossy().starts_with("socket:"))?;
+        let number = entry.file_name().to_str()?.parse().ok()?;
+        pidfd_getfd(process.as_fd(), number, PidfdGetfdFlags::empty()).ok().map(UnixStream::from)
+    }))
 }

@@ -44,14 +44,6 @@ impl Sockets {
         Ok(this)
     }
 
-    /// On a source: breaks QEMU's connections to such a socket, whichever process has made that.
-    pub fn cut(qemu: &Process, service: Service) -> io::Result<()> {
-        let is_it = |path: &Path| path.ends_with(sources_name(service));
-        qemu.shut_down_sockets(|it| {
-            it.peer_addr().is_ok_and(|peer| peer.as_pathname().is_some_and(is_it))
-        })
-    }
-
     /// The socket of a service that was asked for.
     pub fn path(&self, service: Service) -> &Path {
         &self.0[&service]

@@ -9,6 +9,11 @@ impl Departure {
     pub fn mirrored_disks(&self) -> usize {
         self.copy.record().mirrored_disks
     }
+
+    /// Fails the copies' requests, so that neither the guest nor QEMU's monitor waits for them.
+    pub(super) fn cut_mirror(&self) {
+        self.relay.get().filter(|_| self.mirrored_disks() > 0).inspect(|relay| relay.close());
+    }
 }
 
 impl DiskMirror for Departure {
@@ -21,6 +26,7 @@ impl DiskMirror for Departure {
     }
 
     fn abandon(&self) -> Result<(), Error> {
+        self.cut_mirror();
         self.mirror.clear(&self.copy)
     }
 }

@@ -6,6 +6,7 @@ use decant_api::{Problem, ProblemKind};
 use decant_domain::{Chooser, DomainQemu, definition, overwritten_files};
 use decant_libvirt::{Connection, Domain, PauseReason, State};
 
+use super::departure::copies_in;
 use super::invalid;
 use crate::commands::Agent;
 use crate::domains::handle_of;
@@ -25,10 +26,10 @@ impl Agent {
             // An epoch that a clock has set too low is no reason to refuse libvirt's own migration too.
             let is_fresh = self.fresh_host().inventory.check_fresh(attempt);
             is_fresh.map_err(|it| Problem::new(ProblemKind::Unavailable, it))?;
-            let is_streamed = incoming.offer.stream.is_some();
+            let is_callers = incoming.offer.stream.is_some() || copies_in(&incoming.images) > 0;
             self.prepare_domain(
                 incoming,
-                if is_streamed { Chooser::Caller } else { Chooser::Decant },
+                if is_callers { Chooser::Caller } else { Chooser::Decant },
             )?;
         } else {
             // A retry waits here for the request that took the grant.

@@ -291,7 +291,7 @@ impl SetUp<'_> {
                         // A conflict is of disks or files, which no other way to move would mend. But
                         // the last release so refuses the engine every copy, and the stream checks again.
                         let is_mirrored =
-                            incoming.offer.stream.is_none() && copies_in(&incoming.images) > 0;
+                            incoming.offer.stream.is_none() && self.order.copies != Copies::None;
                         let is_final = kind == ProblemKind::Conflict && !is_mirrored;
                         return Err(match was_sent || is_final {
                             true => StartError::Failed(problem),
@@ -314,7 +314,7 @@ impl SetUp<'_> {
     }
 }
 
-fn copies_in(images: &[Image]) -> usize {
+pub(super) fn copies_in(images: &[Image]) -> usize {
     images.iter().filter(|it| matches!(it.expected, Expected::Vacant { .. })).count()
 }
 

@@ -185,19 +185,9 @@ impl Mirror {
         Ok(all)
     }
 
-    /// Fails the copies' requests, so that neither the guest nor QEMU's monitor waits for them.
-    /// It needs no answer from QEMU.
-    pub fn cut(copy: &DomainCopy) {
-        if copy.record().mirrored_disks > 0
-            && let Ok(Err(error)) = copy.process().map(|qemu| Sockets::cut(qemu, Service::Nbd))
-        {
-            tracing::warn!(vm = copy.domain.name, %error, "cannot cut the copies of its disks");
-        }
-    }
-
     /// Removes the jobs and their nodes, whoever has made them. It may be repeated.
+    /// End the relay first, since a job waits for its requests.
     pub fn clear(&self, copy: &DomainCopy) -> Result<(), Error> {
-        Self::cut(copy);
         let (count, mut state) = (copy.record().mirrored_disks, self.state.lock());
         if count == 0 || matches!(*state, State::Cleared) {
             return Ok(());

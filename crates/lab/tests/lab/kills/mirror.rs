@@ -254,6 +254,7 @@ pub fn takes_checkpoints_along(options: Options) -> Result<()> {
         rig.virsh("a", &format!("backup-begin web {shared}/backup.xml"))?;
         let map = rig.retry("the backup to end", || {
             ensure!(rig.virsh("a", "domjobinfo web")?.contains("None"));
+            rig.script("a", &format!("qemu-img rebase -u -b '' {shared}/{checkpoint}"))?;
             rig.run("a", &format!("qemu-img map --output=json {shared}/{checkpoint}"))
         })?;
         let map: Vec<serde_json::Value> = serde_json::from_str(&map)?;
