@@ -94,9 +94,9 @@ impl Outcome {
         guest.expect_on("a")?;
         for (to, in_postcopy) in [("b", false), ("a", carrier == MigrationEngine::Decant)] {
             let migration = rig.await_end(match in_postcopy {
-                // A crawl would hold for its disks too.
+                // The rate holds for its disks too, which have no postcopy.
                 true if guest.domain.kind.has_local_disk() => {
-                    rig.send(&name, to, Postcopy::Force)?
+                    rig.send_in_postcopy_at(&name, to, 8 << 20)?
                 }
                 true => rig.send_in_postcopy(&name, to)?,
                 false => rig.send(&name, to, Postcopy::Never)?,

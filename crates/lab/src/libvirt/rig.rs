@@ -206,8 +206,13 @@ impl Rig {
 
     /// Has decant start a move, and ends its precopy when hardly a page has gone.
     pub fn send_in_postcopy(&self, name: &str, to: &str) -> Result<MigrationId> {
+        self.send_in_postcopy_at(name, to, 1 << 20)
+    }
+
+    /// The same, at that many bytes a second until then.
+    pub fn send_in_postcopy_at(&self, name: &str, to: &str, rate: u64) -> Result<MigrationId> {
         let parameters =
-            Parameters { bandwidth: Some(1 << 20), ..crate::qemu::parameters(Postcopy::Force) };
+            Parameters { bandwidth: Some(rate), ..crate::qemu::parameters(Postcopy::Force) };
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
         let id = self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id;
         let has_ended = self.retry("its precopy", || {
