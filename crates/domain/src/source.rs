@@ -471,7 +471,7 @@ impl Vmm for Departure {
         let job = job.as_mut().ok_or_else(ended)?;
         let stream = match (saver.as_mut(), &self.sending) {
             (Some(saver), _) => saver
-                .save(job, &self.copy, self.copy.process()?, &self.mirror)
+                .save(job, &self.copy, self.copy.process()?, || self.mirror.bitmaps())
                 .map_err(|error| self.copy.blame(ACTION, error))?,
             (None, sending) => {
                 sending.as_ref().and_then(Sending::take_cookie).ok_or_else(ended)?.into()

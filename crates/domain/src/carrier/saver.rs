@@ -15,8 +15,8 @@ use crate::carrier::device_stream::{self, Sizes, SmallPages};
 use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
 use crate::copy::DomainCopy;
+use crate::disks::bitmaps::Bitmap;
 use crate::disks::flush::WritableDisks;
-use crate::disks::mirror::Mirror;
 use decant_vmm::attach::message::MAX_STATE_BYTES;
 use decant_vmm::{Attachment, Process, Region};
 
@@ -60,13 +60,13 @@ impl Saver {
     }
 
     /// `xen-save-devices-state` has nothing to do with Xen. It writes every device and no RAM, and
-    /// gives up the disks' locks. Only then are the bitmaps of the `mirror`'s disks in their images.
+    /// gives up the disks' locks. Only then can the copied disks' `bitmaps` be read.
     pub fn save(
         &mut self,
         job: &mut Connection,
         copy: &DomainCopy,
         qemu: &Process,
-        mirror: &Mirror,
+        bitmaps: impl FnOnce() -> io::Result<Vec<(String, Bitmap)>>,
     ) -> io::Result<Vec<u8>> {
         // It may have begun since the move did.
         if self.uses_kvm
@@ -88,7 +88,7 @@ impl Saver {
             return Err(io::Error::other("its RAM blocks changed during the move"));
         }
         self.pages.update(dirty);
-        let bitmaps = mirror.bitmaps()?;
+        let bitmaps = bitmaps()?;
         let stream =
             device_stream::tail(&self.offered, &self.sizes, &self.pages, &bitmaps, &devices);
         stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))

@@ -2,16 +2,16 @@
 //! them too, and otherwise all that the guest sees.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use decant_api::disks::{Base, Expected, Image};
-use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::disks::Source;
 use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::disks::{Marks, is_within};
 
 use crate::Libvirt;
 use crate::disks::marking::Marked;
-use crate::disks::mirror::can_copy_top_only;
+use crate::disks::mirror::{can_copy_top_only, chain_of};
 use crate::disks::plan::Handling;
 
 /// The most that a move reads in order to compare backing files that it can do without. A controller
@@ -65,17 +65,3 @@ impl Libvirt {
         marks.hash(path).ok()
     }
 }
-
-/// The path and the format of each of a running disk's backing files, from the top down. `None` unless
-/// it has some, and all are plain files.
-pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
-    let file = |(source, format): (&Source, &String)| match source {
-        Source::File(path) => Some((path.clone(), format.clone())),
-        _ => None,
-    };
-    let is_plain = !disk.below.is_empty() && disk.below.len() == disk.backing_formats.len();
-    is_plain.then(|| disk.below.iter().zip(&disk.backing_formats).map(file).collect())?
-}
-
-/// See [`chain_of`].
-pub(crate) type Chain = Vec<(PathBuf, String)>;

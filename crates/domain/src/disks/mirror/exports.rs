@@ -9,9 +9,8 @@ use std::time::Duration;
 use decant_libvirt::{Begun, Connection, Domain, Error, flags, with_copied_disks};
 use decant_vmm::Invitation;
 
-use super::{Awaited, AwaitedCopy};
+use super::{Awaited, AwaitedCopy, chain_of};
 use crate::carrier::sockets::Sockets;
-use crate::disks::bases::chain_of;
 use crate::disks::qcow2::Header;
 
 /// A disk that is to be copied here.

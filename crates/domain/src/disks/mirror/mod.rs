@@ -17,10 +17,11 @@ mod model;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use decant_libvirt::disks::Disk;
+use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay, Service};
 use parking_lot::Mutex;
@@ -31,7 +32,6 @@ use self::machine::{Command, Machine};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
-use crate::disks::bases::{Chain, chain_of};
 use crate::disks::bitmaps::{self, Bitmap};
 
 const ACTION: &str = "copy its disks";
@@ -239,6 +239,20 @@ pub(crate) fn can_copy_top_only(
 ) -> Result<bool, decant_libvirt::Error> {
     Ok(Manner::choose(Jobs(monitor, domain).version()?, "qcow2", true).is_top_only)
 }
+
+/// The path and the format of each of a running disk's backing files, from the top down. `None` unless
+/// it has some, and all are plain files.
+pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
+    let file = |(source, format): (&Source, &String)| match source {
+        Source::File(path) => Some((path.clone(), format.clone())),
+        _ => None,
+    };
+    let is_plain = !disk.below.is_empty() && disk.below.len() == disk.backing_formats.len();
+    is_plain.then(|| disk.below.iter().zip(&disk.backing_formats).map(file).collect())?
+}
+
+/// See [`chain_of`].
+pub(crate) type Chain = Vec<(PathBuf, String)>;
 
 fn ended() -> Error {
     Error::failed(ACTION, "its move has ended")
