@@ -47,7 +47,8 @@ A vhost-user disk has the name `virtio-blk` too, and asking for its queue's stat
 libvirt gives up a domain's leases at any pause, and takes them at any resume. Both are calls that the move makes already, so a `<lease>` needs no step of its own.
 It needs trust, since sanlock writes to whatever path it names. With trust the cookie stays whole, because it has the lease's version.
 
-The sanlock daemon exits unless it may raise its limit of locked memory, which a container's root may not. The first tests waited three minutes for it. They now run in the nested machine.
+The sanlock daemon exits unless it may raise its limit of locked memory, which a container's root may not. In the nested machine it started, but on a crowded host one test's first move had not reached Finish after 15 minutes, and two others were stopped. The cause was not found.
+So the tests use virtlockd, and what is said here of sanlock has not been seen.
 
 A `<shareable/>` disk was left to QEMU's stream because no lock guards it. No lock guards RBD or a LUN either, and the resume blocker serves all three alike.
 
