@@ -35,8 +35,9 @@ pub fn run(
     (invitation, address): (Invitation, IpAddr),
     progress: &Arc<Progress>,
 ) -> Result<Duration, Error> {
-    // The flow gets no cap. The VMM keeps to the move's bandwidth, which libvirt may change.
-    let this = &dialer.this;
+    let Dialer { this, flow, .. } = &**dialer;
+    // The VMM itself keeps to the move's bandwidth, which libvirt's callers may change.
+    flow.set_cap(None);
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);
     let (watched, guest_there, shared) = (dialer.clone(), guest.clone(), progress.clone());
     *progress.0.lock() = Some(Instant::now());
