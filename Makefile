@@ -12,7 +12,7 @@ CORES := $(shell nproc)
 # With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.
 SHARE_JOBS := $(if $(findstring n,$(firstword -$(MAKEFLAGS))),,+)
 # The suites of Debian whose libvirt and QEMU the tests run.
-SUITES := trixie trixie-backports trixie+devices trixie+storage bookworm forky
+SUITES := trixie trixie-backports trixie+devices trixie+storage bookworm bookworm+kernel forky
 
 # Test tools that the machine lacks are installed here, and `cargo clean` removes them.
 TOOLS := $(CURDIR)/target/tools
@@ -137,8 +137,10 @@ openstack: build corpus-packages
 	$(SUDO) target/release/decant-lab openstack --moves 20
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
+# KERNEL=bookworm, say, boots the kernel of that suite.
+KERNEL :=
 paging: test-packages nextest
-	scripts/test --test lab --run-ignored only paging::
+	$(KERNEL:%=DECANT_NESTED_KERNEL=%) scripts/test --test lab --run-ignored only paging::
 
 # Linux with vhost-net, under the nested machine's KVM: moves, and agents killed in mid-move. It takes minutes.
 vhost-net: test-packages nextest

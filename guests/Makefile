@@ -23,12 +23,15 @@ $(OUT)/devices.initrd: devices/build devices/use $(OUT)/linux.initrd $(OUT)/nest
 	devices/build $(OUT)
 
 # The machine that crates/nested boots. Making its initrd also makes its kernel and modules.
+# With SUITE=bookworm, say, it has the kernel of that suite of Debian.
+SUITE :=
+NESTED := $(OUT)/nested$(SUITE:%=-%)
 .PHONY: nested
-nested: $(OUT)/nested/initrd $(OUT)/nested/move-pages
+nested: $(NESTED)/initrd $(NESTED)/move-pages
 
-$(OUT)/nested/move-pages: nested/move-pages.c
+$(NESTED)/move-pages: nested/move-pages.c
 	mkdir -p $(@D)
 	$(CC) -O2 -Wall -Wextra $< -o $@
 
-$(OUT)/nested/initrd: nested/build nested/init
-	nested/build $(OUT)/nested
+$(NESTED)/initrd: nested/build nested/init
+	nested/build $(NESTED) $(SUITE)

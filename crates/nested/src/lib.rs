@@ -26,6 +26,15 @@ const TIMEOUT: &str = "20m";
 /// Set inside the nested machine.
 const VARIABLE: &str = "DECANT_NESTED";
 
+/// Names a suite of Debian, such as `bookworm`, whose kernel is booted in place of the usual one.
+const KERNEL_VARIABLE: &str = "DECANT_NESTED_KERNEL";
+
+/// The environment variables that reach the nested machine.
+const INHERITED: [&str; 2] = ["DECANT_SABOTAGE", "DECANT_PRETEND_KERNEL"];
+
+/// The suite that has Linux 6.1, the oldest kernel that decant runs on.
+pub const OLDEST_KERNEL: &str = "bookworm";
+
 /// Whether this process is in the nested machine.
 pub fn is_inside() -> bool {
     env::var_os(VARIABLE).is_some()
@@ -34,13 +43,22 @@ pub fn is_inside() -> bool {
 /// Runs the calling test again in a fresh machine, and `test` only there. `kernel_args` are added
 /// to Debian's defaults.
 pub fn test(kernel_args: &str, test: impl FnOnce()) {
+    test_with(env::var(KERNEL_VARIABLE).ok().as_deref(), kernel_args, test);
+}
+
+/// The same, on the kernel of one of Debian's suites.
+pub fn test_on(suite: &str, kernel_args: &str, test: impl FnOnce()) {
+    test_with(Some(suite), kernel_args, test);
+}
+
+fn test_with(suite: Option<&str>, kernel_args: &str, test: impl FnOnce()) {
     if is_inside() {
         return test();
     }
     let program = env::current_exe().expect("a test can find its own program");
     let name = thread::current().name().expect("a test's thread has its name").to_owned();
     let script = format!("{} --exact --nocapture --include-ignored {name}", quoted(&program));
-    let output = run(kernel_args, &script).unwrap_or_else(|error| panic!("{error:#}"));
+    let output = run_with(suite, kernel_args, &script).unwrap_or_else(|error| panic!("{error:#}"));
     print!("{output}");
     assert!(output.contains("ok. 1 passed"), "the test did not run");
 }
@@ -48,13 +66,19 @@ pub fn test(kernel_args: &str, test: impl FnOnce()) {
 /// Runs a shell script as root in a fresh machine, and returns its output. It is an error if the
 /// script fails, or if the kernel crashes.
 pub fn run(kernel_args: &str, script: &str) -> Result<String> {
-    let (images, job) = (build_images()?, tempfile::tempdir()?);
+    run_with(env::var(KERNEL_VARIABLE).ok().as_deref(), kernel_args, script)
+}
+
+fn run_with(suite: Option<&str>, kernel_args: &str, script: &str) -> Result<String> {
+    let (images, job) = (build_images(suite)?, tempfile::tempdir()?);
     let preamble = format!(
         "export {VARIABLE}=1 PATH=/usr/sbin:/usr/bin:/sbin:/bin:{}\ncd {}\nuname -sr",
         quoted(&images),
-        quoted(&env::current_dir()?)
+        quoted(env::current_dir()?)
     );
-    fs::write(job.path().join("script"), format!("{preamble}\n{script}\n"))?;
+    let export = |name| Some(format!("export {name}={}\n", quoted(env::var_os(name)?)));
+    let inherited = String::from_iter(INHERITED.iter().filter_map(export));
+    fs::write(job.path().join("script"), format!("{inherited}{preamble}\n{script}\n"))?;
     File::create(job.path().join("swap"))?.set_len(SWAP_BYTES)?;
 
     let ended = qemu(&images, job.path(), kernel_args).output().context("cannot start QEMU")?;
@@ -108,15 +132,18 @@ fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
 }
 
 /// Returns the directory that holds them.
-fn build_images() -> Result<PathBuf> {
+fn build_images(suite: Option<&str>) -> Result<PathBuf> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let (mut make, sources) = (Command::new("flock"), root.join("guests"));
     make.arg(sources.join("nested")).args(["make", "nested", "-sC"]).arg(&sources);
+    make.args(suite.map(|suite| format!("SUITE={suite}")));
     let built = make.stdout(std::io::stderr()).status()?.success();
     ensure!(built, "cannot build the nested machine; `make test` installs what that takes");
-    Ok(root.join("target/guests/nested").canonicalize()?)
+    let name = suite.map_or("nested".into(), |suite| format!("nested-{suite}"));
+    Ok(root.join("target/guests").join(name).canonicalize()?)
 }
 
-fn quoted(path: &Path) -> String {
-    format!("'{}'", path.display().to_string().replace('\'', r"'\''"))
+/// One word of a script.
+pub fn quoted(word: impl AsRef<Path>) -> String {
+    format!("'{}'", word.as_ref().display().to_string().replace('\'', r"'\''"))
 }
