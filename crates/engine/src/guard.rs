@@ -9,6 +9,8 @@
 //!    late, in another attempt.
 //! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
 //!    no request behind.
+//!
+//! On a kernel whose write faults wait for the agent, it also [stands in](crate::stand_in) for that.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Read, Write};
@@ -24,7 +26,7 @@ use decant_core::recovery::Absence;
 use decant_vmm::{FindDomain, Process, Vmm, Whereabouts};
 use serde::{Deserialize, Serialize};
 
-use crate::marker;
+use crate::{marker, stand_in};
 
 /// The environment variable that has a guard's [`Orders`].
 const ORDERS: &str = "DECANT_GUARD";
@@ -34,6 +36,9 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// An agent stands still once it has missed this many heartbeats. They are counted and not timed, so a
 /// freeze of the whole host is one.
 const MISSED_HEARTBEATS: u32 = 20;
+
+/// The guard answers the guest's write faults after this many, since that does the move no harm.
+const MISSED_FOR_WRITES: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Orders {
@@ -52,6 +57,7 @@ pub(crate) struct Guard {
     process: Process,
     /// The guard's standard input, which ends with the agent.
     socket: UnixStream,
+    ram: PathBuf,
 }
 
 impl Guard {
@@ -77,7 +83,7 @@ impl Guard {
         let mut child = command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn()?;
         let process =
             adopt(child.id()).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
-        let this = Self { process, socket };
+        let this = Self { process, socket, ram: ram.into() };
         if let Err(error) =
             decant_vmm::cgroup::leave_service(child.id(), decant_vmm::cgroup::GUARDS)
         {
@@ -102,14 +108,18 @@ impl Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
+        // Or the agent's death just after this would leave the guest's writes waiting. If it fails,
+        // the end of tracking releases them.
+        _ = stand_in::release_writes(&self.ram);
         self.process.kill();
         self.process.reap();
     }
 }
 
 /// Ends the guard that an earlier agent may have left with the copy whose RAM file is `ram`. Call it
-/// before anything else is done with that copy.
+/// before anything else is done with that copy, whose VMM may be waiting in a write until then.
 pub fn dismiss(ram: &Path) -> io::Result<()> {
+    stand_in::release_writes(ram)?;
     let Some(identity) = marker::guard(ram)? else { return Ok(()) };
     Process::with_identity(&identity)?.inspect(Process::kill);
     Ok(())
@@ -124,7 +134,13 @@ pub fn run(find_domain: FindDomain) -> io::Result<()> {
     let mut heartbeats = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     heartbeats.set_read_timeout(Some(HEARTBEAT_INTERVAL))?;
     let (mut missed, mut is_done, mut logged) = (0_u32, false, None);
+    let mut write_faults = None;
     loop {
+        if missed < MISSED_FOR_WRITES {
+            write_faults = None;
+        } else if write_faults.is_none() {
+            write_faults = stand_in::serve(&orders.ram).unwrap_or_default();
+        }
         let absence = match heartbeats.read(&mut [0; 256]) {
             Ok(0) => Absence::Dead,
             Ok(_) => {
@@ -169,6 +185,9 @@ impl Orders {
 
     /// Says whether the guard had anything to do for the guest.
     fn step_in(&self, absence: Absence, find_domain: FindDomain) -> io::Result<bool> {
+        if absence == Absence::Dead {
+            stand_in::release_writes(&self.ram)?;
+        }
         if !marker::take_back(&self.ram, self.epoch, absence)? {
             return self.abandon_mirror(find_domain);
         }

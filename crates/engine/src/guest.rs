@@ -8,7 +8,7 @@ use decant_memory::{GuestView, Ram};
 use decant_protocol::handshake::RegionSize;
 use decant_vmm::{RamLayout, Vmm};
 
-use crate::{Error, marker};
+use crate::{Error, marker, stand_in};
 
 /// One copy of a VM.
 #[derive(Clone)]
@@ -106,7 +106,11 @@ impl Guest {
     /// Unregisters the guest's RAM from the userfaultfd, and restores its huge page mappings, as if
     /// it had never moved.
     pub(crate) fn restore(&self) {
-        self.tidy_up(self.memory(), |ram, view| view.release().and_then(|()| view.collapse(ram)));
+        self.tidy_up(self.memory(), |ram, view| {
+            view.release()?;
+            stand_in::remove_note(&self.ram);
+            view.collapse(ram)
+        });
     }
 
     /// Restores the huge page mappings (`MADV_COLLAPSE`) of a guest whose pages have all been

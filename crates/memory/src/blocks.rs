@@ -2,6 +2,9 @@
 //!
 //! These blocks travel with the device state, so they must be whole before the guest resumes. They
 //! come to some 20 MiB, of which next to nothing changes: send them early, and in the pause only that.
+//!
+//! Where a write to a protected page would wait for the agent, they are not tracked, and the pause
+//! reads all but their holes. Otherwise they would be protected before the move has a guard.
 
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
@@ -9,6 +12,7 @@ use std::sync::Arc;
 use decant_protocol::Span;
 
 use crate::process::Process;
+use crate::tracker::union;
 use crate::{Error, GuestView, Ram, Region, Tracker};
 
 /// Whole pages of one block.
@@ -27,7 +31,10 @@ pub struct DirtyRun {
 pub struct BlockTracker {
     ram: Ram,
     view: Arc<GuestView>,
-    tracker: Tracker,
+    /// `None` on a kernel without `UFFD_FEATURE_WP_ASYNC`.
+    tracker: Option<Tracker>,
+    /// Without a tracker: the pages that have held data. One that is a hole now must go as zeros.
+    once_data: Vec<Span>,
     /// False before the first call, and after one that failed: its scan has forgotten what it found.
     is_in_step: bool,
 }
@@ -42,16 +49,21 @@ impl BlockTracker {
         let pid = Process::new(process).map_err(Error::trying("find the VMM's process"))?.pid();
         let ram = Ram::of_process(process, blocks)?;
         let view = Arc::new(GuestView::of_regions(process, userfaultfd, blocks, &ram)?);
-        let tracker = Tracker::new(view.clone(), pid).inspect_err(|_| _ = view.release())?;
-        Ok(Self { ram, view, tracker, is_in_step: false })
+        let track = || Tracker::new(view.clone(), pid).inspect_err(|_| _ = view.release());
+        let tracker = view.write_faults()?.is_none().then(track).transpose()?;
+        Ok(Self { ram, view, tracker, once_data: Vec::new(), is_in_step: false })
     }
 
-    /// What was written since the last call. The first call gives everything.
+    /// At least what was written since the last call. The first call gives all that is not zero.
     pub fn take_dirty(&mut self) -> Result<Vec<DirtyRun>, Error> {
         let all = self.ram.all();
-        let dirty = match std::mem::take(&mut self.is_in_step) {
-            true => self.tracker.take_dirty(all)?,
-            false => self.tracker.arm(all).map(|()| vec![all])?,
+        let dirty = match (&self.tracker, std::mem::take(&mut self.is_in_step)) {
+            (Some(tracker), true) => tracker.take_dirty(all)?,
+            (Some(tracker), false) => tracker.arm(all).map(|()| vec![all])?,
+            (None, _) => {
+                self.once_data = union(self.ram.data()?, self.once_data.clone());
+                self.once_data.clone()
+            }
         };
         let mut runs = Vec::new();
         for (block, bounds) in self.ram.regions().map(|region| region.span()).enumerate() {

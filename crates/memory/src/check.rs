@@ -1,15 +1,16 @@
 //! Whether this host can move VMs at all.
 
+use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use decant_protocol::Span;
+use linux_raw_sys::general::UFFD_FEATURE_SIGBUS;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::userfault::Userfault;
-use crate::{Error, cachestat, create_userfaultfd, procfs};
+use crate::pagemap::{Pagemap, Query};
+use crate::userfault::{Mode, SYNCHRONOUS, Userfault};
+use crate::{Error, Kernel, Mapping, PAGE_BYTES, create_userfaultfd};
 
 /// Checks the kernel, this process's privileges, and that `memory_dir` can hold guest RAM.
 pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
@@ -18,40 +19,45 @@ pub fn check_host(memory_dir: &Path) -> Result<(), Error> {
 }
 
 /// Checks that the kernel has what decant needs, and lets this process use it.
-pub fn check_kernel() -> Result<(), Error> {
-    check_release(&rustix::system::uname().release().to_string_lossy())?;
-    check_userfaultfd()?;
-    let file = memfd_create("probe", MemfdFlags::CLOEXEC).map_err(Error::trying("make a file"))?;
-    cachestat::allocated_pages(file.as_fd(), Span::page(0)).map(drop).map_err(Error::NoCachestat)
-}
-
-/// Requires Linux 6.10. Linux 6.7 has every feature, but until commit 2c7ad9a590d1 `PAGEMAP_SCAN`
-/// could report a dirty page as clean while the kernel migrated that page. No probe can force that,
-/// so go by the release's number. And only from 6.10 on can a userfaultfd be read with `RWF_NOWAIT`,
-/// without which a VMM could block the read for ever.
-fn check_release(release: &str) -> Result<(), Error> {
-    let numbers =
-        release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
-    let lacking = Error::Kernel("reliable dirty page tracking, or a userfaultfd that never blocks");
-    if numbers.ge([6, 10]) { Ok(()) } else { Err(lacking) }
-}
-
-fn check_userfaultfd() -> Result<(), Error> {
+pub fn check_kernel() -> Result<Kernel, Error> {
+    let kernel = Kernel::probe()?;
     let userfault =
         create_userfaultfd().and_then(Userfault::new).map_err(|error| match error.kind() {
             io::ErrorKind::PermissionDenied => Error::Privilege,
-            _ => Error::Kernel("userfaultfd"),
+            _ => Error::trying("create a userfaultfd")(error),
         })?;
-    // `UFFD_FEATURE_WP_ASYNC` and `PAGEMAP_SCAN` came in one release, so testing the first covers
-    // both.
-    userfault.enable().map_err(|_| Error::Kernel("asynchronous write protection of shared memory"))
+    check_protection(&userfault).map(|()| kernel)
 }
 
-/// How much of this host's memory the kernel has given up after errors (`HardwareCorrupted`).
-pub fn corrupted_kib() -> u64 {
-    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let size = procfs::field(&info, "HardwareCorrupted").and_then(|it| it.strip_suffix(" kB"));
-    size.and_then(|it| it.parse().ok()).unwrap_or(0)
+/// A page that shows as protected passes for clean. Two bugs that Linux has had break that, and both
+/// can be brought about on one page.
+fn check_protection(userfault: &Userfault) -> Result<(), Error> {
+    let pagemap = Pagemap::open("self")?;
+    let find_bug = || {
+        let file = File::from(memfd_create("probe", MemfdFlags::CLOEXEC)?);
+        file.set_len(PAGE_BYTES as u64)?;
+        let mut mapping = Mapping::new(&file)?;
+        let page = mapping.address()..mapping.address() + PAGE_BYTES as u64;
+        mapping.populate(0..PAGE_BYTES)?;
+        // With this feature, a write that would wait fails.
+        userfault.enable(SYNCHRONOUS | UFFD_FEATURE_SIGBUS)?;
+        userfault.register(page.clone(), Mode::TrackWrites).map_err(io::Error::other)?;
+        userfault.write_protect(page.clone())?;
+        mapping.renew_permissions()?;
+        if mapping.populate(0..PAGE_BYTES).is_ok() {
+            return Ok(Some(
+                "a fix (51d3d5eb74ff) without which writes to shared memory go unseen",
+            ));
+        }
+        userfault.unregister(page.clone())?;
+        let is_protected = pagemap.read(page, Query::WRITTEN).map_err(io::Error::other)?.is_empty();
+        io::Result::Ok(
+            is_protected
+                .then_some("a fix (f369b07c8614) without which untracked pages pass for clean"),
+        )
+    };
+    let bug = find_bug().map_err(Error::trying("try the kernel's write protection"))?;
+    bug.map_or(Ok(()), |lacking| Err(Error::Kernel(lacking)))
 }
 
 /// Checks that a directory is on a huge-page tmpfs.
@@ -72,24 +78,4 @@ fn is_huge_tmpfs(mount: &str, device: &str) -> bool {
         && file_system
             .split([' ', ','])
             .any(|option| matches!(option, "huge=always" | "huge=within_size"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_kernel_whose_scans_miss_migrating_pages_is_refused() {
-        for release in ["5.15.0", "6.1.0-61-amd64", "6.7.12+bpo-amd64", "6.8.0-31-generic", ""] {
-            assert!(check_release(release).is_err(), "{release}");
-        }
-        for release in ["6.10", "6.10.6+bpo-amd64", "6.12.95+deb12-amd64", "7.0.1"] {
-            check_release(release).unwrap();
-        }
-    }
-
-    #[test]
-    fn a_kernel_on_which_a_vmm_can_block_its_userfaultfd_is_refused() {
-        assert!(check_release("6.9").is_err() && check_release("6.9.7+bpo-amd64").is_err());
-    }
 }

@@ -15,7 +15,7 @@ use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Span};
 use crate::pagemap::{Pagemap, Query};
 use crate::region::{self, Layout};
 use crate::shared::SharedFile;
-use crate::userfault::{Installed, Mode, Userfault};
+use crate::userfault::{Installed, Mode, SYNCHRONOUS, Userfault};
 use crate::{Error, Mapping, Ram, create_userfaultfd};
 
 const NO_SENTINEL: Page = Page::MAX;
@@ -116,6 +116,7 @@ impl Witness {
         let failed = || Error::trying("watch the guest's balloon");
         let mapping = file.map_again().map_err(failed())?;
         let userfault = create_userfaultfd().and_then(Userfault::new).map_err(failed())?;
+        userfault.set_up(SYNCHRONOUS)?;
         userfault.register(region::addresses(mapping.address(), all), Mode::HoldFaults)?;
         let mapped = PageSet::empty(all.end).into();
         Ok(Self { mapping, userfault, pagemap: Pagemap::open("self")?, mapped })
@@ -162,7 +163,7 @@ impl Witness {
         if mapped.is_empty() {
             return Ok(Vec::new());
         }
-        let present = self.pagemap.scan(region::addresses(address, span), Query::DATA)?;
+        let present = self.pagemap.scan(region::addresses(address, span), Query::MAPPED)?;
         let present: Vec<_> = present.into_iter().map(|it| region::pages(address, it)).collect();
         let absent = mapped.into_iter().flat_map(|run| {
             let rest = &present[present.partition_point(|it| it.end <= run.start)..];

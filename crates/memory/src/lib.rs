@@ -28,8 +28,11 @@ mod eventfd;
 mod exit;
 mod final_bits;
 mod hashers;
+mod holes;
 #[cfg(target_arch = "x86_64")]
 mod inject;
+mod interrupt;
+mod kernel;
 mod lock;
 mod mapping;
 mod numa;
@@ -48,13 +51,14 @@ mod sigbus;
 mod tracker;
 mod userfault;
 mod view;
+mod write_faults;
 
 use std::io;
 use std::path::PathBuf;
 
 pub use backing::check_regions;
 pub use blocks::{BlockTracker, DirtyRun};
-pub use check::{check_host, check_kernel, check_memory_dir, corrupted_kib};
+pub use check::{check_host, check_kernel, check_memory_dir};
 pub use discards::DiscardLog;
 pub use eventfd::signal_eventfd;
 pub use exit::skip_destructors_at_exit;
@@ -62,15 +66,18 @@ pub use final_bits::FinalBits;
 pub use hashers::{fastest_hasher, hashers};
 #[cfg(target_arch = "x86_64")]
 pub use inject::{check_injection, find_userfaultfd, inject_userfaultfd, injector};
+pub use kernel::{Kernel, PRETEND_KERNEL};
 pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use peer::peer_groups;
+pub use procfs::corrupted_kib;
 pub use ram::Ram;
 pub use realtime::make_thread_realtime;
 pub use region::Region;
 pub use tracker::Tracker;
 pub use userfault::create_userfaultfd;
 pub use view::GuestView;
+pub use write_faults::{WriteFaultServer, WriteFaults};
 
 /// Bytes in a page.
 pub const PAGE_BYTES: usize = decant_protocol::PAGE_BYTES;
@@ -85,14 +92,14 @@ pub enum Error {
     #[error("creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE")]
     Privilege,
     /// The kernel is too old, or built without something.
-    #[error("this kernel lacks {0}: decant needs Linux 6.10 or later, with CONFIG_USERFAULTFD")]
-    Kernel(&'static str),
-    /// Holes cannot be told from data.
     #[error(
-        "cachestat(2) failed: {0}; decant needs CONFIG_CACHESTAT_SYSCALL, \
-         and any system call filter must allow it"
+        "this kernel lacks {0}: decant needs Linux 6.1 or later with its updates, or a kernel with \
+         the same backported, and CONFIG_USERFAULTFD and CONFIG_PTE_MARKER_UFFD_WP"
     )]
-    NoCachestat(io::Error),
+    Kernel(&'static str),
+    /// The environment asks for a kernel that decant cannot pretend to run on.
+    #[error("{PRETEND_KERNEL} must be 6.1 or 6.8; it is for tests, so you may want to unset it")]
+    UnknownPretence,
     /// The directory for RAM is on the wrong kind of file system.
     #[error("{0} is not on a huge-page tmpfs: run `mount -t tmpfs -o huge=always tmpfs {0}`")]
     NotHugeTmpfs(PathBuf),

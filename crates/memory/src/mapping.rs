@@ -156,6 +156,26 @@ impl Mapping {
         Ok(unsafe { mm::madvise(start.cast(), bytes.len(), Advice::LinuxDontNeed) }?)
     }
 
+    /// Whether each page is in memory and up to date (`mincore`), mapped here or not.
+    pub(crate) fn resident(&self, bytes: Range<usize>) -> io::Result<Vec<bool>> {
+        let start = self.pointer(bytes.start, bytes.len());
+        let mut pages = vec![0_u8; bytes.len().div_ceil(crate::PAGE_BYTES)];
+        // SAFETY: the range is in bounds, and the kernel writes one byte for each of its pages.
+        match unsafe { libc::mincore(start.cast(), bytes.len(), pages.as_mut_ptr()) } {
+            0 => Ok(pages.into_iter().map(|page| page & 1 != 0).collect()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    /// Has the kernel work out each page's permissions anew, as it does after migrating a page.
+    pub(crate) fn renew_permissions(&mut self) -> io::Result<()> {
+        for flags in [MprotectFlags::READ, MprotectFlags::READ | MprotectFlags::WRITE] {
+            // SAFETY: this is the range that `new` mapped, and no other thread can be writing to it.
+            unsafe { mm::mprotect(self.base.as_ptr().cast(), self.len, flags) }?;
+        }
+        Ok(())
+    }
+
     /// Lets the kernel swap these pages, even if the process has called `mlockall`.
     pub(crate) fn unlock(&self) -> io::Result<()> {
         // SAFETY: this is the range that `new` mapped, and the call changes no contents.

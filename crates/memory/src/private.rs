@@ -19,7 +19,7 @@ use decant_protocol::{CHUNK_PAGES, Span};
 
 use crate::pagemap::{Pagemap, Query};
 use crate::process::Process;
-use crate::{Error, region};
+use crate::{Error, procfs, region};
 
 /// What a process's private regions share.
 #[derive(Debug)]
@@ -99,9 +99,11 @@ impl PrivateRegion {
             let found = self.memory.pagemap.scan(huge_page.clone(), query);
             found.is_ok_and(|runs| runs == std::slice::from_ref(&huge_page))
         };
+        // The entries of the page map show a poisoned huge page as absent.
+        let may_be_poisoned = || !self.memory.pagemap.has_ioctl && procfs::corrupted_kib() > 0;
         self.is_hugetlb
             && matches!(cause.raw_os_error(), Some(libc::EFAULT | libc::EIO))
-            && (matches(Query::ABSENT) || matches(Query::PROTECTED_AND_OUT))
+            && (matches(Query::ABSENT) && !may_be_poisoned() || matches(Query::PROTECTED_AND_OUT))
             && !self.memory.process.is_doomed()
     }
 

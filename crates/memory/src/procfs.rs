@@ -36,6 +36,13 @@ pub(crate) fn field<'a>(text: &'a str, key: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')).map(str::trim)
 }
 
+/// How much of this host's memory the kernel has given up after errors (`HardwareCorrupted`).
+pub fn corrupted_kib() -> u64 {
+    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let size = field(&info, "HardwareCorrupted").and_then(|it| it.strip_suffix(" kB"));
+    size.and_then(|it| it.parse().ok()).unwrap_or(0)
+}
+
 /// The mappings of a `process` (a pidfd), one a line, in order of address.
 pub(crate) fn maps(process: BorrowedFd) -> io::Result<String> {
     let maps = fs::read(format!("/proc/{}/maps", fdinfo(process, "Pid")?))?;
@@ -46,8 +53,21 @@ pub(crate) fn maps(process: BorrowedFd) -> io::Result<String> {
 pub(crate) fn are_gone(maps: io::Result<String>) -> bool {
     match maps {
         Ok(maps) => maps.is_empty(),
-        Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
+        Err(error) => is_exit(&error),
     }
+}
+
+/// Whether this error of [`maps`] shows that the process has exited.
+pub(crate) fn is_exit(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH))
+}
+
+/// The part of `addresses` in each area of `maps`. Before Linux 6.4, `UFFDIO_WRITEPROTECT` takes no
+/// more at once.
+pub(crate) fn cut_by_area(maps: &str, addresses: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let Range { start, end } = addresses;
+    let parts = areas(maps).map(move |it| start.max(it.addresses.start)..end.min(it.addresses.end));
+    parts.filter(|part| !part.is_empty())
 }
 
 /// Where the pages of a mapping come from.

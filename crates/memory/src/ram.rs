@@ -234,10 +234,28 @@ impl Ram {
 
     /// The ranges of `span` that are not holes, in order.
     pub fn data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
+        self.find_data(span, SharedFile::data_in)
+    }
+
+    /// Like [`Self::data_in`], but quick on any kernel. It may miss a page that the kernel is migrating.
+    pub fn likely_data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
+        self.find_data(span, SharedFile::likely_data_in)
+    }
+
+    /// Whether the holes of `span` are known only by reading them, which takes as long as reading data.
+    pub fn reads_holes(&self, span: Span) -> bool {
+        self.0.split(span).any(|piece| piece.region.shared_file().is_some_and(|it| it.reads_holes))
+    }
+
+    fn find_data(
+        &self,
+        span: Span,
+        in_file: fn(&SharedFile, Span) -> Result<Vec<Span>, Error>,
+    ) -> Result<Vec<Span>, Error> {
         let mut data = Vec::new();
         for piece in self.0.split(span) {
             let found = match &piece.region.access {
-                Access::Shared(file) => file.data_in(piece.local)?,
+                Access::Shared(file) => in_file(file, piece.local)?,
                 Access::Private(region) => region.data_in(piece.local)?,
             };
             data.extend(found.into_iter().map(|local| piece.global(local)));

@@ -98,6 +98,13 @@ pub(crate) fn pages(address: u64, addresses: Range<u64>) -> Span {
     Span::new(page(addresses.start), page(addresses.end))
 }
 
+/// Cuts `addresses` at each multiple of `bytes`.
+pub(crate) fn cut(addresses: Range<u64>, bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let Range { start, end } = addresses;
+    (start / bytes..end.div_ceil(bytes))
+        .map(move |n| start.max(n * bytes)..end.min((n + 1) * bytes))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -14,7 +14,9 @@ use rustix::io::Errno;
 
 use crate::numa::Policy;
 use crate::sigbus::Guarded;
-use crate::{Error, HUGE_PAGE_BYTES, Mapping, PAGE_BYTES, cachestat};
+use crate::{Error, HUGE_PAGE_BYTES, Kernel, Mapping, PAGE_BYTES, cachestat, holes};
+
+const FIND_HOLES: &str = "find the holes of the guest's memory";
 
 static ZEROS: [u8; 16 * PAGE_BYTES] = [0; _];
 
@@ -25,6 +27,8 @@ pub(crate) struct SharedFile {
     mapping: Guarded,
     /// `cachestat` refuses such a file, so it is taken to have no holes.
     is_hugetlb: bool,
+    /// The kernel has no `cachestat`, so a hole is known only by [reading it](holes).
+    pub reads_holes: bool,
     /// A balloon may punch any page at any time, and there may be no room to fill the hole. So copies
     /// are made by system calls, which can fail and be repeated.
     pub has_balloon: bool,
@@ -38,7 +42,8 @@ impl SharedFile {
         let page_bytes = if is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
         let mapping = Guarded::new(map(&file)?, page_bytes);
         let (paused_blocks, is_emptied) = Default::default();
-        Ok(Self { file, mapping, is_hugetlb, has_balloon, paused_blocks, is_emptied })
+        let reads_holes = !is_hugetlb && !Kernel::probe().map_err(io::Error::other)?.cachestat;
+        Ok(Self { file, mapping, is_hugetlb, reads_holes, has_balloon, paused_blocks, is_emptied })
     }
 
     pub fn map_again(&self) -> io::Result<Mapping> {
@@ -58,18 +63,21 @@ impl SharedFile {
     }
 
     pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Error> {
-        for bytes in spans.iter().map(|span| span.bytes()) {
+        for &span in spans {
+            let bytes = span.bytes();
             let buffer = into.split_off_mut(..bytes.len()).expect("it has room for the spans");
-            match self.file.read_exact_at(buffer, bytes.start as u64) {
-                Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => {
-                    self.mapping.set_faulted();
-                    return Err(Error::Damaged);
-                }
-                Err(cause) => return Err(Error::Unreadable { offset: bytes.start, cause }),
-                Ok(()) => {}
-            }
+            let read = self.file.read_exact_at(buffer, bytes.start as u64);
+            read.map_err(|cause| self.blame_read(span, cause))?;
         }
         Ok(())
+    }
+
+    fn blame_read(&self, span: Span, cause: io::Error) -> Error {
+        if cause.kind() != io::ErrorKind::UnexpectedEof {
+            return Error::Unreadable { offset: span.bytes().start, cause };
+        }
+        self.mapping.set_faulted();
+        Error::Damaged
     }
 
     pub fn check(&self) -> Result<(), Error> {
@@ -156,15 +164,30 @@ impl SharedFile {
     }
 
     pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
-        let allocated = || cachestat::allocated_pages(self.file.as_fd(), span);
-        Ok(!self.is_hugetlb && allocated().map_err(Error::NoCachestat)? == 0)
+        if self.is_hugetlb || self.reads_holes {
+            return Ok(self.likely_data_in(span)?.is_empty() && self.data_in(span)?.is_empty());
+        }
+        let allocated = cachestat::allocated_pages(self.file.as_fd(), span);
+        Ok(allocated.map_err(Error::trying(FIND_HOLES))? == 0)
     }
 
     pub fn data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
-        match self.is_hugetlb {
-            true => Ok(vec![span]),
-            false => cachestat::extents(self.file.as_fd(), span).map_err(Error::NoCachestat),
+        let likely = self.likely_data_in(span)?;
+        if !self.reads_holes {
+            return Ok(likely);
         }
+        holes::proven(&self.file, span, likely).map_err(|cause| self.blame_read(span, cause))
+    }
+
+    pub fn likely_data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
+        let data = if self.is_hugetlb {
+            Ok(vec![span])
+        } else if self.reads_holes {
+            self.mapping.access(|mapping| holes::guess(&self.file, mapping, span))
+        } else {
+            cachestat::extents(self.file.as_fd(), span)
+        };
+        data.map_err(Error::trying(FIND_HOLES))
     }
 
     /// Punches a hole, which also takes the pages out of every mapping.

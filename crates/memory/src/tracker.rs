@@ -2,34 +2,64 @@
 //! `PAGEMAP_SCAN`.
 //!
 //! With `UFFD_FEATURE_WP_ASYNC` the kernel itself lifts a page's write-protection at the guest's
-//! first write, and wakes nobody. `PAGEMAP_SCAN` then lists the pages that are no longer protected:
-//! the dirty ones.
+//! first write, and wakes nobody. Without it [a thread of ours](crate::write_faults) does. A scan then
+//! lists the pages that are no longer protected: the dirty ones.
+//!
+//! # Without `PAGEMAP_SCAN`
+//!
+//! A page is clean only if its entry in `/proc/PID/pagemap` is protected. So a page that was discarded,
+//! one that the kernel skipped, and all memory that is no longer tracked count as dirty.
 
 use std::sync::Arc;
 
 use decant_protocol::Span;
+use decant_sabotage::Sabotage;
 
 use crate::pagemap::{Pagemap, Query};
+use crate::process::Process;
+use crate::procfs::Origin;
 use crate::region::{self, Piece};
 use crate::userfault::Mode;
 use crate::view::Mapped;
-use crate::{Error, GuestView};
+use crate::{Error, GuestView, PAGE_BYTES, WriteFaultServer, WriteFaults};
 
 /// Dirty tracking of one guest. It stays on until the view is [released](GuestView::release).
 #[derive(Debug)]
 pub struct Tracker {
     view: Arc<GuestView>,
     pagemap: Pagemap,
+    /// `None` if the kernel resolves write faults by itself.
+    synchronous: Option<Synchronous>,
+}
+
+/// What tracking takes without `UFFD_FEATURE_WP_ASYNC`.
+#[derive(Debug)]
+struct Synchronous {
+    faults: Arc<WriteFaults>,
+    _server: WriteFaultServer,
+    process: Process,
 }
 
 impl Tracker {
     /// Prepares to track the process `pid`, whose view this is.
     pub fn new(view: Arc<GuestView>, pid: i32) -> Result<Self, Error> {
         let pagemap = Pagemap::open(pid)?;
+        let serve = |faults: Arc<WriteFaults>| {
+            let process = Process::new(view.process());
+            let process = process.map_err(Error::trying("find the VMM's process"))?;
+            Ok(Synchronous { _server: faults.serve()?, faults, process })
+        };
+        let synchronous = view.write_faults()?.map(serve).transpose()?;
         // Registering works only while the process lives, which proves that `pid` had not been
         // reused.
         view.register(Mode::TrackWrites)?;
-        Ok(Self { view, pagemap })
+        Ok(Self { view, pagemap, synchronous })
+    }
+
+    /// The faults that the guest's writes wait in, if they wait at all. This tracker answers them, so
+    /// another process must do that if this one stops.
+    pub fn write_faults(&self) -> Option<&WriteFaults> {
+        self.synchronous.as_ref().map(|it| &*it.faults)
     }
 
     /// Starts tracking `span`, with `UFFDIO_WRITEPROTECT`. This also splits a file's huge mappings,
@@ -38,11 +68,29 @@ impl Tracker {
     ///
     /// Under KVM a vCPU that touches `span` waits for the whole call, about 5 ms a GiB.
     pub fn arm(&self, span: Span) -> Result<(), Error> {
+        self.populate(span)?;
         self.view.write_protect(span)
+    }
+
+    /// Without `UFFD_FEATURE_WP_UNPOPULATED`, an anonymous page with no entry cannot be protected, and
+    /// would be dirty in every round. A read maps the kernel's page of zeros there.
+    fn populate(&self, span: Span) -> Result<(), Error> {
+        let Some(Synchronous { process, .. }) = &self.synchronous else { return Ok(()) };
+        for piece in self.view.split(span).filter(|it| it.region.origin == Origin::Anonymous) {
+            let absent = self.pagemap.scan(piece.addresses(), Query::ABSENT)?;
+            let pages = absent.into_iter().flat_map(|run| run.step_by(PAGE_BYTES));
+            let bytes = Vec::from_iter(pages.map(|page| page..page + 1));
+            // A page that cannot be read stays dirty.
+            _ = process.read(&bytes, &mut vec![0; bytes.len()]);
+        }
+        Ok(())
     }
 
     /// The dirty pages of `span`, in order: those written since they were last write-protected.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
+        if !self.uses_ioctl() {
+            return self.scan(span, Query::WRITTEN);
+        }
         // In this order, since a read gives a discarded page an entry again, with no protection. A
         // read between the two scans would otherwise hide the page from both.
         let discarded = self.discarded(span)?;
@@ -54,11 +102,35 @@ impl Tracker {
     /// Returns the dirty pages of `span` and write-protects them again (`PM_SCAN_WP_MATCHING`),
     /// which clears their dirty bits.
     pub fn take_dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
+        if !self.uses_ioctl() {
+            return self.take_dirty_in_two_steps(span);
+        }
         let written = self.scan(span, Query::TAKE_WRITTEN)?;
         let discarded = self.discarded(span)?;
         discarded.iter().try_for_each(|&span| self.arm(span))?;
         self.prove_life(span)?;
         Ok(union(written, discarded))
+    }
+
+    /// Protects only the pages that the scan has listed. The caller reads those afterwards, and any
+    /// other page that is written between the two steps stays dirty.
+    fn take_dirty_in_two_steps(&self, span: Span) -> Result<Vec<Span>, Error> {
+        let dirty = self.dirty(span)?;
+        if !dirty.is_empty() {
+            self.populate(span)?;
+        }
+        dirty.iter().try_for_each(|&run| self.view.write_protect(run))?;
+        if Sabotage::ProtectedBeyondScan.is_on() {
+            // As if the thread had been preempted.
+            std::thread::sleep(std::time::Duration::from_millis(2));
+            self.view.write_protect(span)?;
+        }
+        Ok(dirty)
+    }
+
+    /// `PAGEMAP_SCAN` refuses memory whose write faults wait.
+    fn uses_ioctl(&self) -> bool {
+        self.pagemap.has_ioctl && self.synchronous.is_none()
     }
 
     /// When a balloon discards a written huge page, or a whole page table, some kernels forget the
@@ -81,15 +153,27 @@ impl Tracker {
     fn scan(&self, span: Span, query: Query) -> Result<Vec<Span>, Error> {
         let mut found = Vec::new();
         for piece @ Piece { region: &Mapped { address, .. }, .. } in self.view.split(span) {
-            let runs = self.pagemap.scan(piece.addresses(), query)?;
+            let runs = match self.uses_ioctl() {
+                true => self.pagemap.scan(piece.addresses(), query)?,
+                false => self.pagemap.read(piece.addresses(), query)?,
+            };
             found.extend(runs.into_iter().map(|run| piece.global(region::pages(address, run))));
         }
         Ok(found)
     }
 }
 
+impl Drop for Synchronous {
+    /// Nobody will answer a write fault now.
+    fn drop(&mut self) {
+        if let Err(error) = self.faults.lift_all() {
+            tracing::error!(%error, "the guest's writes may wait until its agent is restarted");
+        }
+    }
+}
+
 /// The pages of two ordered lists.
-fn union(mut spans: Vec<Span>, others: Vec<Span>) -> Vec<Span> {
+pub(crate) fn union(mut spans: Vec<Span>, others: Vec<Span>) -> Vec<Span> {
     if !others.is_empty() {
         spans.extend(others);
         spans.sort_by_key(|span| span.start);

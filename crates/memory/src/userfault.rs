@@ -5,19 +5,25 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+use decant_protocol::cast::narrow;
 use linux_raw_sys::{general as sys, ioctl as request};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::mm::UserfaultfdFlags;
 
-use crate::{Error, procfs};
+use crate::{Error, interrupt, procfs};
 
 /// A descriptor's features are set once for life, so ask for those of both ends of a migration.
-const FEATURES: u32 = sys::UFFD_FEATURE_MISSING_SHMEM
+const BOTH_ENDS: u32 = sys::UFFD_FEATURE_MISSING_SHMEM
     | sys::UFFD_FEATURE_MINOR_SHMEM
-    | sys::UFFD_FEATURE_WP_HUGETLBFS_SHMEM
-    | sys::UFFD_FEATURE_WP_UNPOPULATED
-    | sys::UFFD_FEATURE_WP_ASYNC;
+    | sys::UFFD_FEATURE_WP_HUGETLBFS_SHMEM;
+
+/// The features with which the kernel resolves a write to a protected page.
+pub(crate) const ASYNCHRONOUS: u32 =
+    BOTH_ENDS | sys::UFFD_FEATURE_WP_UNPOPULATED | sys::UFFD_FEATURE_WP_ASYNC;
+
+/// The features with which such a write waits for an answer.
+pub(crate) const SYNCHRONOUS: u32 = BOTH_ENDS | sys::UFFD_FEATURE_THREAD_ID;
 
 /// The kernel adds this bit to the features that were asked for.
 const FEATURES_ARE_SET: u32 = 1 << 31;
@@ -35,8 +41,7 @@ pub fn create_userfaultfd() -> io::Result<OwnedFd> {
 /// The userfaultfd mode that a range is registered in. One replaces the other.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Mode {
-    /// Asynchronous write-protection: a write marks its page dirty in the page tables, and nobody
-    /// waits.
+    /// Write-protection: a write leaves its page unprotected, which marks it dirty in the page tables.
     TrackWrites,
     /// Missing and minor faults: any access to an unmapped page waits, whether or not the file has
     /// data there.
@@ -53,6 +58,14 @@ pub(crate) enum Installed {
     Hole,
 }
 
+/// An access that waits.
+#[derive(Clone, Copy)]
+pub(crate) struct Fault {
+    pub address: u64,
+    /// The thread's ID with the [`SYNCHRONOUS`] features, and otherwise 0.
+    pub thread: u32,
+}
+
 #[derive(Debug)]
 pub(crate) struct Userfault(OwnedFd);
 
@@ -64,12 +77,22 @@ impl Userfault {
         Ok(Self(descriptor))
     }
 
-    /// Asks for the features (`UFFDIO_API`). It fails if they were set already, and on an old
-    /// kernel.
-    pub(crate) fn enable(&self) -> Result<(), Errno> {
-        let mut api = sys::uffdio_api { api: UFFD_API, features: FEATURES.into(), ioctls: 0 };
+    /// One that any process may create, since it gets no fault from inside a system call.
+    pub(crate) fn unprivileged() -> Result<Self, Errno> {
+        let flags = UserfaultfdFlags::CLOEXEC
+            | UserfaultfdFlags::NONBLOCK
+            | UserfaultfdFlags::from_bits_retain(sys::UFFD_USER_MODE_ONLY);
+        // SAFETY: the descriptor alone affects no memory.
+        unsafe { rustix::mm::userfaultfd(flags) }.map(Self)
+    }
+
+    /// Asks for `features` (`UFFDIO_API`), and returns all that the kernel offers. It fails if any
+    /// were set already.
+    pub(crate) fn enable(&self, features: u32) -> Result<u32, Errno> {
+        let mut api = sys::uffdio_api { api: UFFD_API, features: features.into(), ioctls: 0 };
         // SAFETY: the request takes this structure.
-        unsafe { ioctl(self.as_fd(), request::UFFDIO_API, &mut api) }.map(drop)
+        unsafe { ioctl(self.as_fd(), request::UFFDIO_API, &mut api) }?;
+        Ok(narrow(api.features & u64::from(u32::MAX)))
     }
 
     /// The descriptor's features, if anybody has asked for any yet.
@@ -83,18 +106,26 @@ impl Userfault {
 
     /// QEMU's own postcopy asks for others.
     pub(crate) fn has_our_features(descriptor: BorrowedFd) -> bool {
-        Self::features(descriptor).is_ok_and(|features| features == Some(FEATURES))
+        matches!(Self::features(descriptor), Ok(Some(ASYNCHRONOUS | SYNCHRONOUS)))
     }
 
-    pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Error> {
+    /// Gives the descriptor the `wanted` features, unless an agent has given it some. Returns those
+    /// that it has.
+    pub(crate) fn set_up(&self, wanted: u32) -> Result<u32, Error> {
         // Asking twice would wipe the features, so ask only if nobody has.
         match Self::features(self.as_fd())
             .map_err(Error::trying("inspect the VMM's userfaultfd"))?
         {
-            None => self.enable().map_err(Error::trying("set up the VMM's userfaultfd"))?,
-            Some(FEATURES) => {}
-            Some(_) => return Err(Error::WrongFeatures),
+            None => {
+                self.enable(wanted).map_err(Error::trying("set up the VMM's userfaultfd"))?;
+                Ok(wanted)
+            }
+            Some(features @ (ASYNCHRONOUS | SYNCHRONOUS)) => Ok(features),
+            Some(_) => Err(Error::WrongFeatures),
         }
+    }
+
+    pub(crate) fn register(&self, addresses: Range<u64>, mode: Mode) -> Result<(), Error> {
         let mode = match mode {
             Mode::TrackWrites => sys::UFFDIO_REGISTER_MODE_WP,
             Mode::HoldFaults => sys::UFFDIO_REGISTER_MODE_MISSING | sys::UFFDIO_REGISTER_MODE_MINOR,
@@ -112,8 +143,16 @@ impl Userfault {
     }
 
     pub(crate) fn write_protect(&self, addresses: Range<u64>) -> Result<(), Errno> {
-        let mut protect =
-            sys::uffdio_writeprotect { range: range(addresses), mode: WRITEPROTECT_MODE_WP };
+        self.set_protection(addresses, WRITEPROTECT_MODE_WP)
+    }
+
+    /// Also wakes the threads that wait to write there.
+    pub(crate) fn lift_protection(&self, addresses: Range<u64>) -> Result<(), Errno> {
+        self.set_protection(addresses, 0)
+    }
+
+    fn set_protection(&self, addresses: Range<u64>, mode: u64) -> Result<(), Errno> {
+        let mut protect = sys::uffdio_writeprotect { range: range(addresses), mode };
         // SAFETY: the request takes this structure.
         unsafe { ioctl(self.as_fd(), request::UFFDIO_WRITEPROTECT, &mut protect) }.map(drop)
     }
@@ -140,29 +179,41 @@ impl Userfault {
         }
     }
 
-    /// Reads the addresses of some pending page faults. Never blocks.
-    pub(crate) fn faults(&self) -> Result<Vec<u64>, Errno> {
+    /// Reads some pending page faults, and waits up to `timeout` for the first.
+    ///
+    /// `O_NONBLOCK` does not bound that wait: the VMM shares that flag, and can clear it.
+    pub(crate) fn faults(&self, timeout: Duration, has_nowait: bool) -> Result<Vec<Fault>, Errno> {
         const MESSAGE_BYTES: usize = size_of::<sys::uffd_msg>();
         const ADDRESS: Range<usize> = 16..24;
+        const THREAD: Range<usize> = 24..28;
+        if !timeout.is_zero() {
+            self.await_fault(timeout);
+        }
         let mut buffer = [0; 32 * MESSAGE_BYTES];
-        let len = match self.read_without_waiting(&mut buffer) {
+        let read = match has_nowait {
+            true => self.read_nowait(&mut buffer),
+            false => interrupt::if_it_waits(|| rustix::io::read(&self.0, &mut buffer)),
+        };
+        let len = match read {
             Err(Errno::AGAIN | Errno::INTR) => 0,
             other => other?,
         };
         let messages = buffer[..len].chunks_exact(MESSAGE_BYTES);
         let faults = messages.filter(|message| u32::from(message[0]) == sys::UFFD_EVENT_PAGEFAULT);
-        Ok(faults.map(|fault| u64::from_ne_bytes(fault[ADDRESS].try_into().unwrap())).collect())
+        let parse = |message: &[u8]| Fault {
+            address: u64::from_ne_bytes(message[ADDRESS].try_into().unwrap()),
+            thread: u32::from_ne_bytes(message[THREAD].try_into().unwrap()),
+        };
+        Ok(faults.map(parse).collect())
     }
 
-    /// Reads with `RWF_NOWAIT`. `O_NONBLOCK` is not enough: the VMM shares that flag, and can clear
-    /// it.
-    fn read_without_waiting(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
+    /// Reads with `RWF_NOWAIT`.
+    pub(crate) fn read_nowait(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
         const NO_OFFSET: u64 = u64::MAX;
         preadv2(&self.0, &mut [IoSliceMut::new(buffer)], NO_OFFSET, ReadWriteFlags::NOWAIT)
     }
 
-    /// Waits up to `timeout` for a fault.
-    pub(crate) fn await_fault(&self, timeout: Duration) {
+    fn await_fault(&self, timeout: Duration) {
         let mut readable = [PollFd::new(&self.0, PollFlags::IN)];
         // Ignore errors: the next read reports them.
         _ = rustix::event::poll(&mut readable, Timespec::try_from(timeout).ok().as_ref());

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_protocol::cast::narrow;
@@ -12,8 +13,8 @@ use rustix::io::Errno;
 use crate::numa::Placement;
 use crate::procfs::{self, Origin};
 use crate::region::{self, Layout, Piece};
-use crate::userfault::{Installed, Mode, Userfault, last_errno};
-use crate::{Error, HUGE_PAGE_BYTES, Ram, Region};
+use crate::userfault::{Installed, Mode, SYNCHRONOUS, Userfault, last_errno};
+use crate::{Error, HUGE_PAGE_BYTES, Kernel, Ram, Region, WriteFaults};
 
 /// How much memory one call releases or collapses: 64 MiB, which takes a few hundred microseconds.
 const PIECE_PAGES: u32 = 32 * CHUNK_PAGES;
@@ -28,13 +29,14 @@ pub struct GuestView {
     process: OwnedFd,
     layout: Layout<Mapped>,
     may_discard: bool,
+    kernel: Kernel,
 }
 
 /// One region in the VMM's process.
 #[derive(Debug)]
 pub(crate) struct Mapped {
     pub address: u64,
-    origin: Origin,
+    pub origin: Origin,
     is_hugetlb: bool,
     name: String,
 }
@@ -59,6 +61,7 @@ impl GuestView {
         regions: &[Region],
         ram: &Ram,
     ) -> Result<Self, Error> {
+        let kernel = Kernel::probe()?;
         let attach = || {
             let mut layout = Layout::new();
             for (Region { name, address, bytes }, piece) in regions.iter().zip(ram.regions()) {
@@ -76,6 +79,7 @@ impl GuestView {
                 process: process.try_clone_to_owned()?,
                 layout,
                 may_discard: true,
+                kernel,
             })
         };
         attach().map_err(Error::trying("attach to the guest's memory"))
@@ -190,12 +194,9 @@ impl GuestView {
 
     /// Reads the guest's new page faults from the userfaultfd. Waits up to `timeout` for the first.
     pub fn faults(&self, timeout: Duration) -> Result<Vec<Page>, Error> {
-        if !timeout.is_zero() {
-            self.userfault.await_fault(timeout);
-        }
-        let addresses =
-            self.userfault.faults().map_err(Error::trying("read the guest's faults"))?;
-        Ok(addresses.into_iter().filter_map(|address| self.page_at(address)).collect())
+        let faults = self.userfault.faults(timeout, self.kernel.nowait_reads);
+        let faults = faults.map_err(Error::trying("read the guest's faults"))?;
+        Ok(faults.into_iter().filter_map(|fault| self.page_at(fault.address)).collect())
     }
 
     /// Wakes every waiting thread (`UFFDIO_WAKE`), so that it faults again. The kernel reports a
@@ -231,7 +232,7 @@ impl GuestView {
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
         for region in ram.regions().filter(|it| it.region.is_collapsible()) {
-            let data = ram.data_in(region.span())?;
+            let data = ram.likely_data_in(region.span())?;
             for extent in data.into_iter().flat_map(|extent| self.split(extent)) {
                 for piece in extent.local.split(PIECE_PAGES) {
                     outcome = outcome.and(self.collapse_piece(extent.region.address, piece));
@@ -287,7 +288,24 @@ impl GuestView {
                 return Err(Error::WrongMapping);
             }
         }
+        self.features()?;
         self.layout.regions().try_for_each(|it| self.userfault.register(it.addresses(), mode))
+    }
+
+    /// Those of the userfaultfd, which gets them now if it has none.
+    fn features(&self) -> Result<u32, Error> {
+        self.userfault.set_up(self.kernel.userfault_features())
+    }
+
+    /// `None` if the kernel resolves write faults by itself.
+    pub(crate) fn write_faults(&self) -> Result<Option<Arc<WriteFaults>>, Error> {
+        let addresses = self.layout.regions().map(|piece| piece.addresses()).collect();
+        let faults = || WriteFaults::new(self.process.as_fd(), self.userfault.as_fd(), addresses);
+        (self.features()? == SYNCHRONOUS).then(faults).transpose()
+    }
+
+    pub(crate) fn process(&self) -> BorrowedFd<'_> {
+        self.process.as_fd()
     }
 
     fn unregister(&self, span: Span) -> Result<(), Error> {
@@ -314,7 +332,18 @@ impl GuestView {
     }
 
     pub(crate) fn write_protect(&self, span: Span) -> Result<(), Error> {
-        let done = self.split(span).try_for_each(|it| self.userfault.write_protect(it.addresses()));
+        let protect = |addresses| self.userfault.write_protect(addresses);
+        let done = self.split(span).try_for_each(|piece| match protect(piece.addresses()) {
+            Err(Errno::NOENT) => {
+                let maps = procfs::maps(self.process.as_fd())?;
+                let areas = Vec::from_iter(procfs::cut_by_area(&maps, piece.addresses()));
+                match areas.len() {
+                    0 => Err(Errno::NOENT.into()),
+                    _ => Ok(areas.into_iter().try_for_each(protect)?),
+                }
+            }
+            done => io::Result::Ok(done?),
+        });
         done.map_err(Error::trying("protect pages"))
     }
 

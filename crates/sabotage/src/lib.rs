@@ -42,6 +42,10 @@ pub enum Sabotage {
     TagFromLivePage,
     /// The copies of a domain's local disks end as soon as they have caught up, while the guest runs on.
     MirrorEndsEarly,
+    /// Without `PAGEMAP_SCAN`: a whole range is protected after its scan, and not only what that found.
+    ProtectedBeyondScan,
+    /// Without `WP_ASYNC`: a page is protected again once vhost's worker has written it.
+    VhostWritesIgnored,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.

@@ -76,15 +76,23 @@ fn privileges() -> Outcome {
 }
 
 fn kernel() -> Outcome {
-    if let Err(error) = decant_memory::check_kernel() {
-        return failed(error);
-    }
+    let kernel = match decant_memory::check_kernel() {
+        Ok(kernel) => kernel,
+        Err(error) => return failed(error),
+    };
     if fs::read_to_string(SHMEM_HUGE_PAGES).is_ok_and(|modes| modes.contains("[deny]")) {
         return failed(format!(
             "no tmpfs may have huge pages; write `never` to {SHMEM_HUGE_PAGES}"
         ));
     }
-    ok("userfaultfd, with asynchronous write protection; cachestat")
+    let protection = match kernel.wp_async {
+        true => "asynchronous write protection",
+        false => "synchronous write protection, which slows a busy guest more while it leaves",
+    };
+    let scan =
+        if kernel.pagemap_scan { "PAGEMAP_SCAN" } else { "dirty pages from /proc/PID/pagemap" };
+    let holes = if kernel.cachestat { "cachestat" } else { "no cachestat, so holes are read" };
+    ok(format!("userfaultfd, with {protection}; {scan}; {holes}"))
 }
 
 fn memory_dir(dir: &Path, capacity_mib: u64) -> Outcome {

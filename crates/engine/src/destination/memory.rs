@@ -13,6 +13,8 @@ pub struct GuestMemory {
     pub ram: Ram,
     pub view: GuestView,
     pub finals: FinalBits,
+    /// Whether this agent emptied the RAM, which then holds zeros but for the chunks that it allocated.
+    has_emptied: bool,
 }
 
 impl GuestMemory {
@@ -22,7 +24,8 @@ impl GuestMemory {
         view.hide_all(&ram)?;
         view.keep_numa_placement(&ram)?;
         Note::Files.write(&guest.ram, &ram.file_ids());
-        Ok(Self { finals: FinalBits::create(&finals_path(guest), ram.all().end)?, ram, view })
+        let finals = FinalBits::create(&finals_path(guest), ram.all().end)?;
+        Ok(Self { finals, ram, view, has_emptied: true })
     }
 
     /// Takes over from an earlier agent.
@@ -31,7 +34,8 @@ impl GuestMemory {
         if let Err(error) = view.keep_numa_placement(&ram) {
             tracing::warn!(%error, "the guest may run slower than before");
         }
-        Ok(Self { finals: FinalBits::open(&finals_path(guest), ram.all().end)?, ram, view })
+        let finals = FinalBits::open(&finals_path(guest), ram.all().end)?;
+        Ok(Self { finals, ram, view, has_emptied: false })
     }
 
     /// The pages that a fault on `page` waits for, and the stretches of them that are not final.
@@ -64,6 +68,10 @@ impl Memory for GuestMemory {
     }
 
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError> {
+        // The stage asks only about chunks that it has not allocated, so these need not be read.
+        if self.has_emptied && self.ram.reads_holes(span) {
+            return Ok(self.ram.likely_data_in(span)?.is_empty());
+        }
         self.ram.is_hole(span)
     }
 

@@ -1,9 +1,9 @@
-//! Dirty page tracking on the source, by asynchronous userfaultfd write-protection. It is
-//! thread-safe.
+//! Dirty page tracking on the source, by userfaultfd write-protection. It is thread-safe.
 //!
 //! A chunk is *armed* (`UFFDIO_WRITEPROTECT`) only just before its first read, so hot memory keeps
 //! its huge mappings, and costs the guest no fault, until the cold memory has gone. A chunk that is
-//! a hole is never armed. From then on `PAGEMAP_SCAN` lists an armed chunk's dirty pages.
+//! a hole is never armed, unless only reading it shows that, which is then done once and not in the
+//! last scan. From then on the page tables list an armed chunk's dirty pages.
 //!
 //! # The hazard
 //!
@@ -22,7 +22,7 @@ use decant_sabotage::Sabotage;
 use decant_threads::spawn_scoped;
 
 use super::disk_barrier::DiskBarrier;
-use crate::{Error, Guest};
+use crate::{Error, Guest, stand_in};
 
 /// A scan of all memory uses up to `WALKERS` threads, each with a multiple of `WALK_PAGES` (1 GiB).
 const WALKERS: u32 = 8;
@@ -43,6 +43,11 @@ impl DirtyLog {
         let (ram, view) = guest.memory()?;
         let discards = DiscardLog::new(&ram)?;
         let tracker = Tracker::new(Arc::new(view), guest.vmm.attachment().pid)?;
+        if let Some(faults) = tracker.write_faults() {
+            stand_in::leave_note(&guest.ram, guest.vmm.attachment().pid, faults)
+                .inspect_err(|_| guest.restore())
+                .map_err(Error::Guard)?;
+        }
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
         Ok(Self { disks, discards, tracker, ram, is_armed, was_hole: OnceLock::new() })
     }
@@ -60,6 +65,18 @@ impl DirtyLog {
     /// The dirty pages of `span`, which is whole chunks, in no order. It clears no dirty bit, so it
     /// causes the guest no faults.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
+        self.find_dirty(span, Ram::data_in)
+    }
+
+    fn likely_dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
+        self.find_dirty(span, Ram::likely_data_in)
+    }
+
+    fn find_dirty(
+        &self,
+        span: Span,
+        data_in: fn(&Ram, Span) -> Result<Vec<Span>, MemoryError>,
+    ) -> Result<Vec<Span>, MemoryError> {
         let mut dirty = Vec::new();
         for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
             dirty.extend(match is_armed {
@@ -67,26 +84,27 @@ impl DirtyLog {
                     [self.tracker.dirty(run)?, self.discards.discarded(&self.ram, run)?].concat()
                 }
                 false if Sabotage::UnarmedChunkTrusted.is_on() => Vec::new(),
-                false => self.ram.data_in(run)?,
+                false => data_in(&self.ram, run)?,
             });
         }
         Ok(dirty)
     }
 
-    /// Like [`Self::dirty`], for all memory and on several threads.
+    /// Like [`Self::dirty`], for all memory and on several threads. It may miss a page of an unarmed
+    /// chunk, so it is only for planning.
     pub fn all_dirty(&self) -> Result<Vec<Span>, MemoryError> {
         let all = self.ram.all();
         let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
         let first = parts.next();
         std::thread::scope(|scope| {
             let others: Vec<_> = parts
-                .map(|part| (part, spawn_scoped(scope, "walker", move || self.dirty(part))))
+                .map(|part| (part, spawn_scoped(scope, "walker", move || self.likely_dirty(part))))
                 .collect();
-            let mut dirty = first.map_or(Ok(Vec::new()), |part| self.dirty(part))?;
+            let mut dirty = first.map_or(Ok(Vec::new()), |part| self.likely_dirty(part))?;
             for (part, walker) in others {
                 dirty.extend(match walker {
                     Ok(walker) => walker.join().expect("a walker panicked")?,
-                    Err(_) => self.dirty(part)?,
+                    Err(_) => self.likely_dirty(part)?,
                 });
             }
             Ok(dirty)
@@ -113,7 +131,8 @@ impl DirtyLog {
         let mut chunks = Vec::new();
         for chunk in span.split(CHUNK_PAGES) {
             let was_hole = self.was_hole.get().is_some_and(|chunks| chunks[chunk.chunk()]);
-            chunks.extend((!(was_hole && self.ram.is_hole(chunk)?)).then_some(chunk));
+            let is_spared = was_hole && !self.ram.reads_holes(chunk) && self.ram.is_hole(chunk)?;
+            chunks.extend((!is_spared).then_some(chunk));
         }
         let mut data = Vec::new();
         for (run, _) in self.runs(chunks) {

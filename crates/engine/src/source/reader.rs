@@ -107,17 +107,27 @@ impl Reader {
         self.ram.all()
     }
 
-    /// The pages that were never allocated, and can go as zero markers without being read.
+    /// The pages that seem never to have been allocated. Precopy sends them as zero markers, unless
+    /// the dirty log finds data there.
     pub fn holes(&self) -> Result<PageSet, Error> {
-        let data = if self.elide_zeros { self.ram.data()? } else { vec![self.all()] };
+        self.holes_beside(Ram::likely_data_in)
+    }
+
+    fn holes_beside(
+        &self,
+        data_in: fn(&Ram, Span) -> Result<Vec<Span>, decant_memory::Error>,
+    ) -> Result<PageSet, Error> {
+        let data =
+            if self.elide_zeros { data_in(&self.ram, self.all())? } else { vec![self.all()] };
         Ok(PageSet::of(self.all().end, self.all().without(data)))
     }
 
-    /// The same, but for a guest that may have a balloon only those that are found by `deadline`.
-    /// Scattered holes take up to 130 ms a GiB, and reading one of that guest fills nothing.
+    /// The pages that are holes for certain, but for a guest that may have a balloon only those that are
+    /// found by `deadline`. Scattered holes take up to 130 ms a GiB, and reading one of that guest
+    /// fills nothing.
     pub fn holes_by(&self, deadline: Instant) -> Result<PageSet, Error> {
         if self.is_mapped || !self.elide_zeros {
-            return self.holes();
+            return self.holes_beside(Ram::data_in);
         }
         let mut holes = PageSet::empty(self.all().end);
         for part in self.all().split(512 * CHUNK_PAGES).take_while(|_| Instant::now() < deadline) {

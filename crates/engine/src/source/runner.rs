@@ -464,9 +464,10 @@ impl Runner {
         let (guest, precopy, guard) = (self.guest(), self.precopy.take(), self.guard.take());
         self.outbox.iter().for_each(|outbox| outbox.distrust_dirty_log());
         self.background("restore", move |report| {
-            drop(guard);
-            // Once precopy has stopped, no scan can hide a write from the next attempt.
+            // Once precopy has stopped, no scan can hide a write from the next attempt, or protect a
+            // page that no guard would release.
             precopy.map(JoinHandle::join).transpose().expect("precopy panicked");
+            drop(guard);
             guest.restore();
             report(Event::Input(Input::Restored));
         });

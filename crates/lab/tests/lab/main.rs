@@ -16,6 +16,7 @@ mod links;
 mod memory_tuning;
 mod monitoring;
 mod multi_host;
+mod older_kernels;
 mod paging;
 mod promises;
 mod proxy;

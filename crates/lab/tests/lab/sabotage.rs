@@ -20,6 +20,9 @@ fn run(lab: &Path, sabotage: Sabotage, workload: &str) -> Report {
     let workloads = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab/sabotage");
     let mut command = Command::new(lab);
     command.args(["run", "--json", "--cold"]).arg(workloads.join(workload));
+    if matches!(sabotage, Sabotage::ProtectedBeyondScan) {
+        command.env(decant_memory::PRETEND_KERNEL, "6.1");
+    }
     let output = command.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
     let report: Report =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{}", text(&output)));
@@ -63,6 +66,11 @@ fn bulk_over_a_final_page_undoes_a_write() {
 #[test]
 fn without_the_last_scan_the_last_writes_are_lost() {
     assert_caught(Sabotage::LastScanSkipped, "writes.toml", 1, "is stale");
+}
+
+#[test]
+fn an_older_kernels_scan_that_protects_more_than_it_found_loses_a_write() {
+    assert_caught(Sabotage::ProtectedBeyondScan, "rounds.toml", 1, "is stale");
 }
 
 #[test]

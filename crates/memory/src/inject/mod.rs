@@ -38,9 +38,9 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 
 use self::tracee::Tracee;
-use crate::Error;
 use crate::process::Process;
 use crate::userfault::Userfault;
+use crate::{Error, Kernel};
 
 const DEVICE: &str = "/dev/userfaultfd";
 
@@ -139,8 +139,9 @@ fn create(
     let number = thread.call(libc::SYS_ioctl, [device, USERFAULTFD_IOC_NEW, flags]);
     let number = number.map_err(refused("have it create a userfaultfd"))?;
     let set_up = || {
+        let features = Kernel::probe().map_err(io::Error::other)?.userfault_features();
         let userfaultfd = copy(number)?;
-        Userfault::new(userfaultfd.try_clone()?)?.enable()?;
+        Userfault::new(userfaultfd.try_clone()?)?.enable(features)?;
         io::Result::Ok((userfaultfd, filtered))
     };
     set_up().inspect_err(|_| temporary.push(number)).map_err(refused("set up its userfaultfd"))

@@ -128,6 +128,19 @@ impl Guest {
         self.mapping.write(page as usize * PAGE_BYTES, &[byte]);
     }
 
+    /// Whether a thread can write all of `span`, slowly. The limit only turns a hang into a failure.
+    pub fn writes_end(&self, span: Span) -> bool {
+        let (mapping, (done, ended)) = (self.mapping.clone(), std::sync::mpsc::channel());
+        thread::spawn(move || {
+            for page in span.split(1) {
+                mapping.write(page.bytes().start, &[1]);
+                thread::sleep(Duration::from_micros(100));
+            }
+            done.send(())
+        });
+        ended.recv_timeout(Duration::from_secs(60)).is_ok()
+    }
+
     /// Reads a page on a thread of its own, which either gets a byte or faults.
     pub fn read(&self, view: &GuestView, page: Page) -> Result<u8, Waiter> {
         let mapping = self.mapping.clone();

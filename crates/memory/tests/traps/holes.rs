@@ -2,12 +2,13 @@
 
 use std::fs::File;
 
-use decant_memory::{Error, Ram, check_host};
+use decant_memory::{Ram, check_kernel};
 use decant_protocol::Span;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 use crate::guest::{ALL, Guest, Tmpfs, chunk};
+use crate::older_kernels::in_own_process;
 use crate::refusal::with_refusal;
 
 fn sparse_file(tmpfs: &Tmpfs, all: Span) -> (File, Ram) {
@@ -34,10 +35,19 @@ fn a_page_that_is_cached_but_not_up_to_date_is_no_hole() {
 
 #[test]
 fn small_pages_are_found_exactly_in_a_file_of_256_gib() {
+    small_pages_are_found_exactly_among(1 << 26);
+}
+
+#[test]
+fn small_pages_are_found_exactly_in_a_file_of_a_gib() {
+    small_pages_are_found_exactly_among((1 << 18) + 512);
+}
+
+fn small_pages_are_found_exactly_among(pages: u32) {
     let tmpfs = Tmpfs::mount("huge=never");
-    let all = Span::new(0, (1 << 26) + 5);
+    let all = Span::new(0, pages + 5);
     let (_, ram) = sparse_file(&tmpfs, all);
-    let data = [(0, 1), (2, 3), (500, 1700), ((1 << 18) - 1, (1 << 18) + 1), (1 << 26, all.end)];
+    let data = [(0, 1), (2, 3), (500, 1700), ((1 << 18) - 1, (1 << 18) + 1), (pages, all.end)];
     let data = data.map(|(start, end)| Span::new(start, end));
     data.iter().for_each(|&span| ram.allocate(span).unwrap());
     assert_eq!(ram.data().unwrap(), data);
@@ -45,15 +55,17 @@ fn small_pages_are_found_exactly_in_a_file_of_256_gib() {
     assert!(ram.is_hole(Span::new(1, 1)).unwrap());
 }
 
+/// The kernel's features are probed once, so this needs a process of its own.
 #[test]
-fn a_host_without_cachestat_is_refused_and_finds_no_hole() {
-    let guest = Guest::new();
-    for errno in [Errno::NOSYS, Errno::PERM] {
-        with_refusal(linux_raw_sys::general::__NR_cachestat.into(), errno, || {
-            assert!(matches!(check_host(guest.tmpfs.path()), Err(Error::NoCachestat(_))));
-            assert!(guest.ram.is_hole(ALL).is_err() && guest.ram.data().is_err());
-        });
-    }
+fn a_host_whose_filter_forbids_cachestat_finds_holes_all_the_same() {
+    in_own_process(|| {
+        with_refusal(linux_raw_sys::general::__NR_cachestat.into(), Errno::PERM, || {
+            assert!(!check_kernel().unwrap().cachestat);
+            let guest = Guest::new();
+            guest.write(chunk(1).start, 1);
+            assert_eq!((guest.ram.data().unwrap(), guest.allocated_chunks()), (vec![chunk(1)], 1));
+        })
+    });
 }
 
 #[test]

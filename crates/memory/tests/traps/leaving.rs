@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
-use decant_memory::{Error, Tracker};
+use decant_memory::{Error, Kernel, Tracker};
 use decant_protocol::Span;
 
 use crate::guest::{ALL, CHUNKS, Guest, chunk};
@@ -42,6 +42,37 @@ fn holes_are_found_without_filling_them_and_a_write_to_one_is_seen() {
     assert!(!guest.ram.is_hole(Span::page(page)).unwrap());
 }
 
+/// `PAGEMAP_SCAN` must fail, and a scan without it must call every page dirty.
+fn vouches_for_nothing(tracker: &Tracker, span: Span) -> bool {
+    match Kernel::probe().unwrap().pagemap_scan {
+        true => tracker.dirty(span).is_err(),
+        false => tracker.dirty(span).unwrap() == [span],
+    }
+}
+
+#[test]
+fn a_guest_writes_on_once_its_tracker_is_gone() {
+    let guest = Guest::new();
+    drop(guest.tracked());
+    assert!(guest.writes_end(ALL));
+}
+
+/// Before Linux 6.4, one call protects no more than one area of `/proc/PID/maps`.
+#[test]
+#[allow(unsafe_code)]
+fn a_mapping_in_several_pieces_is_tracked() {
+    let guest = Guest::new();
+    let start = (guest.address() as usize + chunk(1).bytes().start) as *mut _;
+    // SAFETY: the range is mapped, and this advice changes no contents.
+    assert_eq!(unsafe { libc::madvise(start, chunk(1).bytes().len(), libc::MADV_DONTDUMP) }, 0);
+    let (tracker, written) = (guest.tracked(), Span::new(chunk(1).start - 1, chunk(1).start + 1));
+    written.pages().for_each(|page| guest.write(page, 1));
+    assert_eq!(tracker.take_dirty(ALL).unwrap(), [written]);
+    assert_eq!(tracker.dirty(ALL).unwrap(), []);
+    drop(tracker);
+    assert!(guest.writes_end(ALL));
+}
+
 /// By default, a scan of a range that is not tracked succeeds.
 #[test]
 fn a_scan_fails_once_tracking_has_stopped() {
@@ -49,7 +80,7 @@ fn a_scan_fails_once_tracking_has_stopped() {
     let tracker = guest.tracked();
     guest.view().release().unwrap();
     guest.write(7, 1);
-    assert!(matches!(tracker.dirty(ALL), Err(Error::System { .. })));
+    assert!(vouches_for_nothing(&tracker, ALL));
     assert!(matches!(tracker.take_dirty(ALL), Err(Error::System { .. })));
 }
 
@@ -60,7 +91,7 @@ fn a_scan_fails_once_the_guests_memory_is_gone() {
     let mut process = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
     let guest = Guest::new();
     let tracker = Tracker::new(Arc::new(guest.view()), process.id() as i32).unwrap();
-    assert!(tracker.dirty(ALL).is_err());
+    assert!(vouches_for_nothing(&tracker, ALL));
     process.wait().unwrap();
     assert!(tracker.dirty(ALL).is_err());
 }
@@ -89,7 +120,7 @@ fn an_interrupted_release_can_be_finished_or_tracked_over() {
         ALL.pages().for_each(|page| guest.write(page, 1));
         let interrupted = guest.tracked();
         guest.view_of_first(1).release().unwrap();
-        assert!(interrupted.dirty(chunk(0)).is_err() && interrupted.dirty(chunk(1)).is_ok());
+        assert!(vouches_for_nothing(&interrupted, chunk(0)) && interrupted.dirty(chunk(1)).is_ok());
         if finish {
             guest.view().release().unwrap();
             guest.view().collapse(&guest.ram).unwrap();

@@ -5,6 +5,7 @@ mod attaching;
 mod guest;
 mod holes;
 mod leaving;
+mod older_kernels;
 mod paging;
 mod refusal;
 mod regions;

@@ -9,7 +9,7 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use crate::guest::{ALL, CHUNKS, Guest, chunk};
 
 #[test]
-fn swap_and_migration_hide_no_page_and_no_write() {
+pub fn swap_and_migration_hide_no_page_and_no_write() {
     decant_nested::test("", || {
         let cgroup = Cgroup::create("test").unwrap();
         cgroup.add(std::process::id() as i32).unwrap();
@@ -27,7 +27,7 @@ fn swap_and_migration_hide_no_page_and_no_write() {
 }
 
 #[test]
-fn a_page_in_mid_migration_is_no_hole() {
+pub fn a_page_in_mid_migration_is_no_hole() {
     decant_nested::test("", || {
         let guest = Guest::new();
         ALL.pages().for_each(|page| guest.write(page, 1));

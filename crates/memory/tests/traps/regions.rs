@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use decant_memory::{BlockTracker, DirtyRun, Error, Mapping, PAGE_BYTES, Region};
@@ -47,6 +48,41 @@ fn small_blocks_are_read_whole_and_then_only_where_they_change() {
     blocks[2].write(0, &[3]);
     assert_eq!(take(), [(1, 0, 4096, 0), (1, 39 * 4096, 4096, 2), (2, 0, 4096, 3)]);
     assert_eq!(take(), []);
+}
+
+/// Unlike the test above, this holds where the blocks are not tracked.
+#[test]
+fn a_copy_of_small_blocks_follows_their_writes_and_discards() {
+    let (block, userfaultfd) = (Mapping::anonymous(8 * PAGE_BYTES).unwrap(), create_userfaultfd());
+    let (process, userfaultfd) = (this_process(), userfaultfd.unwrap());
+    let tracker = BlockTracker::new(process.as_fd(), userfaultfd.as_fd(), &[region(&block)]);
+    let (mut tracker, mut copy) = (tracker.unwrap(), [0; 8]);
+    let mut follow = || {
+        for run in tracker.take_dirty().unwrap() {
+            let pages = copy[run.offset as usize / PAGE_BYTES..].iter_mut();
+            pages.zip(run.contents.chunks(PAGE_BYTES)).for_each(|(byte, page)| *byte = page[0]);
+        }
+        copy
+    };
+    [1, 2, 3].into_iter().for_each(|page| block.write(page * PAGE_BYTES, &[1]));
+    assert_eq!(follow(), [0, 1, 1, 1, 0, 0, 0, 0]);
+    block.discard(PAGE_BYTES..2 * PAGE_BYTES).unwrap();
+    [2, 7].into_iter().for_each(|page| block.write(page * PAGE_BYTES, &[2]));
+    assert_eq!(follow(), [0, 0, 2, 1, 0, 0, 0, 2]);
+}
+
+/// Without `UFFD_FEATURE_WP_UNPOPULATED`, the kernel protects no such page.
+#[test]
+fn untouched_anonymous_pages_take_no_memory_and_are_clean_until_written() {
+    let guest = Anonymous::new();
+    guest.discard(Span::new(7, 9));
+    let tracker = Tracker::new(Arc::new(guest.view()), getpid().as_raw_pid()).unwrap();
+    let before = guest.anonymous_kib();
+    tracker.arm(ALL).unwrap();
+    assert_eq!((tracker.dirty(ALL).unwrap(), guest.anonymous_kib()), (vec![], before));
+    let written = [8, chunk(3).start + 5];
+    written.into_iter().for_each(|page| guest.write(page, 2));
+    assert_eq!(tracker.take_dirty(ALL).unwrap(), written.map(Span::page));
 }
 
 #[test]
@@ -123,6 +159,14 @@ impl Anonymous {
         contents[0]
     }
 
+    /// The line of `smaps`, once tracking has given the region an area of its own.
+    fn anonymous_kib(&self) -> String {
+        let (maps, start) = (std::fs::read_to_string("/proc/self/smaps"), self.region.address);
+        let (maps, start) = (maps.unwrap(), format!("{start:x}-"));
+        let mut ours = maps.lines().skip_while(|line| !line.starts_with(&start));
+        ours.find(|line| line.starts_with("Anonymous:")).unwrap().into()
+    }
+
     fn migrate(&self, migrator: &mut Migrator) -> u64 {
         let chunks =
             DATA.bytes().step_by(HUGE_PAGE_BYTES).map(|at| self.region.address + at as u64);
@@ -157,7 +201,7 @@ impl Anonymous {
 }
 
 #[test]
-fn swap_migration_and_ksm_hide_no_anonymous_page_and_no_write() {
+pub fn swap_migration_and_ksm_hide_no_anonymous_page_and_no_write() {
     decant_nested::test("", || {
         let cgroup = Cgroup::create("test").unwrap();
         cgroup.add(getpid().as_raw_pid()).unwrap();
@@ -189,7 +233,11 @@ fn swap_migration_and_ksm_hide_no_anonymous_page_and_no_write() {
             std::fs::read_to_string(path).unwrap().trim().parse().unwrap()
         };
         for (setting, value) in [("pages_to_scan", "5000"), ("smart_scan", "0"), ("run", "1")] {
-            kernel::set(format!("/sys/kernel/mm/ksm/{setting}"), value).unwrap();
+            let path = format!("/sys/kernel/mm/ksm/{setting}");
+            // Before Linux 6.7, every scan is thorough.
+            if setting != "smart_scan" || std::fs::exists(&path).unwrap() {
+                kernel::set(path, value).unwrap();
+            }
         }
         let await_merge = || {
             let due = ksm("full_scans") + 4;
@@ -210,9 +258,17 @@ fn reading_and_collapsing_leave_pages_merged(await_merge: impl Fn()) {
     guest.ram = Ram::of_process(this_process().as_fd(), &[guest.region.clone()]).unwrap();
     kernel::set("/sys/kernel/mm/ksm/run", "0").unwrap();
     let merged_kib = || -> u64 {
-        let sums = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap();
-        let size = sums.lines().find_map(|line| line.strip_prefix("KSM:")).unwrap();
-        size.trim_end_matches("kB").trim().parse().unwrap()
+        // Only since Linux 6.6 does `smaps` count them.
+        const KPF_KSM: u64 = 1 << 21;
+        let word = |path, index: u64| {
+            let mut word = [0; 8];
+            File::open(path).unwrap().read_exact_at(&mut word, index * 8).unwrap();
+            u64::from_ne_bytes(word)
+        };
+        let first = guest.region.address / PAGE_BYTES as u64;
+        let frame = |page| word("/proc/self/pagemap", first + u64::from(page)) & ((1 << 55) - 1);
+        let is_merged = |&page: &Page| word("/proc/kpageflags", frame(page)) & KPF_KSM != 0;
+        4 * DATA.pages().filter(is_merged).count() as u64
     };
     let before = merged_kib();
     assert!(DATA.pages().all(|page| guest.read(page) == 1));
