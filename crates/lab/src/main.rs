@@ -165,7 +165,7 @@ fn execute_libvirt(command: Libvirt) -> Result<ExitCode> {
             print(&report, report.ok, json)
         }
         Libvirt::Kinds { only, json, testbed } => {
-            let mut kinds = Kind::available();
+            let mut kinds = Kind::available_with_nesting();
             kinds.retain(|kind| kind.name().contains(&only));
             if kinds.is_empty() {
                 eprintln!("decant-lab: this machine can run no kind that has `{only}` in its name");

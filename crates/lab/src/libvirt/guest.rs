@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
 use rustix::mount::{UnmountFlags, unmount};
 
+use super::backlog::Backlog;
 use super::domain::Devices;
 use super::domain::{DIMM_MIB, Domain, Kind, LOCAL_DIRECTORY};
 use super::inspection::{self, Invariants};
@@ -23,6 +24,7 @@ pub struct Guest<'a> {
     /// Where it was last found.
     pub host: &'static str,
     linux: Linux<'static>,
+    backlogs: Vec<Backlog>,
     invariants: Invariants,
 }
 
@@ -52,7 +54,7 @@ impl<'a> Guest<'a> {
             rig.virsh(host, &format!("define {}", domain.file("xml").display()))?;
             rig.virsh(host, &format!("start {}", domain.name))?;
         }
-        if domain.kind == Kind::VhostNet {
+        if domain.kind.has_vhost_net() {
             // Under the nested machine's two emulators, the boot outlasts the usual wait.
             let has_booted = || {
                 ensure!(fs::read_to_string(domain.file("console"))?.contains("lab: ready"));
@@ -62,9 +64,12 @@ impl<'a> Guest<'a> {
         }
         let console = linux::follow(File::open(domain.file("console"))?);
         let linux = Linux::watch(domain.address(), console)?;
+        let queues = 0..domain.kind.checked_queues();
+        let backlogs =
+            queues.map(|it| Backlog::start(domain.address(), it)).collect::<Result<_>>()?;
         alter(rig, host, &domain)?;
         let invariants = Invariants::of(rig, host, &domain)?;
-        Ok(Self { rig, domain, host, linux, invariants })
+        Ok(Self { rig, domain, host, linux, backlogs, invariants })
     }
 
     /// Boots them side by side.
@@ -114,7 +119,8 @@ impl<'a> Guest<'a> {
         let console = fs::read(self.domain.file("console"))?;
         let console = String::from_utf8_lossy(&console);
         let failures = console.lines().filter(|it| it.contains("lab: FAIL"));
-        Ok(failures.chain(linux::complaints(&console)).map(String::from).collect())
+        let failures = failures.chain(linux::complaints(&console)).map(String::from);
+        Ok(failures.chain(self.backlogs.iter().filter_map(Backlog::failure)).collect())
     }
 
     /// For a domain that has just been moved. What libvirt's own migration moves stays as it was.
@@ -130,9 +136,14 @@ impl<'a> Guest<'a> {
 
     /// Has it check all its memory once more, tries its console, and removes the domain.
     pub fn finish(self) -> Result<Tally> {
-        let Self { rig, domain, host, linux, .. } = self;
+        let Self { rig, domain, host, linux, backlogs, .. } = self;
         let name = &domain.name;
+        let backlogs = backlogs.into_iter().map(Backlog::finish).collect::<Result<Vec<_>>>()?;
         let mut tally = linux.finish().with_context(|| format!("asking {name} for its verdict"))?;
+        for (checks, failure) in backlogs {
+            tally.checks += checks;
+            tally.failures.extend(failure);
+        }
         tally.checks += Devices::count_checks(&domain)?;
         tally.failures.iter_mut().for_each(|failure| *failure = format!("{name}: {failure}"));
         inspection::check_console(rig, host, name)?;

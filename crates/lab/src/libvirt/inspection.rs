@@ -43,7 +43,7 @@ impl Invariants {
             .flatten()
             .flat_map(|it| fs::read_link(it.path()));
         let has_vhost = opened.any(|file| file.ends_with("vhost-net"));
-        ensure!(has_vhost == (domain.kind == Kind::VhostNet), "it has vhost-net: {has_vhost}");
+        ensure!(has_vhost == domain.kind.has_vhost_net(), "it has vhost-net: {has_vhost}");
 
         let status = rig.read(host, &format!("/proc/{pid}/status"))?;
         let keys = ["Uid:", "Gid:", "CapEff:", "NoNewPrivs:", "Seccomp:", "TracerPid:"];

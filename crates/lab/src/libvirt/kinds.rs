@@ -1,10 +1,10 @@
 //! `decant-lab libvirt kinds`: each kind of domain moves there in precopy and back in postcopy.
 
-use std::fmt;
+use std::{fmt, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use decant_api::{MigrationEngine, Milestone, Phase, Postcopy};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::domain::{Domain, Kind};
 use super::guest::{Guest, side_by_side};
@@ -19,6 +19,13 @@ const AT_ONCE: usize = 6;
 /// Slow enough for a postcopy to last.
 const GBIT: f64 = 0.5;
 
+/// Gives the nested machine what hosts with vhost-net need. Its KVM runs on the emulator's SVM. Disks get
+/// a file system of their own, since a tmpfs takes no direct I/O before Linux 6.6.
+pub const PREPARE_NESTED: &str =
+    "modprobe -a kvm_amd vhost_net tun veth bridge sch_tbf loop ext4 &&
+    truncate -s 4G /run/disks && mkfs.ext4 -q -O ^has_journal /run/disks &&
+    mount -o loop /run/disks /var/tmp";
+
 /// How it went.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -29,10 +36,12 @@ pub struct Report {
 }
 
 /// How one kind fared.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Outcome {
     /// As `--only` and `--domains` take it.
     pub name: String,
+    /// Whether its hosts were in the nested machine, since this one's kernel cannot run it.
+    pub nested: bool,
     /// What carried its last move, if it made any.
     pub carrier: Option<MigrationEngine>,
     /// Moves that completed.
@@ -45,12 +54,47 @@ pub struct Outcome {
     pub errors: Vec<String>,
 }
 
-/// Runs them a few at a time, on two hosts.
+/// Runs them on this machine, or each that needs that in a nested one.
 pub fn run(kinds: &[Kind], options: Options) -> Result<Report> {
+    let (nested, local): (Vec<Kind>, _) = kinds.iter().partition(|it| it.needs_nested_machine());
+    let mut lab = vec![options.lab.display().to_string(), "libvirt".into(), "kinds".into()];
+    lab.push(format!("--decant={}", options.decant.display()));
+    lab.extend(options.debian.iter().map(|suite| format!("--debian={suite}")));
+    let kinds = thread::scope(|scope| {
+        let nested = scope.spawn(|| side_by_side(nested, |kind| Ok(run_nested(&lab, kind))));
+        let mut outcomes = if local.is_empty() { Vec::new() } else { run_here(&local, options)? };
+        outcomes.extend(nested.join().expect("it does not panic")?);
+        anyhow::Ok(outcomes)
+    })?;
+    Ok(Report { ok: !kinds.is_empty() && kinds.iter().all(|it| it.errors.is_empty()), kinds })
+}
+
+/// Has `command`, which is this one, run `kind` alone.
+fn run_nested(command: &[String], kind: Kind) -> Outcome {
+    let name = kind.name();
+    let run = || {
+        ensure!(!decant_nested::is_inside(), "the nested machine has no KVM, or no vhost-net");
+        progress(format_args!("starting {name} in the nested machine, which takes minutes"));
+        let command = Vec::from_iter(command.iter().map(decant_nested::quoted)).join(" ");
+        // Status 1 comes with a report.
+        let script = format!("{PREPARE_NESTED}; {command} --only {name} --json; [ $? -le 1 ]");
+        let output = decant_nested::run("", &script)?;
+        output.lines().filter(|it| it.contains(": paused ")).for_each(|it| progress(it.trim()));
+        let report = &output[output.find("\n{").with_context(|| output.clone())?..];
+        let mut report: serde_json::Value = serde_json::from_str(report)?;
+        Ok(serde_json::from_value(report["kinds"][0].take())?)
+    };
+    let failed = |error| Outcome { errors: vec![format!("{error:#}")], ..Outcome::default() };
+    let outcome = run().unwrap_or_else(failed);
+    Outcome { name, nested: true, ..outcome }
+}
+
+/// Runs them a few at a time, on two hosts.
+fn run_here(kinds: &[Kind], options: Options) -> Result<Vec<Outcome>> {
     let domains = (0..).zip(kinds).map(|(number, &kind)| Domain::typical(number, kind));
     let domains = Vec::from_iter(domains);
     let rig = Rig::start_for(2, GBIT, &domains, options)?;
-    let mut report = Report::default();
+    let mut all = Vec::new();
     for (index, few) in domains.chunks(AT_ONCE).enumerate() {
         progress(format_args!(
             "starting {}",
@@ -66,12 +110,11 @@ pub fn run(kinds: &[Kind], options: Options) -> Result<Report> {
             outcome.errors.extend(ended.err().map(|error| format!("{error:#}")));
             Ok(outcome)
         });
-        report.kinds.extend(outcomes?);
+        all.extend(outcomes?);
     }
     let mishaps = rig.testbed.log.read().mishaps.clone();
     ensure!(mishaps.is_empty(), "{mishaps:?}");
-    report.ok = !kinds.is_empty() && report.kinds.iter().all(|it| it.errors.is_empty());
-    Ok(report)
+    Ok(all)
 }
 
 impl Outcome {

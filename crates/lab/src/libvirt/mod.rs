@@ -3,6 +3,7 @@
 //! A [`Rig`] has the hosts, and a [`Guest`] is one [`Domain`] on them. Every verdict comes from
 //! the guest, from `virsh` or from the kernel, and decant's claims are held against those.
 
+mod backlog;
 mod domain;
 mod drain;
 pub mod faults;

@@ -85,7 +85,7 @@ impl<'a> Linux<'a> {
     /// Hangs up, which makes the guest check all its memory once more and give its verdict.
     pub fn finish(mut self) -> Result<Tally> {
         let _ = self.hang_up.send(());
-        let client = self.client.take().expect("it was booted");
+        let client = self.client.take().context("the connection to the guest broke")?;
         let echoes = client.join().expect("the client does not panic");
         let echoes = echoes.context("the connection to the guest broke")?;
         self.await_console("the guest's verdict", |console| console.contains("lab: done"))?;
@@ -98,6 +98,11 @@ impl<'a> Linux<'a> {
         let waited = poll(what, || {
             self.console += &(self.read_console)()?;
             ensure!(!self.console.contains("Kernel panic"), "the guest has crashed");
+            // The guest ends its checks once the client has hung up, so nothing more would come.
+            if let Some(client) = self.client.take_if(|client| client.is_finished()) {
+                let echoes = client.join().expect("the client does not panic");
+                echoes.context("the connection to the guest broke")?;
+            }
             Ok(holds(&self.console).then_some(()))
         });
         let end = &self.console

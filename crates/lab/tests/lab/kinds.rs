@@ -1,6 +1,8 @@
 //! The kinds of domain that real hosts have, moved while their guests use their devices.
 //! `decant-lab libvirt kinds` runs every kind.
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use decant_api::Milestone::{Copying, Resumed};
 use decant_api::{MigrationEngine, Phase, Postcopy};
@@ -10,6 +12,7 @@ use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults, kinds};
 use decant_lab::workload::Kind::AgentCrash;
 
 use crate::qemu::in_sandbox;
+use crate::support::text;
 
 fn assert_moved_by_the_engine(kinds: &[Kind]) {
     in_sandbox(|options| {
@@ -73,26 +76,47 @@ fn a_host_of_virt_installs_domains_is_drained_by_the_engine() {
     });
 }
 
-/// On Debian's kernel, which has vhost-net, and a KVM on the emulator's SVM.
-fn with_vhost_net(test: impl FnOnce()) {
-    decant_nested::test("", || {
-        let modules = ["kvm_amd", "vhost_net", "tun", "veth", "bridge", "sch_tbf"];
-        let loaded = std::process::Command::new("modprobe").arg("-a").args(modules).status();
-        assert!(loaded.unwrap().success());
-        test();
-    });
+/// `decant-lab libvirt kinds --only TEXT`, by that program.
+fn report_of(mut lab: Command, only: &str) -> serde_json::Value {
+    let output = lab.args(["libvirt", "kinds", "--json", "--only", only]).output().unwrap();
+    println!("{}", text(&output));
+    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 #[test]
 #[ignore = "it takes minutes; `make vhost-net` runs it"]
-fn vhost_net_moves_in_precopy_and_in_postcopy() {
-    with_vhost_net(|| assert_moved_by_the_engine(&[Kind::VhostNet]));
+fn vhost_net_moves_in_precopy_and_in_postcopy_with_one_queue_and_with_two() {
+    assert_moved_by_the_engine(&[Kind::VhostNet, Kind::VhostQueues]);
+}
+
+/// Only an agent that answers write faults itself can tell whose they are.
+#[test]
+#[ignore = "it takes minutes; `make vhost-net` runs it"]
+fn vhost_net_whose_writes_are_ignored_fails_the_guests_check() {
+    let mut lab = Command::new(crate::sabotage::armed("decant-lab"));
+    lab.env(decant_sabotage::VARIABLE, "VhostWritesIgnored");
+    lab.env(decant_memory::PRETEND_KERNEL, "6.1");
+    let report = report_of(lab, "vhost-net");
+    assert!(report["ok"] == false && report.to_string().contains("came back changed"));
 }
 
 #[test]
 #[ignore = "it takes minutes; `make vhost-net` runs it"]
 fn vhost_net_outlives_either_agent_in_precopy_and_in_postcopy() {
-    with_vhost_net(|| in_sandbox(|options| outlives_agents(Kind::VhostNet, options)));
+    decant_nested::test("", vhost_net_outlives_agents);
+}
+
+#[test]
+#[ignore = "it takes minutes; `make vhost-net` runs it"]
+fn vhost_net_outlives_either_agent_in_precopy_and_in_postcopy_on_linux_6_1() {
+    decant_nested::test_on(decant_nested::OLDEST_KERNEL, "", vhost_net_outlives_agents);
+}
+
+fn vhost_net_outlives_agents() {
+    in_sandbox(|options| {
+        ensure!(Command::new("sh").args(["-c", kinds::PREPARE_NESTED]).status()?.success());
+        outlives_agents(Kind::VhostNet, options)
+    });
 }
 
 fn outlives_agents(kind: Kind, options: decant_lab::testbed::Options) -> Result<()> {

@@ -49,6 +49,8 @@ pub enum Kind {
     VhostUser,
     /// Under KVM, with the kernel writing its packets into RAM
     VhostNet,
+    /// The same, with two queues
+    VhostQueues,
     /// Every other device and setting that decant's engine accepts, and autostart
     Assorted,
     /// A second disk on the host's own storage, and a mark that asks for QEMU's stream
@@ -106,8 +108,18 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Every kind that this machine can run. It has huge pages only if its owner has allowed some.
+    /// Every kind that this machine's own kernel can run.
     pub fn available() -> Vec<Self> {
+        let mut kinds = Self::available_with_nesting();
+        if kinds.iter().any(|kind| kind.needs_nested_machine()) {
+            progress("NOT TESTED: vhost-net, which this machine lacks; `libvirt kinds` has it");
+        }
+        kinds.retain(|kind| !kind.needs_nested_machine());
+        kinds
+    }
+
+    /// With those that need the nested machine. This one has huge pages only if its owner has allowed some.
+    pub fn available_with_nesting() -> Vec<Self> {
         let allows = |setting| {
             let pages = fs::read_to_string(format!("/proc/sys/vm/{setting}")).unwrap_or_default();
             pages.trim().parse().is_ok_and(|pages: u64| pages >= HUGE_PAGES)
@@ -121,11 +133,27 @@ impl Kind {
             ));
             kinds.retain(|kind| *kind != Self::Hugetlb);
         }
-        if !Path::new("/dev/vhost-net").exists() || !Path::new("/dev/kvm").exists() {
-            progress("NOT TESTED: vhost-net, which this machine lacks");
-            kinds.retain(|kind| *kind != Self::VhostNet);
-        }
         kinds
+    }
+
+    /// libvirt gives vhost-net to every domain under KVM, and to no other.
+    pub fn has_vhost_net(self) -> bool {
+        matches!(self, Self::VhostNet | Self::VhostQueues)
+    }
+
+    /// Whether it needs what this machine's kernel lacks, and Debian's has.
+    pub fn needs_nested_machine(self) -> bool {
+        self.has_vhost_net()
+            && ["/dev/vhost-net", "/dev/kvm"].iter().any(|it| !Path::new(it).exists())
+    }
+
+    /// How many queues of its card each carry a stream that waits in its RAM.
+    pub(super) fn checked_queues(self) -> u16 {
+        match self {
+            Self::VhostNet => 1,
+            Self::VhostQueues | Self::Multiqueue => 2,
+            _ => 0,
+        }
     }
 
     /// As the command line has it.
@@ -172,6 +200,8 @@ impl Domain {
     /// The `number`th domain of a rig.
     pub fn new(number: u8, kind: Kind, memory_mib: u64, vcpus: u64) -> Self {
         let name = format!("{kind:?}{number}").to_lowercase();
+        // Each queue is used from a vCPU of its own.
+        let vcpus = vcpus.max(kind.checked_queues().into());
         Self { name, kind, memory_mib, vcpus, number }
     }
 
@@ -179,11 +209,11 @@ impl Domain {
     pub fn typical(number: u8, kind: Kind) -> Self {
         let memory_mib = match kind {
             Kind::Sparse => 2048,
-            Kind::VhostNet => 192,
+            Kind::VhostNet | Kind::VhostQueues => 192,
             _ if Devices::of(kind).is_some() => 512,
             _ => 384,
         };
-        let vcpus = if matches!(kind, Kind::Tuned | Kind::Multiqueue) { 2 } else { 1 };
+        let vcpus = if kind == Kind::Tuned { 2 } else { 1 };
         Self::new(number, kind, memory_mib, vcpus)
     }
 
@@ -227,7 +257,11 @@ impl Domain {
     }
 
     pub(super) fn cmdline(&self) -> String {
-        linux::cmdline(self.address(), self.checked_mib())
+        let cmdline = linux::cmdline(self.address(), self.checked_mib());
+        match self.kind.checked_queues() {
+            0 => cmdline,
+            queues => format!("{cmdline} queues={queues}"),
+        }
     }
 
     /// Its definition.
@@ -242,8 +276,7 @@ impl Domain {
         let (general, firmware, cells, devices) =
             (self.general(), self.firmware(), self.cells(), self.devices());
         let machine = if *kind == Kind::I440fx { "pc" } else { "q35" };
-        // libvirt gives vhost-net to every domain under KVM, and to no other.
-        let accelerator = if *kind == Kind::VhostNet { "kvm" } else { "qemu" };
+        let accelerator = if kind.has_vhost_net() { "kvm" } else { "qemu" };
         let io = match kind {
             Kind::I440fx => "io='threads'",
             Kind::IoUring => "io='io_uring'",
@@ -257,9 +290,11 @@ impl Domain {
         let (interface, port) = match kind {
             Kind::Nova => ("ethernet", format!("<target dev='{name}' managed='no'/>")),
             // A limit needs modules that only the nested machine is sure to have.
-            Kind::VhostNet => {
+            Kind::VhostNet | Kind::VhostQueues => {
                 let limit = "<inbound average='100000'/><outbound average='100000'/>";
-                ("bridge", format!("<source bridge='{BRIDGE}'/><bandwidth>{limit}</bandwidth>"))
+                let driver = if *kind == Kind::VhostQueues { "<driver queues='2'/>" } else { "" };
+                let source = format!("<source bridge='{BRIDGE}'/>");
+                ("bridge", format!("{source}{driver}<bandwidth>{limit}</bandwidth>"))
             }
             _ => ("bridge", format!("<source bridge='{BRIDGE}'/>")),
         };
@@ -267,7 +302,7 @@ impl Domain {
         let (uuid, mac, cmdline) = (self.uuid(), self.mac(), self.cmdline());
         let options = match kind {
             Kind::Ballooned => "init_on_free=1",
-            Kind::VhostNet => "no_timer_check mitigations=off",
+            Kind::VhostNet | Kind::VhostQueues => "no_timer_check mitigations=off",
             _ => "",
         };
         format!(
@@ -314,8 +349,8 @@ impl Domain {
     fn checked_mib(&self) -> u64 {
         match self.kind {
             Kind::Sparse => 32,
-            // Under two emulators.
-            Kind::VhostNet => 8,
+            // Under two emulators. With any less, stressapptest does not start.
+            Kind::VhostNet | Kind::VhostQueues => 16,
             _ if Devices::of(self.kind).is_some() => self.memory_mib / 8,
             _ => self.memory_mib * 3 / 4 - 160,
         }
@@ -331,7 +366,7 @@ impl Domain {
                     .into()
             }
             // In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
-            Kind::VhostNet => {
+            Kind::VhostNet | Kind::VhostQueues => {
                 let pin = |it| format!("<vcpupin vcpu='{it}' cpuset='1-3'/>");
                 format!("<cputune>{}</cputune>", String::from_iter((0..self.vcpus).map(pin)))
             }
