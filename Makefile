@@ -140,7 +140,7 @@ openstack: build corpus-packages
 # KERNEL=bookworm, say, boots the kernel of that suite.
 KERNEL :=
 paging: test-packages nextest
-	$(KERNEL:%=DECANT_NESTED_KERNEL=%) scripts/test --test lab --run-ignored only paging::
+	$(KERNEL:%=DECANT_NESTED_KERNEL=%) scripts/test --test lab --test traps --run-ignored only paging:: older_kernels::
 
 # Linux with vhost-net, under the nested machine's KVM: moves, and agents killed in mid-move. It takes minutes.
 vhost-net: test-packages nextest

@@ -7,6 +7,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Atomic page install](atomic-page-install.md), and why most pages are never published.
 - [Stream sync points](stream-sync-points.md), and [the fence](fence.md) that replaced them.
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
+- [Older kernels](older-kernels.md): writes that wait for the agent, and a dirty log that anybody may lift.
+- [vhost-net](vhost-net.md): a check on pages that no vCPU wrote, and a guest that seemed not to boot.
 - [RAM that we did not allocate](regions.md): regions, anonymous memory, balloons, huge pages and KSM.
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
@@ -173,6 +175,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K50](bug-k50-redirect-taken-for-a-failure.md). A test took a redirected move for a failed one.
 - [K51](bug-k51-stale-breakpoint-in-the-nested-machine.md). The nested machine's kernel met a breakpoint that was no longer there.
 - [K52](bug-k52-no-gap-to-be-in.md). A script's disk lost a race for libvirt's job.
+- [K53](bug-k53-writes-wait-without-a-guard.md). On an old kernel, writes wait if an agent and its guard both die.
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.

@@ -13,3 +13,5 @@
 **Test.** `a_kernel_on_which_a_vmm_can_block_its_userfaultfd_is_refused` in `memory/src/check.rs`.
 
 **Second reader.** The test fails with the old limit. But the package still upgraded a host with Linux 6.9, whose new agent could then not start. `preinst` now asks for 6.10, which `checks/findings/newcomer/offline.sh h13` tests.
+
+**Later.** Such kernels are taken again, and a timer interrupts the read ([older kernels](older-kernels.md)). `a_vmm_cannot_make_the_agent_wait_on_its_userfaultfd` runs by both methods.

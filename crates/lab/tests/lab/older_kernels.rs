@@ -101,7 +101,7 @@ fn a_guest_writes_on_once_its_agent_has_died_and_its_guard_has_left() {
 }
 
 #[test]
-fn the_next_agent_releases_the_writes_that_a_dead_agent_and_guard_left_waiting() {
+fn known_issue_k53_writes_wait_for_the_next_agent_if_the_guard_dies_too() {
     sandboxed(|| {
         let testbed = in_precopy();
         let guard = guard(&testbed).unwrap();

@@ -65,15 +65,22 @@ fn the_quick_traps_hold_by_the_methods_of_linux_6_8() {
 }
 
 #[test]
-fn the_quick_traps_and_those_of_anonymous_memory_hold_on_debians_kernel_6_1() {
+fn the_quick_traps_hold_on_debians_kernel_6_1() {
     decant_nested::test_on(OLDEST_KERNEL, "", || {
         assert_eq!(check_kernel().unwrap(), LINUX_6_1);
         run_quick_traps(&NOT_ON_6_1);
-        regions::swap_migration_and_ksm_hide_no_anonymous_page_and_no_write();
     });
 }
 
 #[test]
+#[ignore = "it takes minutes; `make paging` runs it"]
+fn swap_migration_and_ksm_hide_nothing_anonymous_on_debians_kernel_6_1() {
+    let test = regions::swap_migration_and_ksm_hide_no_anonymous_page_and_no_write;
+    decant_nested::test_on(OLDEST_KERNEL, "", test);
+}
+
+#[test]
+#[ignore = "it takes minutes; `make paging` runs it"]
 fn swap_and_migration_hide_nothing_on_debians_kernel_6_1() {
     decant_nested::test_on(OLDEST_KERNEL, "", || {
         paging::a_page_in_mid_migration_is_no_hole();
