@@ -33,3 +33,6 @@ Leave `stdio_handler` at its default, which the same test by hand showed to be s
 One gap, mended above: a call that failed was not made again (`libvirt/late-virtlockd.sh dead` and `frozen`).
 
 **A tester** of that mend found no fault: `late-virtlockd.sh dead` passed five times, four of them on crowded cores, and `frozen` once. `dead` fails on the earlier program.
+
+**Under Debian 12 it is not only the first starts.** The soak (seed 3) hung a libvirtd 9.0 that had started dozens of domains. Its child waited in `g_object_unref`, below `virDomainLockProcessStart`, so for another of GLib's locks,
+which the agent's call does not help with. The guests there ran on. The judge called a definition lost, since `virsh list` did not answer, but its file was there. No control was run.
