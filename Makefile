@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-stream corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging vhost-net simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-stream corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -129,7 +129,7 @@ libvirt-soak: build test-packages nextest
 	scripts/test --test lab --run-ignored only kills::leases::
 	$(SUDO) target/release/decant-lab libvirt drain
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
-	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions:: kinds::a_domain_moves_under_enforcing_apparmor
+	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions::
 
 # Installs Debian's OpenStack in a directory (1.7 GB), and has it move a server 20 times. See docs/openstack-lab.md.
 openstack: build corpus-packages
@@ -145,6 +145,10 @@ paging: test-packages nextest
 # Linux with vhost-net, under the nested machine's KVM: moves, and agents killed in mid-move. It takes minutes.
 vhost-net: test-packages nextest
 	scripts/test --test lab --run-ignored only kinds::vhost_net
+
+# Moves by each carrier under enforcing AppArmor and SELinux, in the nested machine. See docs/platforms.md.
+confined: test-packages nextest
+	scripts/test --test lab --run-ignored only confined::
 
 # The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
 simulate: build

@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A domain's RAM after a move](ram-after-a-move.md): files that its XML does not know of, and why not anonymous memory yet.
 - [Keeping a domain on its NUMA nodes](numa-placement.md), and a lock that filled every huge page.
 - [Moving under AppArmor](apparmor.md), with no rule added.
+- [Moving under SELinux](selinux.md): which labels decant's files get, and why Debian's policy needs a module.
 - [Vetting asks two questions](two-questions-of-vetting.md), of one list.
 
 ## Speed

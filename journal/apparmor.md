@@ -17,12 +17,9 @@ the files for its RAM, and a socket for its devices' state. The source needs not
 Every profile may map `/usr/lib/**.so*`, and may write `/run/libvirt/**/*.tunnelmigrate.dest.NAME` for its own domain's name alone. So the library goes in `/usr/lib/decant`, and the socket and
 the RAM files get such names. AppArmor goes by where a link leads, so the agent bind-mounts the RAM's directory below `/run/libvirt` while libvirt starts QEMU.
 
-A socket's path has 107 bytes, and passes through a URI. So the engine leaves a long or unusual name to QEMU's stream.
+A socket's path has 107 bytes, and passes through a URI. At first the engine left a long or unusual name to QEMU's stream. Once that stream went through the relay, it needed the same sockets,
+so a name with a space could not move at all, and one of 67 bytes passed the check and was too long for the NBD socket. Now the path is percent-encoded, the limit is 66 bytes, and the source's survey says so.
 
 The loader only warns of a library that it may not map, so the destination looks for it in QEMU's mappings.
 
 `checks/findings/libvirt/apparmor.sh` moved a confined guest there in precopy and back in postcopy, with huge mappings and no denial of decant's files.
-
-## SELinux
-
-The engine still refuses it. An earlier trial by hand moved domains once the injected `/dev/userfaultfd` had the domain's label; the RAM's new directory and the library would need labels too.

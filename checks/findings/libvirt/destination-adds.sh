@@ -1,12 +1,12 @@
 #!/bin/bash
-# destination-adds.sh selinux [fallback|dry-run]
+# destination-adds.sh smack [fallback] | selinux dry-run
 # b's libvirt adds something to an arriving domain that the engine does not move. The source cannot know that.
 # The real thing needs another kernel, so a relay adds the label.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 case $1 in
-selinux) label="<seclabel type='dynamic' model='selinux' relabel='yes'/>"
-    # Only for a dry run does the kernel seem to have it, so that the other cases reach the check after Prepare.
+smack|selinux) label="<seclabel type='dynamic' model='$1' relabel='yes'/>"
+    # Only for a dry run does the kernel seem to have it, with a policy that allows nothing, so that the other cases reach the check after Prepare.
     on b mount -nt tmpfs filesystems /sys/fs || fail mount
     [ "$2" != dry-run ] || on b sh -c 'mkdir /sys/fs/selinux; echo 1 >/sys/fs/selinux/enforce' ;;
 *) fail "which?" ;;

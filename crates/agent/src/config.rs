@@ -131,12 +131,16 @@ impl Config {
     }
 
     /// Says which of a VMM's resources are not bounded on this host, and what to do about it.
-    pub fn check_cgroups(&self) -> Result<&Cgroups, String> {
+    /// Gives `None` if the agent launches no VMM, since libvirt's domains stay in libvirt's cgroups.
+    pub fn check_cgroups(&self) -> Result<Option<&Cgroups>, String> {
         const RISK: &str = "one VMM can use up this host's resources";
+        if self.vmm.launchers.is_empty() {
+            return Ok(None);
+        }
         let Some(cgroups) = &self.cgroup else {
             return Err(format!("{RISK}; add a `[cgroup]` table with `parent = \"/decant\"`"));
         };
-        cgroups.check().map(|()| cgroups).map_err(|causes| {
+        cgroups.check().map(|()| Some(cgroups)).map_err(|causes| {
             format!("{RISK} ({causes}); set `cgroup.parent` to a cgroup that the agent may manage")
         })
     }
@@ -199,6 +203,20 @@ mod tests {
             "name = 'a'\nlisten = '127.0.0.1:1'\nstream_port = 2\ncapacity_mib = 64\n\
              memory_dir = '/m'\nstate_dir = '/s'\n{more}"
         ))
+    }
+
+    #[test]
+    fn only_a_host_that_launches_vmms_is_asked_for_cgroups() {
+        let check = |table| {
+            parse(&format!("plaintext = true\n[vmm.libvirt]\n{table}"))
+                .unwrap()
+                .check_cgroups()
+                .err()
+        };
+        assert_eq!(check(""), None);
+        assert!(
+            check("[vmm.own]\nkind = 'process'\ncommand = ['x']").unwrap().contains("[cgroup]")
+        );
     }
 
     #[test]

@@ -43,7 +43,7 @@ use decant_libvirt::{Connection, Domain, DomainXml};
 use serde::Deserialize;
 use serde_json::json;
 
-pub use crate::carrier::confinement::LIBRARIES;
+pub use crate::carrier::confinement::{Confinement, LIBRARIES};
 pub use crate::destination::Arrival;
 pub use crate::disks::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::disks::error::DiskError;
@@ -249,6 +249,11 @@ impl Libvirt {
     /// A new connection to libvirtd.
     pub fn connect(&self) -> Result<Connection, decant_libvirt::Error> {
         Connection::open(&self.socket)
+    }
+
+    /// What libvirtd confines its QEMUs with.
+    pub fn confinement(&self) -> Result<Confinement, decant_libvirt::Error> {
+        Confinement::of_host(&mut self.connect()?)
     }
 
     /// Whether the engine can bring domains here, as far as can be told without one.

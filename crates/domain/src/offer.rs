@@ -57,8 +57,7 @@ impl Accepted {
         let mut confinement = Confinement::None;
         if is_engine {
             libvirt.check_destination()?;
-            let found = libvirt.connect().and_then(|mut it| Confinement::of_host(&mut it));
-            confinement = found.map_err(|error| error.to_string())?;
+            confinement = libvirt.confinement().map_err(|error| error.to_string())?;
         }
         let vet = |text: &str| {
             let xml = parse(text)?;
@@ -127,6 +126,7 @@ impl Accepted {
         let tested = libvirt
             .vet(&xml)
             .for_engine(libvirt.trusts_sources())
+            .and_then(|()| self.confinement.check_engine())
             .and_then(|()| check_disk_reads(major, &xml));
         self.check_images(libvirt, qemu).map_err(failed).and(tested.map_err(Error::Untested))
     }

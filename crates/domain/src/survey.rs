@@ -129,10 +129,9 @@ impl Survey {
         Ok(survey)
     }
 
-    /// Why the engine can bring no domain here, if libvirt would confine each.
+    /// Why the engine can bring no domain here, if the host's security policy forbids it.
     pub fn confinement(&mut self) -> Result<Option<String>, Error> {
-        let has_selinux = Confinement::of_host(&mut self.connection)? == Confinement::SeLinux;
-        Ok(has_selinux.then(|| "its libvirt labels domains for selinux, which is untested".into()))
+        Ok(Confinement::of_host(&mut self.connection)?.check_engine().err())
     }
 
     /// Returns when a domain may have changed, or after `timeout`.
@@ -288,7 +287,10 @@ impl Survey {
             Err(cause) => return (None, Some(format!("it cannot be inspected just now: {cause}"))),
         }
         // Neither engine could move it safely.
-        match self.libvirt.plan_disks(&mut self.connection, domain).map(|plan| plan.refusal) {
+        let plan = self.libvirt.plan_disks(&mut self.connection, domain);
+        let mut for_labels =
+            |plan| self.libvirt.check_leaving_labels(&mut self.connection, domain, &plan);
+        match plan.map(|plan| plan.refusal.clone().or_else(|| for_labels(plan).err())) {
             Ok(None) => {}
             Ok(why) => return (None, why),
             Err(cause) => return (None, Some(format!("its disks cannot be found: {cause}"))),
@@ -397,7 +399,10 @@ impl Libvirt {
         let defined = defined.as_deref().map(DomainXml::parse).transpose()?;
         let files = [live.files(), defined.iter().flat_map(DomainXml::files).collect()];
         let vet = |xml: &DomainXml<'_>| self.vet(xml).for_engine(self.trusts_sources());
+        let confinement = Confinement::of_host(connection)?;
         let checked = (self.check_injection())
+            .and_then(|()| confinement.check_engine())
+            .and_then(|()| confinement.socket(domain).map(drop))
             .and_then(|()| vet(&live))
             .and_then(|()| {
                 let vetted = defined.iter().try_for_each(vet);

@@ -15,6 +15,7 @@ mod control;
 mod cookie;
 pub mod disks;
 pub mod files;
+mod labels;
 pub mod message;
 pub mod network_disks;
 mod networks;

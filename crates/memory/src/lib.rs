@@ -89,7 +89,10 @@ pub const HUGE_PAGE_BYTES: usize = decant_protocol::CHUNK_PAGES as usize * PAGE_
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The process may not create a userfaultfd.
-    #[error("creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE")]
+    #[error(
+        "creating a userfaultfd is not permitted: run as root, or with CAP_SYS_PTRACE; under SELinux, \
+         see docs/platforms.md"
+    )]
     Privilege,
     /// The kernel is too old, or built without something.
     #[error(

@@ -4,13 +4,15 @@ use std::fs;
 use std::path::Path;
 
 use decant_api::MigrationEngine;
-use decant_domain::{Activity, Found, Libvirt, SetAside, Survey, set_aside_files};
+use decant_domain::{Activity, Confinement, Found, Libvirt, SetAside, Survey, set_aside_files};
 
 use super::{Finding, Outcome, failed, ok, warning};
 use crate::{show, units};
 
 pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
-    let mut findings = vec![engine(libvirt).of("vmm.libvirt")];
+    // The survey reports a libvirtd that does not answer.
+    let confinement = libvirt.confinement().unwrap_or(Confinement::None);
+    let mut findings = vec![engine(libvirt, confinement).of("vmm.libvirt")];
     findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
     findings.extend(old_files().into_iter().map(|it| it.of("set-aside file")));
@@ -18,7 +20,8 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     let survey = if is_proxied { Survey::for_callers(libvirt) } else { Survey::open(libvirt) };
     match survey.and_then(|mut survey| survey.scan(|_| false)) {
         Ok(found) => {
-            findings.push(ok(format!("it runs {} domains", found.len())).of("libvirtd"));
+            let (count, socket) = (found.len(), libvirt.socket.display());
+            findings.push(ok(format!("it runs {count} domains, at {socket}")).of("libvirtd"));
             let check = |it: &Found| domain(it, is_proxied).of(format!("domain {}", it.name));
             findings.extend(found.iter().map(check));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
@@ -30,12 +33,17 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     findings
 }
 
-fn engine(libvirt: &Libvirt) -> Outcome {
+fn engine(libvirt: &Libvirt, confinement: Confinement) -> Outcome {
     if let Some(dir) = libvirt.directories.iter().find(|dir| !dir.is_dir()) {
         return failed(format!("{} does not exist; mount the VMs' storage there", dir.display()));
     }
     match libvirt.check_destination() {
-        Ok(()) => ok("decant's engine can move domains in and out"),
+        Ok(()) => match confinement.check_engine() {
+            Ok(()) => {
+                ok(format!("decant's engine can move domains in and out, under {confinement}"))
+            }
+            Err(cause) => warning(format!("only libvirt's own migration is used: {cause}")),
+        },
         Err(cause) if libvirt.inject => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }

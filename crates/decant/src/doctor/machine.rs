@@ -31,9 +31,9 @@ pub fn agent(path: &Path) -> Vec<Finding> {
         kernel().of("kernel"),
         memory_dir(&config.memory_dir, config.capacity_mib).of("memory_dir"),
         state_dir(&config.state_dir).of("state_dir"),
-        cgroups(&config).of("cgroup"),
         certificate(config.identity(), config.certs.as_deref()).of("agent's certs"),
     ];
+    findings.extend(cgroups(&config).map(|it| it.of("cgroup")));
     findings
         .extend(config.vmm.launchers.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
     findings.extend(config.vmm.libvirt.iter().flat_map(super::libvirt::check));
@@ -133,13 +133,13 @@ fn state_dir(dir: &Path) -> Outcome {
     ok(format!("{dir} is on a tmpfs"))
 }
 
-fn cgroups(config: &decant_agent::Config) -> Outcome {
-    config.check_cgroups().map_or_else(warning, |cgroups| {
+fn cgroups(config: &decant_agent::Config) -> Option<Outcome> {
+    Some(config.check_cgroups().transpose()?.map_or_else(warning, |cgroups| {
         ok(format!(
             "each VMM's memory, tasks and CPU are bounded below {}",
             cgroups.parent.display()
         ))
-    })
+    }))
 }
 
 fn certificate(loaded: Result<Option<Identity>, impl Display>, dir: Option<&Path>) -> Outcome {

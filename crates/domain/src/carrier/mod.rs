@@ -12,5 +12,6 @@ pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;
 pub(crate) mod saver;
+pub(crate) mod selinux;
 pub(crate) mod sockets;
 mod stream_rehearsal;

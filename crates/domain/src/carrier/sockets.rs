@@ -59,13 +59,13 @@ impl Sockets {
             return Ok(Self::default());
         }
         let first = confinement.socket(domain).map_err(io::Error::other)?;
-        confinement.make_room_for(&first)?;
         // AppArmor goes by the end of the name.
         let second = format!("n{}", first.file_name().unwrap_or_default().display());
         let path_of = |service| match service {
             Service::Migration => first.clone(),
             Service::Nbd => first.with_file_name(&second),
         };
+        services.iter().try_for_each(|&it| confinement.make_room_for(&path_of(it)))?;
         Ok(Self(services.iter().map(|&it| (it, path_of(it))).collect()))
     }
 
@@ -105,7 +105,7 @@ fn sources_name(service: Service) -> &'static str {
 }
 
 /// A path may hold part of a domain's name, and so any character.
-fn uri(path: &Path) -> String {
+pub fn uri(path: &Path) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.');
     format!("unix://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED))
 }

@@ -8,7 +8,8 @@ use decant_api::agent::Offer;
 use decant_api::stream::Stream;
 use decant_libvirt::{Connection, Domain, DomainXml, flags};
 
-use super::qemu::check_harmless;
+use super::confinement::Confinement;
+use super::qemu::{check_harmless, services};
 use crate::Libvirt;
 use crate::offer::{Accepted, HANGS, check_files};
 use crate::veto::certificate_directory;
@@ -28,7 +29,11 @@ impl Libvirt {
             let vetted = defined.iter().try_for_each(|it| self.vet(it).may_start(false));
             vetted.map_err(|risk| format!("in its definition, {risk}"))
         });
-        unsafe_xml.or_else(|| self.check_fallback_tls().err())
+        let mut for_relay = || Confinement::of_host(connection).ok()?.socket(domain).err();
+        unsafe_xml.or_else(|| match self.fallback_migrate_uri {
+            Some(_) => self.check_fallback_tls().err(),
+            None => for_relay(),
+        })
     }
 
     /// Why such a host would refuse the domain's files. This reads the storage.
@@ -90,6 +95,9 @@ impl Libvirt {
         }
         let accepted = Accepted::for_carrier(self, domain, offer, MigrationEngine::Libvirt);
         accepted.map_err(|refusal| refusal.to_string())?;
+        if !services(stream).is_empty() {
+            self.confinement().map_err(|error| error.to_string())?.socket(domain.0)?;
+        }
         let files = ["ca-cert.pem", "server-cert.pem", "server-key.pem"];
         check_certificates(stream, &certificate_directory(&qemu_conf()), &files)
     }

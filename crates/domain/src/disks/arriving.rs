@@ -262,6 +262,7 @@ impl ArrivingDisks {
         if has_images && self.proven.images.is_empty() && self.targets.is_empty() {
             return Err(DiskError::Unproven);
         }
+        libvirt.check_labels(xml, |path| self.targets.iter().any(|it| it.wanted.path == path))?;
         let definition = definition.map(DomainXml::parse).transpose()?;
         let all = || definition.iter().chain([xml]);
         let files = Vec::from_iter(all().flat_map(DomainXml::overwritten_files));

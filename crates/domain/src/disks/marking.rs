@@ -89,6 +89,7 @@ impl Libvirt {
         (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
     ) -> Result<(Marks, Vec<Marked>), String> {
         check_not_swapped(libvirt, domain)?;
+        self.check_leaving_labels(libvirt, domain, plan)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
         let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
         let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;

@@ -16,6 +16,7 @@ pub(crate) mod examination;
 pub(crate) mod file_conflicts;
 pub(crate) mod flush;
 pub(crate) mod guest_state;
+mod labels;
 pub(crate) mod left_behind;
 pub(crate) mod local_files;
 pub(crate) mod marking;

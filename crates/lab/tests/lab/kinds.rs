@@ -133,15 +133,3 @@ fn outlives_agents(kind: Kind, options: decant_lab::testbed::Options) -> Result<
     assert!(summary.ok && summary.faults_fired == 4 && summary.postcopy_moves >= 2, "{summary}");
     Ok(())
 }
-
-#[test]
-#[ignore = "it takes minutes; `make libvirt-soak` runs it"]
-fn a_domain_moves_under_enforcing_apparmor() {
-    let decant = std::path::Path::new(crate::support::LAB).with_file_name("decant");
-    let script = format!(
-        "modprobe -a bridge veth && cd ../.. &&
-         DECANT='{}' LIMIT=1100 TMPDIR=/dev/shm checks/findings/libvirt/apparmor.sh",
-        decant.display()
-    );
-    print!("{}", decant_nested::run("", &script).unwrap());
-}

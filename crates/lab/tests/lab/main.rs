@@ -6,6 +6,7 @@ mod arrival;
 mod chaos;
 mod checker;
 mod cli;
+mod confined;
 mod contents;
 mod disks;
 mod kills;

@@ -274,7 +274,7 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("cpu", "discard", "no ~yes"),
     ("devices/memory", "discard", "no ~yes"),
     ("seclabel", "type!", "dynamic none"),
-    ("seclabel", "model", "dac none apparmor ~selinux"),
+    ("seclabel", "model", "dac none apparmor selinux"),
     ("commandline/env", "name!", "LD_PRELOAD"),
     // A pool can hold any of its host's files and devices.
     ("devices/disk", "type", "file block network ^volume"),

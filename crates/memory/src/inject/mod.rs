@@ -25,6 +25,7 @@ pub mod injector;
 mod ptrace;
 mod seccomp;
 mod sigframe;
+mod svirt;
 mod tracee;
 
 use std::fs::{self, File};
@@ -95,6 +96,7 @@ pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
         return Ok(found);
     }
     let (process, device) = (Process::new(process).map_err(refused("find it"))?, open_device()?);
+    let device = svirt::label_for(&process, device).map_err(refused("label /dev/userfaultfd"))?;
     let (userfaultfd, filtered) = tracee::borrow_thread(&process, |thread| {
         let mut temporary = Vec::new();
         let created = create(&process, thread, device.as_fd(), &mut temporary);

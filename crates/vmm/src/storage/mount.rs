@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 pub struct Mount {
     /// Its type, such as `nfs4`.
     pub file_system: String,
+    /// Whether each file has an SELinux label of its own.
+    pub keeps_labels: bool,
     /// The part of it that is mounted.
     root: PathBuf,
     point: PathBuf,
@@ -21,7 +23,14 @@ impl Mount {
         let (root, point) = (unescaped(mount.next()?), unescaped(mount.next()?));
         let (file_system, options) = (source.next()?.into(), source.nth(1).unwrap_or_default());
         let upper_layer = options.split(',').find_map(|it| it.strip_prefix("upperdir="));
-        Some(Self { file_system, root, point, upper_layer: upper_layer.map(unescaped) })
+        let keeps_labels = options.split(',').any(|it| it == "seclabel");
+        Some(Self {
+            file_system,
+            keeps_labels,
+            root,
+            point,
+            upper_layer: upper_layer.map(unescaped),
+        })
     }
 
     /// Where an overlay keeps the file at `path` once it has been written.

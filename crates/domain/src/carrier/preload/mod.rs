@@ -10,6 +10,7 @@ use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
 use crate::Libvirt;
 use crate::carrier::confinement::Confinement;
+use crate::carrier::selinux::label_as_tmpfs;
 
 /// While it is kept, the library puts the RAM of a domain that starts here in shared files. At any
 /// other start it leaves the RAM as the XML has it.
@@ -42,11 +43,12 @@ impl RamFiles {
             fs::create_dir(&this.directory)?;
             // Only libvirt knows QEMU's user. Each file has a random name, which it loses at once.
             fs::set_permissions(&this.directory, fs::Permissions::from_mode(0o1733))?;
-            let Some(suffix) = confinement.suffix(domain) else {
-                return symlink(&this.directory, &this.link);
-            };
-            // AppArmor goes by where a link leads.
-            symlink(suffix, this.directory.join("suffix"))?;
+            match confinement.suffix(domain) {
+                Some(suffix) => symlink(suffix, this.directory.join("suffix"))?,
+                None if confinement == Confinement::SeLinux => label_as_tmpfs(&this.directory)?,
+                None => return symlink(&this.directory, &this.link),
+            }
+            // AppArmor goes by where a link leads, and SELinux may not let QEMU read one here.
             fs::create_dir(&this.link)?;
             Ok(mount_bind(&this.directory, &this.link)?)
         };

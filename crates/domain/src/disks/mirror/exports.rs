@@ -10,7 +10,7 @@ use decant_libvirt::{Begun, Connection, Domain, Error, flags, with_copied_disks}
 use decant_vmm::Invitation;
 
 use super::{Awaited, AwaitedCopy, chain_of};
-use crate::carrier::sockets::Sockets;
+use crate::carrier::sockets::{self, Sockets};
 use crate::disks::qcow2::Header;
 
 /// A disk that is to be copied here.
@@ -43,7 +43,7 @@ pub fn prepare(
     disks: &[Export],
     timeout: Duration,
 ) -> Result<Option<Invitation>, Error> {
-    let uri = format!("unix://{}", state.display());
+    let uri = sockets::uri(state);
     if disks.is_empty() {
         return job.prepare(begun, &uri, flags::LIVE, timeout).map(|()| None);
     }
