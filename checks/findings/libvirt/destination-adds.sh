@@ -6,7 +6,7 @@
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 case $1 in
 smack|selinux) label="<seclabel type='dynamic' model='$1' relabel='yes'/>"
-    # Only for a dry run does the kernel seem to have it, with a policy that allows nothing, so that the other cases reach the check after Prepare.
+    # Only for a dry run does the kernel seem to have it, so that the other cases reach the check after Prepare.
     on b mount -nt tmpfs filesystems /sys/fs || fail mount
     [ "$2" != dry-run ] || on b sh -c 'mkdir /sys/fs/selinux; echo 1 >/sys/fs/selinux/enforce' ;;
 *) fail "which?" ;;
@@ -14,7 +14,9 @@ esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "$label" &
 [ "$2" = fallback ] || engine_only
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
-is_foreseen() { decant host drain a --dry-run 2>&1 | grep -q "^web cannot leave.*$1"; }
+# Under SELinux the engine's library goes in /usr, which is read-only on these hosts.
+why=$1; [ "$1" != selinux ] || why='cannot write /usr/lib/decant'
+is_foreseen() { decant host drain a --dry-run 2>&1 | grep -q "^web cannot leave.*$why"; }
 [ "$2" != dry-run ] || ! await 10 is_foreseen "$1" || fine "the dry run says that it cannot move"
 timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
 if runs b web; then
