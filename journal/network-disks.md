@@ -50,8 +50,9 @@ It needs trust, since sanlock writes to whatever path it names. With trust the c
 The sanlock daemon exits unless it may raise its limit of locked memory, which a container's root may not. In the nested machine it started, but on a crowded host one test's first move had not reached Finish after 15 minutes, and two others were stopped. The cause was not found.
 So the tests use virtlockd, and what is said here of sanlock has not been seen.
 
-**Open, and read from the code (L50).** A libvirtd that dies half way can leave a paused QEMU holding its own leases, and virtlockd does not say who holds one. So after any such restart, `DomainCopy::resume` gets past a refusal by `cont`.
-Without that, one fault would leave a guest paused for good. The cure is to ask the kernel whether this host's virtlockd is the holder.
+**A QEMU's own leases (L50).** A libvirtd that dies half way, or is refused a second lease, leaves a paused QEMU holding its own, and virtlockd does not say who holds one. After any restart we got past a refusal by `cont`,
+which also ran a guest whose lease a third host had. Asking the kernel whether this host's virtlockd is the holder would not do: it may hold the lease for another domain, or hold only the first of two.
+The agent now gives up each refused lease in QEMU's name, which only the owner can, and libvirt takes them all anew (`domain/leases.rs`).
 
 A `<shareable/>` disk was left to QEMU's stream because no lock guards it. No lock guards RBD or a LUN either, and the resume blocker serves all three alike.
 

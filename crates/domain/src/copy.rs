@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::disks::owners::DiskOwner;
 use crate::record::{Record, Side};
 use crate::shutdown::ShutdownWatch;
-use crate::{Libvirt, definition};
+use crate::{Libvirt, definition, leases};
 use decant_vmm::{Attachment, Error, Process, RamLayout, Region};
 
 /// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end.
@@ -185,12 +185,16 @@ impl DomainCopy {
         outcome
     }
 
-    /// A libvirtd that dies half way leaves a paused QEMU holding its own leases, which the
-    /// next then fails to take. `cont` gets past only that: QEMU still checks its own locks.
+    /// A libvirtd that dies half way leaves a paused QEMU holding its own [leases], which the
+    /// next then fails to take. sanlock gives all or none, and says so, and then `cont` is enough.
     pub fn resume(&self, connection: &mut Connection) -> Result<(), decant_libvirt::Error> {
-        match self.watch(connection.resume(&self.domain)) {
+        let outcome = match &self.process {
+            Some(qemu) => leases::resume(connection, &self.domain, qemu.pid()),
+            None => connection.resume(&self.domain),
+        };
+        match self.watch(outcome) {
             Err(error)
-                if error.may_hold_lease() && self.was_interrupted.load(Ordering::Relaxed) =>
+                if error.holds_sanlock_lease() && self.was_interrupted.load(Ordering::Relaxed) =>
             {
                 connection.qmp(&self.domain, "cont", json!({})).map(drop)
             }

@@ -18,6 +18,7 @@ pub mod definition;
 mod destination;
 mod disks;
 mod job;
+mod leases;
 mod metadata;
 mod offer;
 pub mod passthrough;

@@ -25,8 +25,6 @@ const POLKIT: u32 = 2;
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
-/// Shorter, so that a frozen virtlockd holds nothing up for long.
-const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a connection that is dropped waits to be let go.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -39,8 +37,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Connection {
     socket: UnixStream,
     serial: u32,
-    /// The socket's descriptor has been lent out, so another holder may keep the connection open.
-    is_shared: AtomicBool,
+    /// A URI is open, and the socket has not been lent to another holder, who may keep it open.
+    needs_close: AtomicBool,
     /// An event came while a reply was awaited.
     has_event: bool,
     followed: Option<Uuid>,
@@ -49,7 +47,7 @@ pub struct Connection {
 
 impl AsFd for Connection {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.is_shared.store(true, Relaxed);
+        self.needs_close.store(false, Relaxed);
         self.socket.as_fd()
     }
 }
@@ -57,7 +55,7 @@ impl AsFd for Connection {
 /// libvirtd logs an error for each client that hangs up without saying so.
 impl Drop for Connection {
     fn drop(&mut self) {
-        if !*self.is_shared.get_mut() && self.set_timeout(Some(CLOSE_TIMEOUT)).is_ok() {
+        if *self.needs_close.get_mut() && self.set_timeout(Some(CLOSE_TIMEOUT)).is_ok() {
             _ = self.call(CLOSE, Encoder::default());
         }
     }
@@ -69,45 +67,30 @@ impl Connection {
         Self::open_uri(socket, "qemu:///system", DEFAULT_TIMEOUT)
     }
 
-    /// Has libvirtd make a call to virtlockd, which refuses it. Nothing changes in either.
-    pub fn knock_at_virtlockd(socket: &Path) -> Result<(), Error> {
-        const VIR_ERR_OPERATION_DENIED: i32 = 29;
-        const VIR_ERR_RPC: i32 = 39;
-        const VIRTLOCKD: &str = "/run/libvirt/virtlockd-sock";
-        let uri = format!("qemu+unix:///system?socket={VIRTLOCKD}");
-        // If a client hangs up on this call, libvirtd serves nobody until virtlockd has answered.
-        // So first see that it does answer.
-        if let Err(Error::Disconnected(cause)) =
-            Self::open_uri(VIRTLOCKD.as_ref(), &uri, KNOCK_TIMEOUT)
-            && cause.kind() == io::ErrorKind::TimedOut
-        {
-            return Err(Error::Unreachable(VIRTLOCKD.into(), cause));
-        }
-        match Self::open_uri(socket, &uri, KNOCK_TIMEOUT) {
-            Err(Error::Refused { code: VIR_ERR_RPC, .. }) => Ok(()),
-            // libvirt 12.8 makes no such call for a client, so asking again would be of no use.
-            Err(Error::Refused { code: VIR_ERR_OPERATION_DENIED, .. }) => Ok(()),
-            outcome => outcome.map(drop),
-        }
-    }
-
-    fn open_uri(socket: &Path, uri: &str, timeout: Duration) -> Result<Self, Error> {
+    /// To any of libvirt's daemons, with no call made.
+    pub(crate) fn connect(socket: &Path, timeout: Duration) -> Result<Self, Error> {
         let socket = UnixStream::connect(socket)
             .map_err(|error| Error::Unreachable(socket.into(), error))?;
         let mut this = Self {
             socket,
             serial: 0,
-            is_shared: false.into(),
+            needs_close: false.into(),
             has_event: false,
             followed: None,
             history: Vec::new(),
         };
         this.set_timeout(Some(timeout))?;
+        Ok(this)
+    }
+
+    pub(crate) fn open_uri(socket: &Path, uri: &str, timeout: Duration) -> Result<Self, Error> {
+        let mut this = Self::connect(socket, timeout)?;
         let methods = this.call(AUTH_LIST, Encoder::default())?;
         if Decoder::new(&methods).array(Decoder::u32)?.contains(&POLKIT) {
             this.call(AUTH_POLKIT, Encoder::default())?;
         }
         this.call(OPEN, Encoder::default().u32(1).bytes(uri).u32(0))?;
+        this.needs_close = true.into();
         Ok(this)
     }
 

@@ -23,6 +23,7 @@ mod secrets;
 mod stream;
 mod types;
 pub mod vetting;
+mod virtlockd;
 mod writer;
 pub mod xdr;
 mod xml;
@@ -35,6 +36,7 @@ pub use crate::connection::Connection;
 pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie, with_copied_disks};
 pub use crate::stream::Prepared;
 pub use crate::types::{Domain, JobStats, Lifecycle, Parameter, PauseReason, State, Uuid, flags};
+pub use crate::virtlockd::LeaseOwner;
 pub use crate::xml::DomainXml;
 
 /// Why libvirt did not do as asked.
@@ -81,13 +83,17 @@ impl Error {
         matches!(self, Self::Refused { code: 55, .. })
     }
 
-    /// Whether a lease could not be taken, perhaps only because the domain has it already. virtlockd does
-    /// not say who has it (`VIR_ERR_RESOURCE_BUSY`), but sanlock does.
-    pub fn may_hold_lease(&self) -> bool {
-        let Self::Refused { code, message } = self else { return false };
-        match message.contains("Failed to acquire lock") {
-            true => message.contains("File exists"),
-            false => *code == 87,
-        }
+    /// The lease that virtlockd has refused (`VIR_ERR_RESOURCE_BUSY`). It does not say who has it.
+    pub fn busy_lease(&self) -> Option<&str> {
+        let Self::Refused { code: 87, message } = self else { return None };
+        // The message is in the daemon's language.
+        let is_quote = |it| "'\"«»‘’“”„".contains(it);
+        Some(message.split_once(is_quote)?.1.rsplit_once(is_quote)?.0.trim())
+    }
+
+    /// Whether sanlock has refused a lease because this host has it already.
+    pub fn holds_sanlock_lease(&self) -> bool {
+        let Self::Refused { message, .. } = self else { return false };
+        message.contains("Failed to acquire lock") && message.contains("File exists")
     }
 }

@@ -57,6 +57,14 @@ impl<'a> DomainXml<'a> {
         self.has("devices/lease")
     }
 
+    /// The lockspace of each `<lease>`, as virtlockd names it.
+    pub fn lockspaces(&self) -> impl Iterator<Item = String> {
+        self.all("devices/lease").filter_map(|lease| {
+            let path = child(lease, "target")?.attribute("path")?;
+            Some(format!("{path}/{}", text_of(child(lease, "lockspace")?)))
+        })
+    }
+
     /// Whether a disk or a disk controller is served by an I/O thread.
     pub fn has_device_with_io_thread(&self) -> bool {
         let mut drivers =

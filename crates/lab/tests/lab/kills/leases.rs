@@ -30,13 +30,18 @@ fn table(victim: Victim, options: Options) -> Result<Table> {
 }
 
 fn boot(rig: &Rig, name: String) -> Result<Guest> {
-    let (guest, shared) = (Guest::boot(rig, name.clone(), Decant)?, Libvirtd::shared_directory());
-    File::create(lockspace().join(&name))?;
-    let names = format!("<lockspace>leases</lockspace><key>{name}</key>");
+    let guest = Guest::boot(rig, name.clone(), Decant)?;
+    attach_lease(rig, &name, &name)?;
+    check_holder(rig, &guest).map(|()| guest)
+}
+
+fn attach_lease(rig: &Rig, name: &str, key: &str) -> Result<()> {
+    let shared = Libvirtd::shared_directory();
+    File::create(lockspace().join(key))?;
+    let names = format!("<lockspace>leases</lockspace><key>{key}</key>");
     let device = shared.join("lease.xml");
     fs::write(&device, format!("<lease>{names}<target path='{}'/></lease>", shared.display()))?;
-    rig.virsh("a", &format!("attach-device {name} {} --persistent", device.display()))?;
-    check_holder(rig, &guest).map(|()| guest)
+    rig.virsh("a", &format!("attach-device {name} {} --persistent", device.display())).map(drop)
 }
 
 fn check_holder(rig: &Rig, guest: &Guest) -> Result<()> {
@@ -72,10 +77,26 @@ fn a_lease_follows_its_guest_when_the_destinations_libvirtd_dies() {
 /// Nobody holds the lease in the pause, so a cloud may take the guest for dead and start it elsewhere.
 #[test]
 fn a_guest_whose_lease_is_taken_in_the_pause_runs_on_neither_host_until_that_is_free() {
+    waits_for_lease("web", false);
+}
+
+#[test]
+fn a_restarted_agent_resumes_no_guest_whose_lease_another_has() {
+    waits_for_lease("web", true);
+}
+
+/// Each resume that is refused the second lease leaves QEMU with the first.
+#[test]
+fn a_guest_that_holds_its_first_lease_runs_once_its_second_is_free() {
+    waits_for_lease("second", false);
+}
+
+fn waits_for_lease(key: &str, restarts_agent: bool) {
     in_sandbox(|options| {
         let table @ Table { rig, .. } = &table(Victim::Controller, options)?;
         let mut guest = boot(rig, "web".into())?;
-        let lease = File::create(lockspace().join("web"))?;
+        attach_lease(rig, "web", "second")?;
+        let lease = File::create(lockspace().join(key))?;
         let held = table.relays[1].hold(Before(FINISH));
         let ticks = std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", "b"));
@@ -84,11 +105,19 @@ fn a_guest_whose_lease_is_taken_in_the_pause_runs_on_neither_host_until_that_is_
             let ticks = guest.ticks();
             release.send(true).context("the relay has gone").and(ticks)
         })?;
-        rig.retry("the source to be refused the lease", || {
-            let log = fs::read_to_string(rig.testbed.options.logs.join("a-libvirtd.log"))?;
-            ensure!(log.matches("'web' is locked").count() > 2, "{log}");
-            Ok(())
-        })?;
+        let await_refusals = |after: usize| {
+            rig.retry("the source to be refused the lease", || {
+                let log = fs::read_to_string(rig.testbed.options.logs.join("a-libvirtd.log"))?;
+                let refusals = log.matches(&format!("'{key}' is locked")).count();
+                ensure!(refusals > after + 2, "{log}");
+                Ok(refusals)
+            })
+        };
+        let refusals = await_refusals(0)?;
+        if restarts_agent {
+            (rig.testbed.host("a").kill_agent()?.heal)()?;
+            await_refusals(refusals + 2)?;
+        }
         ensure!(rig.copies("web")? == [("a", "paused".into())] && guest.ticks()? == ticks);
 
         drop(lease);
