@@ -1,7 +1,7 @@
 //! What has happened in the fleet, and who asked for what.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::overview::{HostSummary, MigrationSummary, VmSummary};
 use crate::rollout::State;
@@ -9,13 +9,25 @@ use crate::rollout::State;
 /// One line of the event stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Counts from 1 in each controller process. A gap means that events were dropped.
+    /// Counts from 1 in each controller process. A gap means that events were dropped. It is 0 for
+    /// a migration's end that a [resumed](Resume) watch had missed.
     pub number: u64,
+    /// Where to [resume](Resume) a watch after this event.
+    #[serde(default)]
+    pub cursor: u64,
     /// The controller's clock, in milliseconds since 1970.
     pub at_ms: u64,
     /// What happened.
     #[serde(flatten)]
     pub kind: EventKind,
+}
+
+/// The query of a watch of events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+pub struct Resume {
+    /// The `cursor` of the last event that was read, from any controller. The watch then has each
+    /// later end of a migration, and no earlier one.
+    pub after: Option<u64>,
 }
 
 /// The kinds of event. A state that lasts less than a tenth of a second may give no event.
@@ -34,10 +46,20 @@ pub enum EventKind {
     Host(HostSummary),
     /// A VM became `held`, `failed` or `unknown`, or recovered.
     Vm(VmSummary),
-    /// A migration reached a phase. Its end gives at least one event; tell a repeat by its ID and outcome.
+    /// A migration reached a phase. Its end gives exactly one event.
     Migration(MigrationSummary),
     /// The rollout's state changed.
     Rollout(State),
+}
+
+impl EventKind {
+    /// The migration, if this is its end.
+    pub fn as_end(&self) -> Option<&MigrationSummary> {
+        match self {
+            Self::Migration(it) if it.phase.is_over() => Some(it),
+            _ => None,
+        }
+    }
 }
 
 /// An entry of the audit trail: any request that may change something, allowed or not.

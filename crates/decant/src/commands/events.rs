@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use decant_api::events::{Event, EventKind};
+use decant_api::events::{Event, EventKind, Resume};
 use decant_api::rollout::State;
 use decant_api::word;
 use serde_json::json;
@@ -42,24 +42,29 @@ impl Args {
 /// Returns when nobody reads the output any more.
 async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
     // Every watch starts with the past, so this is the number and time last shown of each controller.
-    let mut shown = HashMap::new();
-    let mut watch = controller.watch_events().await?;
+    let (mut shown, mut resume) = (HashMap::new(), Resume::default());
+    let mut watch = controller.watch_events(&resume).await?;
     loop {
         let (number, at_ms) = shown.entry(controller.leader()).or_default();
         while let Ok(event) = watch.next().await {
-            // A restarted controller counts from 1 again, but later.
-            if event.number > *number || event.at_ms > *at_ms {
-                (*number, *at_ms) = (event.number, event.at_ms);
-                let text = if output.json { json!(event).to_string() } else { line(&event) };
-                if writeln!(std::io::stdout(), "{text}").is_err() {
-                    return Ok(());
+            resume.after = Some(event.cursor);
+            let is_missed_end = event.number == 0;
+            if !is_missed_end {
+                // A restarted controller counts from 1 again, but later.
+                if event.number <= *number && event.at_ms <= *at_ms {
+                    continue;
                 }
+                (*number, *at_ms) = (event.number, event.at_ms);
+            }
+            let text = if output.json { json!(event).to_string() } else { line(&event) };
+            if writeln!(std::io::stdout(), "{text}").is_err() {
+                return Ok(());
             }
         }
         crate::show::note("lost the controller; waiting for one to lead");
         watch = loop {
             tokio::time::sleep(RETRY).await;
-            if let Ok(watch) = controller.watch_events().await {
+            if let Ok(watch) = controller.watch_events(&resume).await {
                 break watch;
             }
         };

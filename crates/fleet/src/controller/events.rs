@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use super::leader::{LOOK_FACTOR, Leader, MAX_LOOK_PACE};
 use super::term::now_ms;
+use crate::state::Fleet;
 
 const MAX_EVENTS: usize = 4096;
 /// The time between polls of the fleet, which is how often an agent reports on a migration.
@@ -37,6 +38,11 @@ impl Events {
 
     pub fn publish(&self, kind: EventKind) {
         log(&kind);
+        self.keep(0, kind);
+    }
+
+    /// An event has at least the cursor of the one before.
+    fn keep(&self, cursor: u64, kind: EventKind) {
         if let EventKind::Migration(migration) = &kind
             && let Some(outcome) = migration.outcome()
         {
@@ -44,10 +50,11 @@ impl Events {
         }
         self.latest.send_modify(|latest| {
             let number = latest.back().map_or(1, |last| last.number + 1);
+            let cursor = latest.back().map_or(cursor, |last| last.cursor.max(cursor));
             if latest.len() == MAX_EVENTS {
                 latest.pop_front();
             }
-            latest.push_back(Event { number, at_ms: now_ms(), kind });
+            latest.push_back(Event { number, cursor, at_ms: now_ms(), kind });
         });
     }
 
@@ -56,24 +63,35 @@ impl Events {
     }
 
     /// Streams the kept events, then each new one. A slow reader misses some, and blocks nobody.
-    pub fn watch(&self) -> impl Stream<Item = Event> + use<> {
-        let batches =
-            stream::unfold((self.latest.subscribe(), 0), |(mut latest, last_sent)| async move {
-                let is_new = |event: &&Event| event.number > last_sent;
-                let all = latest.wait_for(|all| all.back().filter(is_new).is_some()).await.ok()?;
-                let batch: Vec<_> = all.iter().filter(is_new).cloned().collect();
-                drop(all);
-                let last_sent = batch.last()?.number;
-                Some((stream::iter(batch), (latest, last_sent)))
-            });
-        batches.flatten()
+    fn watch(&self) -> impl Stream<Item = Vec<Event>> + use<> {
+        stream::unfold((self.latest.subscribe(), 0), |(mut latest, last_sent)| async move {
+            let is_new = |event: &&Event| event.number > last_sent;
+            let all = latest.wait_for(|all| all.back().filter(is_new).is_some()).await.ok()?;
+            let batch: Vec<_> = all.iter().filter(is_new).cloned().collect();
+            drop(all);
+            let last_sent = batch.last()?.number;
+            Some((batch, (latest, last_sent)))
+        })
     }
 }
 
 impl Leader {
+    /// Streams events until the term ends, with each end of a move after the `cursor` once.
+    pub fn watch_events(self: Arc<Self>, mut cursor: Option<u64>) -> impl Stream<Item = Event> {
+        let term_ended = self.term_ended.clone().cancelled_owned();
+        let events = self.setup.events.watch().flat_map(move |batch| {
+            let first = &batch[0];
+            let start = first.cursor.saturating_sub(first.kind.as_end().is_some().into());
+            stream::iter(self.read(|fleet| fleet.events_after(cursor.get_or_insert(start), batch)))
+        });
+        events.take_until(term_ended)
+    }
+
     pub async fn keep_publishing(self: Arc<Self>) {
         let events = &self.setup.events;
-        events.publish(EventKind::Leading { term: self.term.leadership.term() });
+        let leading = EventKind::Leading { term: self.term.leadership.term() };
+        log(&leading);
+        events.keep(self.read(Fleet::event_cursor), leading);
         let poll = |fleet: &_| {
             let (started, batch) = (Instant::now(), self.event_recorder.lock().poll(fleet));
             (!batch.is_empty()).then(|| (batch, started.elapsed()))
@@ -81,14 +99,11 @@ impl Leader {
         while let Ok((batch, took)) = self.until(POLL_INTERVAL, poll).await
             && let Ok(batch) = self.once_durable(batch).await
         {
-            batch.iter().for_each(|kind| events.publish(kind.clone()));
-            self.update(|fleet| {
-                for kind in &batch {
-                    if let EventKind::Migration(migration) = kind {
-                        fleet.handle_told(migration);
-                    }
-                }
-            });
+            let batch = self.update(|fleet| fleet.tell(batch, now_ms()));
+            // The log has no cursor, and had better repeat a line than lack one.
+            batch.iter().for_each(|(_, kind)| log(kind));
+            let Ok(batch) = self.once_durable(batch).await else { return };
+            batch.into_iter().for_each(|(cursor, kind)| events.keep(cursor, kind));
             tokio::time::sleep((took * LOOK_FACTOR).clamp(POLL_INTERVAL, MAX_LOOK_PACE)).await;
         }
     }

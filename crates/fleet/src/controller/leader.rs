@@ -215,8 +215,9 @@ impl Leader {
             due.iter().for_each(|run| self.note_due(run));
             if !changes.is_empty() {
                 // Losing a move's records could not send a VM into a reboot, or have a dead one listed.
-                let irreplaceable =
-                    changes.iter().any(|it| !matches!(it, Change::Outcome(..) | Change::Order(..)));
+                let irreplaceable = changes.iter().any(|it| {
+                    !matches!(it, Change::Outcome(..) | Change::Order(..) | Change::ToldEnd(..))
+                });
                 if let Err(error) = self.term.leadership.save(changes).await {
                     return error;
                 }

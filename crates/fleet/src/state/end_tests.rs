@@ -1,22 +1,30 @@
-//! Each end of a move gives an event, whichever leader dies when.
+//! Each end of a move gives one event, whichever leader dies when.
 
 use decant_api::VmState::{Held, Incoming, Running};
 use decant_api::agent::Attempt;
-use decant_api::events::EventKind;
+use decant_api::events::{Event, EventKind};
 
 use super::script::{Script, failed, going};
 use super::*;
 
 /// Publishes a new recorder's events of migrations, and gives their outcomes.
 fn publish(script: &mut Script) -> Vec<&'static str> {
-    let mut outcomes = Vec::new();
-    for event in EventRecorder::default().poll(&script.fleet) {
-        if let EventKind::Migration(event) = event {
-            script.fleet.handle_told(&event);
-            outcomes.push(event.outcome().unwrap_or("under way"));
-        }
-    }
-    outcomes
+    outcomes(&events_of_a_term(script))
+}
+
+fn events_of_a_term(script: &mut Script) -> Vec<Event> {
+    let mut kinds = vec![EventKind::Leading { term: 1 }];
+    kinds.extend(EventRecorder::default().poll(&script.fleet));
+    let event = |(cursor, kind)| Event { number: 1, cursor, at_ms: 0, kind };
+    script.fleet.tell(kinds, script.now_ms).into_iter().map(event).collect()
+}
+
+fn outcomes(events: &[Event]) -> Vec<&'static str> {
+    let outcome = |event: &Event| match &event.kind {
+        EventKind::Migration(it) => Some(it.outcome().unwrap_or("under way")),
+        _ => None,
+    };
+    events.iter().filter_map(outcome).collect()
 }
 
 fn take_over_after(script: Script, attempt: &Attempt) -> Script {
@@ -105,4 +113,46 @@ fn an_end_is_given_out_once_while_it_waits_to_be_published() {
         events.filter(|it| matches!(it, EventKind::Migration(_))).count()
     };
     assert_eq!([ends(), ends()], [1, 0]);
+}
+
+#[test]
+fn a_reader_gets_an_end_once_whichever_write_its_leader_dies_after() {
+    for (lost_writes, is_read) in [(2, false), (1, false), (0, false), (0, true)] {
+        let (script, attempt) = Script::draining();
+        let mut script = take_over_after(script, &attempt);
+        let (mut cursor, mut first_term) = (0, events_of_a_term(&mut script));
+        first_term.retain(|event| is_read || event.cursor == 0);
+        let mut read = script.fleet.events_after(&mut cursor, first_term.clone());
+        let unwritten = &mut script.fleet.changes.unwritten;
+        unwritten.truncate(unwritten.len() - lost_writes);
+        // Another controller leads, and then the first again, which still has its events.
+        for kept in [Vec::new(), first_term] {
+            script = take_over_after(script, &attempt);
+            let published = [kept, events_of_a_term(&mut script)].concat();
+            read.extend(script.fleet.events_after(&mut cursor, published));
+        }
+        assert_eq!(outcomes(&read), ["completed"], "{lost_writes} {is_read}");
+    }
+}
+
+#[test]
+fn the_proxys_move_that_stays_in_doubt_gives_one_event_under_any_number_of_leaders() {
+    let (mut script, attempt) = (Script::new(), Script::draining().1);
+    for expected in [&["in-doubt"][..], &[], &[]] {
+        script = script.with_a_new_controller();
+        script.fleet.handle_unreachable("b", "cut off");
+        script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+        assert_eq!(publish(&mut script), expected);
+    }
+}
+
+#[test]
+fn the_store_keeps_a_thousand_ends_and_one_for_each_host() {
+    let (mut script, attempt) = Script::draining();
+    let completed = going(&attempt, Phase::Completed);
+    let end = |id| EventKind::Migration(Migration { id, ..completed.clone() }.into());
+    script.fleet.tell((0..3000).map(MigrationId).map(end).collect(), 0);
+    let mut store = Intent::default();
+    script.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
+    assert!(store.told_ends.values().map(|end| end.0.migration.0).eq(3000 - 1002..3000));
 }

@@ -50,7 +50,7 @@ struct Plot {
 }
 
 impl EventRecorder {
-    /// The events since the last poll. Pass each migration's to [`Fleet::handle_told`] once it is published.
+    /// The events since the last poll. Pass them to [`Fleet::tell`].
     pub fn poll(&mut self, fleet: &Fleet) -> Vec<EventKind> {
         let mut events = Vec::new();
         if fleet.has_caught_up() {

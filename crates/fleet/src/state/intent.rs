@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use decant_api::agent::Attempt;
+use decant_api::overview::MigrationSummary;
 use decant_api::rollout::{Policy, State};
 use decant_api::rules::{Labels, VmRules};
 use decant_api::{
@@ -28,6 +29,8 @@ pub struct Intent {
     pub outcomes: BTreeMap<MigrationId, Outcome>,
     /// The moves that were ordered, and have no final outcome yet.
     pub orders: BTreeMap<MigrationId, MoveOrder>,
+    /// The latest ends of moves that have given their events, by their cursors.
+    pub told_ends: BTreeMap<u64, ToldEnd>,
     /// The hosts that have shown the store to be old or lost, each with the term that it knew. While
     /// there are any, the list of hosts may be incomplete.
     pub witnesses: BTreeMap<String, u64>,
@@ -42,6 +45,7 @@ impl Intent {
             Change::Rules(key, rules) => set_or_remove(&mut self.rules, key, rules.map(|it| *it)),
             Change::Outcome(id, outcome) => set_or_remove(&mut self.outcomes, id, outcome),
             Change::Order(id, order) => set_or_remove(&mut self.orders, id, order),
+            Change::ToldEnd(cursor, end) => set_or_remove(&mut self.told_ends, cursor, end),
             Change::Rollout(rollout) => self.rollout = Some(rollout),
             Change::Witnesses(witnesses) => self.witnesses = witnesses,
         }
@@ -72,9 +76,30 @@ pub struct Outcome {
     /// No controller is known to have ordered the move, and only one host has reported it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_hearsay: bool,
-    /// No leader is known to have published this end.
+    /// No leader is known to have made an event of this end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_untold: bool,
+}
+
+/// The event of a move's end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToldEnd(#[serde(with = "StoredSummary")] pub MigrationSummary);
+
+/// The on-disk format, by the rules of [`decant_api::stored`].
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "MigrationSummary")]
+struct StoredSummary {
+    migration: MigrationId,
+    vm: String,
+    source: String,
+    destination: String,
+    #[serde(with = "decant_api::stored")]
+    phase: Phase,
+    #[serde(with = "decant_api::stored")]
+    failure: Option<Failure>,
+    total_bytes: u64,
+    #[serde(with = "decant_api::stored")]
+    engine: MigrationEngine,
 }
 
 /// A move that was ordered. Its controller and both its hosts may forget it at once.
@@ -331,6 +356,8 @@ pub enum Change {
     Outcome(MigrationId, Option<Outcome>),
     /// Records or forgets a move's order.
     Order(MigrationId, Option<MoveOrder>),
+    /// Records or forgets the event of a move's end.
+    ToldEnd(u64, Option<ToldEnd>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
     /// Replaces [`Intent::witnesses`].
@@ -345,7 +372,7 @@ pub(super) struct Changes {
     pub made: u64,
     /// How many of them the store has confirmed.
     pub saved: u64,
-    /// The number of the last change that recorded an outcome or an order.
+    /// The number of the last change that recorded an order, an outcome or its event.
     pub last_outcome: u64,
     /// The number of the last change to each VM in the registry, until it is saved.
     pub unsaved_vms: BTreeMap<String, u64>,
@@ -356,9 +383,9 @@ impl Changes {
     pub fn record(&mut self, change: Change) -> u64 {
         self.made += 1;
         match &change {
-            Change::Outcome(_, Some(_)) | Change::Order(_, Some(_)) => {
-                self.last_outcome = self.made
-            }
+            Change::Outcome(_, Some(_))
+            | Change::Order(_, Some(_))
+            | Change::ToldEnd(_, Some(_)) => self.last_outcome = self.made,
             Change::Vm(key, vm) => {
                 let name = vm.as_ref().map_or(key, |vm| &vm.spec.name);
                 self.unsaved_vms.insert(name.clone(), self.made);

@@ -65,11 +65,12 @@ use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Refusals};
 use backoff::Backoff;
+use ends::ToldEnds;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
 use intent::Changes;
 pub use intent::{
-    Change, HostIntent, Intent, MoveOrder, Outcome, RolloutIntent, RolloutStep, Summary,
+    Change, HostIntent, Intent, MoveOrder, Outcome, RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
 use move_records::MoveRecords;
 use moves::MoveRecord;
@@ -111,6 +112,7 @@ pub struct Fleet {
     /// See [`Self::take_due_hooks`].
     due_hooks: Vec<HookRun>,
     moves: MoveRecords,
+    told_ends: ToldEnds,
     backoff: Backoff,
     /// Empty but in a rollout's dry run.
     pub(crate) refusals: Refusals,
@@ -150,6 +152,7 @@ impl Fleet {
             has_hook: false,
             due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
+            told_ends: ToldEnds::new(intent.told_ends),
             backoff: Backoff::default(),
             refusals: Refusals::new(),
             rates: PathRates::default(),
@@ -257,7 +260,7 @@ impl Fleet {
             // report, and that host must not pay for it.
             if self.moves.may_settle(&view) {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
-                self.charge(&name, 3, &[&view.vm, &view.source, &view.destination, message]);
+                self.charge(&name, 5, &[&view.vm, &view.source, &view.destination, message]);
             }
             let id = view.id;
             self.needs_step |= self.moves.observe(&name, view);

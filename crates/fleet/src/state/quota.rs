@@ -5,7 +5,7 @@
 //! report is taken whole or not at all, so the bucket may go into debt; the host's reports are then
 //! rejected until the debt is paid.
 
-/// About 40 moves a second, or 110 MiB an hour.
+/// About 25 moves a second, or 110 MiB an hour.
 const BYTES_PER_MS: u64 = 32;
 const BURST_BYTES: u64 = 1 << 20;
 /// About what a record takes besides its names and messages.

@@ -16,14 +16,15 @@ pub struct Script {
     /// As the store has them.
     outcomes: BTreeMap<MigrationId, Outcome>,
     pub orders: BTreeMap<MigrationId, MoveOrder>,
+    told_ends: BTreeMap<u64, ToldEnd>,
     pub now_ms: u64,
 }
 
 impl Script {
     pub fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let (reports, outcomes, orders) = Default::default();
-        let mut script = Self { fleet, reports, outcomes, orders, now_ms: 0 };
+        let (reports, outcomes, orders, told_ends) = Default::default();
+        let mut script = Self { fleet, reports, outcomes, orders, told_ends, now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -55,6 +56,7 @@ impl Script {
                 Change::Outcome(id, None) => drop(self.outcomes.remove(&id)),
                 Change::Order(id, Some(order)) => drop(self.orders.insert(id, order)),
                 Change::Order(id, None) => drop(self.orders.remove(&id)),
+                Change::ToldEnd(at, end) => intent::set_or_remove(&mut self.told_ends, at, end),
                 _ => {}
             }
         }
@@ -62,12 +64,14 @@ impl Script {
         let (vms, rollout, outcomes) =
             (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
         let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
+        let told_ends = self.told_ends.clone();
         let intent = Intent {
             hosts,
             vms,
             rollout,
             outcomes,
             orders,
+            told_ends,
             witnesses,
             rules: (*self.fleet.rules).clone(),
         };

@@ -40,6 +40,7 @@ const VMS: &str = "vms/";
 const RULES: &str = "rules/";
 const ORDERS: &str = "orders/";
 const OUTCOMES: &str = "outcomes/";
+const TOLD_ENDS: &str = "told-ends/";
 /// In etcd, and not among the records, which only the leader writes.
 const HOOK_ENDS: &str = "decant/hook-ends/";
 
@@ -254,6 +255,7 @@ fn record(change: Change) -> Record {
         Change::Rules(key, it) => (format!("{RULES}{key}"), it.map(|it| encode(&Stored(*it)))),
         Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
         Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
+        Change::ToldEnd(cursor, it) => (format!("{TOLD_ENDS}{cursor}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
     }
@@ -295,6 +297,9 @@ impl Contents {
             VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),
             RULES => intent.apply(Change::Rules(name.into(), boxed(from_slice(json)?))),
             ORDERS => intent.apply(Change::Order(from_slice(&encode(&name))?, from_slice(json)?)),
+            TOLD_ENDS => {
+                intent.apply(Change::ToldEnd(from_slice(name.as_bytes())?, from_slice(json)?))
+            }
             OUTCOMES => {
                 intent.apply(Change::Outcome(from_slice(&encode(&name))?, from_slice(json)?))
             }
@@ -404,7 +409,8 @@ mod tests {
             ..Default::default()
         }));
 
-        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _, rules: _ } = intent;
+        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _, rules: _, told_ends: _ } =
+            intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))

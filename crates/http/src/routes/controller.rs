@@ -8,7 +8,7 @@ use decant_api::controller::{
     AddHost, Consolidate, Consolidation, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm,
     StartDrain, StartVm,
 };
-use decant_api::events::Event;
+use decant_api::events::{Event, Resume};
 use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
 use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
@@ -218,7 +218,7 @@ routes! {
     /// List the latest events
     EVENTS = GET "/v2/events", fn events() lists Event;
     /// Watch events, from the oldest that is kept
-    WATCH_EVENTS = GET "/v2/events/watch", fn watch_events() streams Event;
+    WATCH_EVENTS = GET "/v2/events/watch", fn watch_events(; asks Resume) streams Event;
 
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;

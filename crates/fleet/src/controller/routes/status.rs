@@ -7,11 +7,10 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::Response;
 use axum::routing::get;
 use decant_api::MigrationId;
-use decant_api::events::Event;
+use decant_api::events::{Event, Resume};
 use decant_api::overview::{Overview, Sample};
 use decant_http::routes::{METRICS, OPENAPI, controller as route};
-use decant_http::{Caller, ErrorResponse, Json, Path, Reply, RouterExt, Scrape, lines};
-use futures_util::StreamExt;
+use decant_http::{Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, lines};
 
 use super::{CurrentLeader, Leading, Operator, metrics};
 use crate::controller::Setup;
@@ -83,8 +82,8 @@ async fn list_events(Leading(leader): Leading) -> Json<Vec<Event>> {
     Json(leader.setup.events.list())
 }
 
-async fn watch_events(Leading(leader): Leading) -> Response {
-    lines(leader.setup.events.watch().take_until(leader.term_ended.clone().cancelled_owned()))
+async fn watch_events(Leading(leader): Leading, Query(resume): Query<Resume>) -> Response {
+    lines(leader.watch_events(resume.after))
 }
 
 async fn samples(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Vec<Sample>> {

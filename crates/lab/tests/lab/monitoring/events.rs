@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use decant_api::controller::MigrateVm;
+use decant_api::events::Resume;
 use decant_lab::testbed::Testbed;
 use serde_json::{Value, json};
 
@@ -57,6 +58,16 @@ fn a_follower_sees_a_drain_who_asked_for_it_and_the_next_controller() {
         expect(json!({ "event": "host", "host": "b", "condition": "unreachable" }));
         let ends = seen.iter().filter(|event| event["phase"] == "completed");
         assert_eq!(ends.count(), 1, "{seen:#?}");
+
+        // A reader that lost the first leader before that end gets it from the second.
+        let before_the_end = Resume { after: seen[0]["cursor"].as_u64() };
+        let missed =
+            testbed.insist(async |api| api.watch_events(&before_the_end).await?.next().await);
+        let missed = json!(missed.unwrap());
+        assert!(
+            has(&missed, &json!({ "vm": "vm", "phase": "completed", "number": 0 })),
+            "{missed}"
+        );
         follower.kill().unwrap();
         follower.wait().unwrap();
     });
