@@ -85,7 +85,7 @@ impl Fleet {
         match self.plan.blocked.get(name) {
             _ if self.is_drained(name, host) => Drain::Drained,
             Some(blockers) => {
-                let advice = self.unbelieved_room().map(|reason| Blocker { vm: None, reason });
+                let advice = self.room_advice.clone().map(|reason| Blocker { vm: None, reason });
                 Drain::Blocked { blockers: blockers.iter().cloned().chain(advice).collect() }
             }
             None => Drain::Draining,

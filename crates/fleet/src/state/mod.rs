@@ -121,6 +121,8 @@ pub struct Fleet {
     repairing: Vec<Order>,
     /// The last plan, whose reservations the next plan keeps.
     plan: Plan,
+    /// [`Self::unbelieved_room`] as of that plan. Each blocked host shows it, and finding it takes a pass over all.
+    room_advice: Option<String>,
     changes: Changes,
     needs_step: bool,
     /// The time of the last step.
@@ -158,6 +160,7 @@ impl Fleet {
             rates: PathRates::default(),
             repairing: Vec::new(),
             plan: Plan::default(),
+            room_advice: None,
             changes,
             needs_step: true,
             now_ms: 0,
@@ -328,6 +331,8 @@ impl Fleet {
         self.needs_step = false;
         let mut orders = self.order_repairs();
         self.plan = planner::plan(&self.snapshot(now_ms), &self.plan.reservations);
+        let is_any_blocked = !(self.plan.blocked.is_empty() && self.plan.held_back.is_empty());
+        self.room_advice = is_any_blocked.then(|| self.unbelieved_room()).flatten();
         self.follow_plan(now_ms);
         orders.extend(handovers);
         self.mark_redirects();

@@ -283,8 +283,9 @@ impl Fleet {
             None => {
                 let mut blockers = self.plan.held_back.get(name).cloned().unwrap_or_default();
                 if !blockers.is_empty() {
-                    blockers
-                        .extend(self.unbelieved_room().map(|reason| Blocker { vm: None, reason }));
+                    blockers.extend(
+                        self.room_advice.clone().map(|reason| Blocker { vm: None, reason }),
+                    );
                 }
                 Stage::Waiting { blockers }
             }

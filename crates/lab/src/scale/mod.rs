@@ -91,8 +91,10 @@ pub fn run(settings: Settings, options: Options) -> Result<Report> {
     let options = Options { store: Store::Etcd, patch_hook, ..options };
     let (control, trust) = Control::start_alone(&options)?;
     fs::write("/proc/sys/net/core/somaxconn", u16::MAX.to_string())?;
+    // A stand-in that waits for a core falls silent, and the controller is then blamed for its alarm.
+    let threads = (hosts as usize / 500).clamp(4, 16);
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _in_runtime = runtime.enter();
 
     let zone = Zone::draw(hosts, vms.into(), speed.into(), seed);

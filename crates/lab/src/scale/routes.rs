@@ -9,7 +9,7 @@ use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use decant_api::agent::{
-    Attempt, Consent, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Watermark,
+    Attempt, Consent, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Watermark,
 };
 use decant_api::disks::Image;
 use decant_api::{Migration, MigrationId, ProblemKind, RevocationList};
@@ -19,6 +19,7 @@ use decant_http::{
     token_of,
 };
 use decant_trust::Principal;
+use futures_util::StreamExt;
 use serde_json::{Value, from_value, json};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -71,7 +72,10 @@ async fn ignore(mut socket: TcpStream) {
 fn router(as_released: bool) -> Router<Arc<Zone>> {
     let follow = async move |at: Addressee, Query(pace): Query<Pace>| {
         let pace = if as_released { Pace::default() } else { pace };
-        lines(deltas(at.host().changes.subscribe(), pace, move || at.host().report()))
+        let (reporter, mut sent) = (at.clone(), Report::default());
+        let bare =
+            deltas(at.host().changes.subscribe(), pace, move || reporter.host().bare_report());
+        lines(bare.map(move |delta| at.host().add_lists(delta, &mut sent)))
     };
     let lock = |at: Addressee, it| at.host().change(|state| state.report.refuses_starts = Some(it));
     Router::new()
@@ -92,6 +96,7 @@ fn router(as_released: bool) -> Router<Arc<Zone>> {
 }
 
 /// The host that a request was sent to, once the request's fencing token has passed.
+#[derive(Clone)]
 struct Addressee(Arc<Zone>, usize);
 
 impl Addressee {

@@ -1,9 +1,10 @@
 //! A stand-in for one host and its agent. It has the agent's records, and no guests.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use decant_api::agent::{Attempt, MemoryStats, Report, Watermark};
+use decant_api::agent::{Attempt, Delta, MemoryStats, Report, Watermark};
 use decant_api::{
     DomainSettings, Failure, LIBVIRT, Mark, Migration, MigrationEngine, MigrationId, Milestone,
     Parameters, Phase, Problem, ProblemKind, Stats, Vm, VmState,
@@ -105,9 +106,10 @@ impl StandIn {
         result
     }
 
-    /// As in a real report, each guest's dirty rate differs a little from the last.
-    pub fn report(&self) -> Report {
-        let state = self.state.lock();
+    /// A report without its VMs and migrations, since copying those for every host each second would
+    /// take several cores. As in a real report, each guest's dirty rate differs a little from the last.
+    pub fn bare_report(&self) -> Report {
+        let mut state = self.state.lock();
         let watermark = state.watermark();
         let stats = |vm: &Vm| {
             let nonzero_bytes = vm.spec.memory_mib << 20;
@@ -116,7 +118,29 @@ impl StandIn {
         };
         let memory_stats = state.copies_in(VmState::Running).map(stats).collect();
         let scanned_us = Some(watermark.clock_us);
-        Report { watermark, memory_stats, scanned_us, ..state.report.clone() }
+        let lists = (take(&mut state.report.vms), take(&mut state.report.migrations));
+        let report = Report { watermark, memory_stats, scanned_us, ..state.report.clone() };
+        (state.report.vms, state.report.migrations) = lists;
+        report
+    }
+
+    /// Gives a bare report's delta the VMs and migrations that differ from those that were `sent`.
+    pub fn add_lists(&self, bare: Delta, sent: &mut Report) -> Delta {
+        let now = &self.state.lock().report;
+        let Delta { report: Report { vms, migrations, .. }, vms_gone, migrations_gone, .. } =
+            Delta::between(sent, now);
+        if !(vms.is_empty() && vms_gone.is_empty()) {
+            sent.vms.clone_from(&now.vms);
+        }
+        if !(migrations.is_empty() && migrations_gone.is_empty()) {
+            sent.migrations.clone_from(&now.migrations);
+        }
+        Delta {
+            report: Report { vms, migrations, ..bare.report },
+            vms_gone,
+            migrations_gone,
+            ..bare
+        }
     }
 }
 
@@ -215,7 +239,7 @@ impl State {
 
     /// Switches the host on, with no VM and no record of any migration.
     pub fn boot(&mut self) {
-        let mut report = std::mem::take(&mut self.report);
+        let mut report = take(&mut self.report);
         report.boot_id.push('+');
         (report.vms, report.migrations, report.refuses_starts) = (vec![], vec![], Some(false));
         let (now, is_cut_off) = (clock::now(), self.is_cut_off);
