@@ -69,6 +69,11 @@ pub struct Settings {
     // after changing what is kept of a move. See journal/one-leader.md.
     #[arg(long)]
     whole: bool,
+    /// Cut the rack off for half as long, and stop once it is heard again, before any host is patched
+    // Gives each figure in a third of the time. Off because it checks no reboot, and not where the
+    // VMs end up. Use it to time a change many times. See journal/one-leader.md.
+    #[arg(long, conflicts_with = "whole")]
+    brief: bool,
 }
 
 struct Run {
@@ -134,7 +139,7 @@ impl Run {
             self.report.rollout_s = clock::now() - started;
             self.report.controller_cores = (self.cpu() - cpu_before) / self.report.rollout_s;
         }
-        if outcome.is_ok() {
+        if outcome.is_ok() && !self.settings.brief {
             outcome = self.check_at_rest(&names).await;
         }
         self.report.problems.extend(outcome.err().map(|error| format!("{error:#}")));
@@ -197,7 +202,8 @@ impl Run {
         until("the rack to be called unreachable", PATIENCE, is_noticed).await?;
         // The next leader has to wait for the silent hosts, as it does at any time of a real night.
         self.kill_leader().await?;
-        sleep(clock::until(self.cut.start + CUT / speed)).await;
+        let cut = if self.settings.brief { CUT / 2.0 } else { CUT };
+        sleep(clock::until(self.cut.start + cut / speed)).await;
         progress("healing the rack");
         heal()?;
         set_cut(false);
@@ -207,6 +213,10 @@ impl Run {
         };
         until("the rack to be heard", PATIENCE, is_heard).await?;
         self.cut.end = clock::now() + BACKOFF;
+        if self.settings.brief {
+            sleep(clock::until(self.cut.end + BACKOFF)).await;
+            return Ok(());
+        }
 
         let has_patched = |hosts: usize| async move || seen.lock().patched >= hosts;
         until("half a wave to be patched", drain_patience, has_patched(wave.div_ceil(2))).await?;
