@@ -60,6 +60,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 - [When a patched host returns](when-a-host-returns.md): a reboot proves nothing without the hook's end.
 - [Placing domains by their networks](placing-by-networks.md), and [telling a cloud's hosts](clouds-hosts.md).
+- [One leader for a zone](one-leader.md).
 - [Events from stored outcomes](events-from-outcomes.md).
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).

@@ -30,7 +30,7 @@ One move for both carriers, a wider engine and the new postcopy rules changed ma
 - `lost-finish.py old`, `stale`, `elsewhere` and `dumped` needed a QEMU with no resume blocker. The blocker is tested on three releases of Debian.
 - The `local-disk-*.sh` cases changed only where a file now has another name.
 - `a_hook_runs_once…` had demanded the bug M15. Its wait of 2 s only spares it the settling time, which unit tests cover.
-- `end-told-twice.py` waits 2 s before its kill, and so holds only the new promise: at least one event, where 39a7c91's API said exactly one.
+- `end-told-twice.py` waited 2 s before its kill, and so held only a weaker promise: at least one event, where 39a7c91's API said exactly one. The wait went when [that promise was restored](events-from-outcomes.md).
 - The cases of releases before 39a7c91, of the saved silence and of claims by file times went with their code.
 
 ## Not quite what it is called

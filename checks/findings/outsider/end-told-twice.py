@@ -21,7 +21,6 @@ move = fleet.decant("vm", "migrate", vm, "--to", "b").answer
 move["failure"] and move["failure"]["vm_outcome"] == "stayed" or give_up(f"it did not stay: {move['failure']}")
 ends = lambda: sum(e["event"] == "migration" and e["migration"] == move["id"] and e["phase"] in ENDED for e in fleet.decant("events").answer or [])
 first = until(ends, 10, "event")
-time.sleep(2)  # A leader that dies before it has stored that the end was told may have it repeated.
 if "control" in sys.argv:
     until(lambda: not b.guests(), 30, "end of the destination's copy")
 with controller.hands:
