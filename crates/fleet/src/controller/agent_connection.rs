@@ -20,6 +20,9 @@ use super::term::Term;
 /// An agent reports every second. After this long without a report, by its lane's clock, its host is
 /// unreachable.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host whose earlier reports are still being taken in is not silent. Only one that lies about its
+/// clock can keep that up for this long.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -229,8 +232,16 @@ impl AgentConnection {
                 return Err(Unreachable::Rebooted);
             }
             let mut known_us = self.known_us.subscribe();
-            let _ = self.in_time(known_us.wait_for(|&known_us| known_us >= now_us)).await?;
-            Ok(())
+            let backlog = async {
+                loop {
+                    let last_us = *known_us.borrow();
+                    if last_us >= now_us {
+                        return Ok::<(), Unreachable>(());
+                    }
+                    let _ = self.in_time(known_us.wait_for(|&it| it > last_us)).await?;
+                }
+            };
+            self.lane.timeout(BACKLOG_TIMEOUT, backlog).await.unwrap_or(Err(Unreachable::Timeout))
         };
         while let Some(Err(cause)) = contact.run_until_cancelled(catch_up()).await {
             if !self.is_excused(&cause, asked) {

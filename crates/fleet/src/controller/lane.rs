@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use decant_http::SideRuntime;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +32,9 @@ pub(super) struct Lane {
     pub runtime: SideRuntime,
     clock: Mutex<Clock>,
     /// Held by the one task that waits for a lock.
-    queue: tokio::sync::Mutex<()>,
+    waiter: tokio::sync::Mutex<()>,
+    /// Wakes the other tasks when that one has stopped waiting.
+    wait_ended: Notify,
     dials: Semaphore,
 }
 
@@ -47,15 +49,34 @@ struct Clock {
 #[derive(Debug)]
 pub(super) struct Elapsed;
 
+struct WakeOnDrop<'a>(&'a Notify);
+
+impl Drop for WakeOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
 impl Lane {
     pub fn new(runtime: SideRuntime) -> Self {
         let clock = Clock { reading: Duration::ZERO, ticked: Instant::now(), stalled: None }.into();
-        Self { runtime, clock, queue: Default::default(), dials: Semaphore::new(MAX_DIALS) }
+        let (waiter, wait_ended) = Default::default();
+        Self { runtime, clock, waiter, wait_ended, dials: Semaphore::new(MAX_DIALS) }
     }
 
-    /// Waits for a lock, behind this lane's other tasks.
+    /// Waits for a lock. The tasks that wait are woken all at once: if each woke the next, it would
+    /// go behind all the connections' I/O, and a busy lane would take in hardly any reports.
     pub async fn lock<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
-        let _first = self.queue.lock().await;
+        // Declared first, so that it is dropped last.
+        let _wake_others;
+        let _waiter = loop {
+            let wait_ended = self.wait_ended.notified();
+            if let Ok(waiter) = self.waiter.try_lock() {
+                _wake_others = WakeOnDrop(&self.wait_ended);
+                break waiter;
+            }
+            wait_ended.await;
+        };
         loop {
             if let Some(guard) = mutex.try_lock_for(LOCK_WAIT) {
                 return guard;
@@ -115,8 +136,29 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
+    use std::sync::Arc;
 
     use super::*;
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]
+    async fn all_reports_that_waited_for_the_fleet_go_before_work_that_comes_later() {
+        let shared = Arc::new((Lane::new(SideRuntime::default()), Mutex::new(0)));
+        let busy = shared.1.lock();
+        let report = |_| {
+            let shared = shared.clone();
+            tokio::spawn(async move {
+                *shared.0.lock(&shared.1).await += 1;
+                tokio::spawn(async move { *shared.1.lock() }).await.unwrap()
+            })
+        };
+        let reports = Vec::from_iter((0..20).map(report));
+        sleep(TICK).await;
+        drop(busy);
+        for report in reports {
+            assert_eq!(report.await.unwrap(), 20);
+        }
+    }
 
     #[tokio::test]
     #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]
