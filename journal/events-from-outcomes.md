@@ -8,7 +8,7 @@
 | Each leader repeats the latest outcomes | No write, but up to 1,000 repeats a takeover, and no bound on which is the latest. |
 | Store as untold, publish, store as told | The first choice. One more write for each move, but a leader that died between the last two steps had the end repeated. 39a7c91 had promised exactly one, so a program that counted ends could go wrong. |
 | The same, and each reader drops repeats | Written, and never merged. It mended `decant events --follow`, and no other reader. |
-| **Store the event itself, then publish; a watch resumes by a cursor** | Chosen. Two more records for each move, in the same transaction as the mark, and one more round trip to the store before the event shows. A host's write quota rose from 32 to 48 KB a second, which is still 40 moves. |
+| **Store the event itself, then publish; a watch resumes by a cursor** | Chosen. Two more records for each move, in the same transaction as the mark, and one more round trip to the store before the event shows. A host's write quota now covers 25 moves a second, not 40. |
 
 The four rules went. An outcome that 39a7c91 stored has no mark, and counts as told.
 A host that is added with moves in its history now gives an event for each, once.

@@ -28,3 +28,19 @@ Figures marked † are single runs of 39a7c91 or of a prototype, on a machine at
 
 - **A busy machine cannot run `scale`.** At a load of 80 to 120 on 32 cores, the stand-ins waited three times as long as they ran. Half of their time went to copying lists that had not changed, which they no longer do.
 - **A whole run mostly waits for drains,** hence `--brief`. `--whole` is for what a night's history costs, and `--dry-run` for the forecast. Neither is in these figures.
+
+## At 10,000 hosts
+
+Three runs on a quiet machine had 12, 165 and 6,057 false alarms, and 4,000 to 11,500 commands whose fencing token had expired. By reading: reports that waited for the fleet woke each other one by one, each behind all of the lane's I/O, and a refresh gave a host 3 s to get through its backlog.
+They are now woken together, and a refresh waits while earlier reports keep coming. That was timed with eight lanes instead of four, and with both sizes side by side on one machine:
+
+| hosts | false alarms | late commands | slot to order, p99 | takeover | cores |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | 0, 0 | 0, 0 | 1.7, 5.3 s | 12.0, 12.0 s | 1.44, 1.83 |
+| 10,000 | 0, 0 | 7,249, 7,872 | 7, 25 s | 20.6, 20.1 s | 3.56, 3.61 |
+
+A third pair had not ended after 200 s, and was stopped. The guess that more lanes would shorten a takeover was wrong, so there are four again; that combination has not been timed.
+Waking them together did not end the late commands either. The suspect is the fleet's lock, under which the planner, the overview and each poll for events still pass over every host.
+A takeover cannot take less than 7 s while a rack is silent, 4 for the lease and 3 for the rack: 200 hosts take 7.3 to 7.7.
+
+Raising a host's write quota to pay for [stored events](events-from-outcomes.md) let a lying host write more than its test allows, and was taken back.
