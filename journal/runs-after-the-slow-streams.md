@@ -6,7 +6,7 @@ The builds were optimised debug builds of 94955163, or of its changes just befor
 | run | seed | result |
 | --- | --- | --- |
 | The simulator, 45,000 runs | from 55573667022 | held |
-| The simulator, a million runs | from 819579931103 | **Not finished** after 103 minutes of CPU |
+| The simulator, a million runs: 2,968,730 faults | from 819579931103 | held |
 | Chaos, 300 runs: 993 moves, 882 faults | 903670 | held |
 | Outsider, 90 s each: `crawl`, `narrow`, `short`, `hosts` | 311710, 292560, 804968, 398449 | held |
 | Outsider, `silences` | 561833 | **An agent died of `SIGHUP`**; see below |
