@@ -2,8 +2,6 @@
 
 use super::capacity::{CapacityTable, Fit};
 
-/// Where no host has room for the biggest VM, pieces down to this fraction of it are held.
-const SMALLEST_PIECE_DIVISOR: i64 = 8;
 /// Bounds the work, where the headroom is vast or the VMs are tiny.
 const MAX_PIECES: i64 = 1024;
 
@@ -15,14 +13,15 @@ impl CapacityTable<'_> {
         pieces.into_iter().for_each(|(host, mib)| self.take_capacity(host, -mib));
     }
 
-    /// Holds pieces of the size of the biggest VM. The generations take turns to give one, so that
-    /// none has a longer night than the others.
+    /// Holds pieces of the size of the biggest VM, and ever smaller ones where hosts have no more of
+    /// those. The generations take turns to give one, so that none has a longer night than the others.
     fn hold_headroom(&mut self) -> Vec<(usize, i64)> {
         let free_mib = self.classes.iter().map(|class| class.free_mib).sum();
         let headroom_mib = i64::try_from(self.snapshot.limits.headroom_mib).unwrap_or(i64::MAX);
         let mut left_mib = headroom_mib.min(free_mib);
         let sizes = self.snapshot.hosts.iter().map(|host| host.occupancy.biggest_mib);
-        let biggest_mib = sizes.max().unwrap_or(0).max(left_mib / MAX_PIECES);
+        let smallest_mib = (left_mib / MAX_PIECES).max(1);
+        let biggest_mib = sizes.max().unwrap_or(0).max(smallest_mib);
         let mut generations = Vec::new();
         for generation in (0..self.classes.len()).map(|class| self.generation(class)) {
             if !generations.contains(&generation) {
@@ -30,7 +29,7 @@ impl CapacityTable<'_> {
             }
         }
         let (mut pieces, mut piece_mib) = (Vec::new(), biggest_mib);
-        while left_mib > 0 && piece_mib > 0 && piece_mib >= biggest_mib / SMALLEST_PIECE_DIVISOR {
+        while left_mib > 0 && piece_mib >= smallest_mib {
             let before = pieces.len();
             for &generation in &generations {
                 let mib = piece_mib.min(left_mib);

@@ -199,6 +199,19 @@ fn headroom_keeps_room_for_a_new_vm_throughout_a_rollout() {
 }
 
 #[test]
+fn a_rollout_gives_up_a_reservation_and_then_a_turn_rather_than_refuse_a_new_vm() {
+    for (memory_mib, host) in [(4, "b"), (6, "a")] {
+        let mut simulator = at_rest(fleet(&[(10, &[1, 3]), (5, &[])]));
+        let policy = Policy { headroom_mib: Some(1), moves_per_host: Some(1), ..Policy::default() };
+        simulator.fleet.start_rollout(StartRollout { hosts: vec!["a".into()], policy }, 0).unwrap();
+        simulator.tick(1);
+        simulator.start_vm(VmSpec::new("new", memory_mib, ""), MemoryStats::default()).unwrap();
+        assert_eq!(simulator.hosts_of_vms("new"), host);
+        assert_eq!(simulator.cordoned().is_empty(), host == "a");
+    }
+}
+
+#[test]
 fn a_host_that_dies_before_its_turn_fails_and_the_rollout_finishes() {
     let policy = Policy { patch_timeout_ms: 60_000, max_failures: Some(1), ..Policy::default() };
     let mut simulator = start(fleet(&[(9, &[3]), (9, &[2]), (9, &[1])]), policy);

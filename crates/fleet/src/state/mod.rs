@@ -26,6 +26,7 @@ mod lying_host_tests;
 mod move_records;
 mod moves;
 mod names;
+mod new_vms;
 mod old_store;
 mod orders;
 mod overview;

@@ -184,7 +184,12 @@ impl Fleet {
             return Err(Error::NameTaken(spec.name));
         }
         let vm = planner::Vm::new(&spec, Mobility::Arriving, self.rules_of(&spec));
-        let host = self.choose(&vm, None, host.as_deref())?;
+        let host = match self.choose(&vm, None, host.as_deref()) {
+            Err(error @ Error::NoRoom { .. }) => {
+                self.take_room_from_rollout(&vm, host.as_deref()).ok_or(error)?
+            }
+            chosen => chosen?,
+        };
         self.host_mut(&host).expected.push(spec.clone());
         self.refresh_occupants(&host, &[&spec.name]);
         Ok(Boot { host, spec })

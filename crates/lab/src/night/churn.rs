@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use super::draw::{MIB_PER_GB, domain};
 use super::site::Loads;
 use crate::draw::Generator;
+use crate::progress::progress;
 
 const DELAY_MS: u64 = 60_000;
 /// No host holds more VMs, since the smallest has 4 GB.
@@ -60,12 +61,16 @@ impl Churn {
             let name = format!("new-{}", self.created + self.refused);
             let (spec, load) = domain(&name, old.memory_mib / MIB_PER_GB, &mut self.random);
             let spec = VmSpec { anti_affinity_group: old.anti_affinity_group, ..spec };
-            if simulator.start_vm(spec, load.stats()).is_ok() {
+            if let Err(error) = simulator.start_vm(spec, load.stats()) {
+                progress(format_args!(
+                    "{} s into the night, a creation was refused: {error}",
+                    now_ms / 1000
+                ));
+                self.refused += 1;
+            } else {
                 self.loads.borrow_mut().insert(name.clone(), load);
                 alive.insert(name);
                 self.created += 1;
-            } else {
-                self.refused += 1;
             }
         }
     }

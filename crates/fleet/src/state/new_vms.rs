@@ -1,0 +1,36 @@
+//! Takes room back from a rollout, for a new VM that would otherwise be refused.
+
+use super::{Fleet, HostRecord, RolloutStep};
+use crate::planner::{self, Service, Vm};
+
+impl Fleet {
+    /// A host that has room for `vm` once the rollout gives way.
+    ///
+    /// First the rollout gives up a reservation, which the next plan makes elsewhere. One that is to
+    /// leave headroom then puts a draining host back to waiting: early in the night, no other may have
+    /// room for a big VM.
+    pub(super) fn take_room_from_rollout(
+        &mut self,
+        vm: &Vm,
+        wanted: Option<&str>,
+    ) -> Option<String> {
+        let mut snapshot = self.snapshot(self.now_ms);
+        if let Ok(host) = planner::choose(&snapshot, &[], vm, None, wanted) {
+            return Some(host.into());
+        } else if wanted.is_some() || snapshot.limits.headroom_mib == 0 {
+            return None;
+        }
+        for (host, record) in snapshot.hosts.iter_mut().zip(self.hosts.values()) {
+            if is_closed_only_for_its_turn(record) {
+                host.service = Service::Open;
+            }
+        }
+        let host = planner::choose(&snapshot, &[], vm, None, None).ok()?.to_owned();
+        self.amend(&host, |intent| intent.rollout_step = None);
+        Some(host)
+    }
+}
+
+fn is_closed_only_for_its_turn(HostRecord { intent, .. }: &HostRecord) -> bool {
+    intent.rollout_step == Some(RolloutStep::Draining) && !intent.cordoned && !intent.drain
+}
