@@ -22,8 +22,8 @@ use crate::state::{self, Fleet};
 
 /// How long hosts are asked for. It is half of what a caller waits.
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// A rollout's dry run stops asking so that it ends within this time, simulations included.
-const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(110);
+/// A rollout's dry run stops asking this long after its start, however long it has simulated.
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(105);
 /// So many moves are asked about at once. In a big plan, it is one for each `SOURCES_PER_QUESTION`.
 const MOVES_AT_ONCE: usize = 16;
 const SOURCES_PER_QUESTION: usize = 16;
@@ -116,8 +116,7 @@ impl Leader {
             let simulate = || forecast_with(intent, reports, request, refusals, note);
             let mut forecast = (decant_http::blocking("dry-run", simulate).await)
                 .map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??;
-            // A refusal costs one more simulation, so leave the time for that.
-            inquiry.deadline = (inquiry.deadline + began.elapsed()).min(end - began.elapsed());
+            inquiry.deadline = (inquiry.deadline + began.elapsed()).min(end);
             // For a VM's second move, only the host that it is on now can be asked.
             let mut origins = BTreeMap::new();
             let questions = Vec::from_iter(forecast.moves.iter().map(|it| {
