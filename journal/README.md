@@ -63,6 +63,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One leader for a zone](one-leader.md).
 - [Events from stored outcomes](events-from-outcomes.md).
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
+- [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host is its kernel](host-identity.md); [an order to resume counts once](a-resume-counts-once.md); [limits that spare the guest](limits-that-spare-guests.md).
 - [Past results](past-results.md): every commit that was timed up to 39a7c91.

@@ -200,7 +200,7 @@ fn headroom_keeps_room_for_a_new_vm_throughout_a_rollout() {
 
 #[test]
 fn a_rollout_gives_up_a_reservation_and_then_a_turn_rather_than_refuse_a_new_vm() {
-    for (memory_mib, host) in [(4, "b"), (6, "a")] {
+    for (memory_mib, host) in [(2, "b"), (6, "a")] {
         let mut simulator = at_rest(fleet(&[(10, &[1, 3]), (5, &[])]));
         let policy = Policy { headroom_mib: Some(1), moves_per_host: Some(1), ..Policy::default() };
         simulator.fleet.start_rollout(StartRollout { hosts: vec!["a".into()], policy }, 0).unwrap();

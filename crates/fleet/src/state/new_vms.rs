@@ -4,20 +4,22 @@ use super::{Fleet, HostRecord, RolloutStep};
 use crate::planner::{self, Service, Vm};
 
 impl Fleet {
-    /// A host that has room for `vm` once the rollout gives way.
+    /// A host that has room for `vm` once the rollout gives way, as one that is to leave headroom does.
     ///
-    /// First the rollout gives up a reservation, which the next plan makes elsewhere. One that is to
-    /// leave headroom then puts a draining host back to waiting: early in the night, no other may have
-    /// room for a big VM.
+    /// First the rollout gives up a reservation, which the next plan makes elsewhere. Then it puts a
+    /// draining host back to waiting: early in the night, no other may have room for a big VM.
     pub(super) fn take_room_from_rollout(
         &mut self,
         vm: &Vm,
         wanted: Option<&str>,
     ) -> Option<String> {
+        if self.limits().headroom_mib == 0 {
+            return None;
+        }
         let mut snapshot = self.snapshot(self.now_ms);
         if let Ok(host) = planner::choose(&snapshot, &[], vm, None, wanted) {
             return Some(host.into());
-        } else if wanted.is_some() || snapshot.limits.headroom_mib == 0 {
+        } else if wanted.is_some() {
             return None;
         }
         for (host, record) in snapshot.hosts.iter_mut().zip(self.hosts.values()) {
