@@ -18,6 +18,7 @@ use crate::qemu::in_sandbox;
 
 const LOCAL: &str = "/var/lib/libvirt/images";
 const MIB: u64 = 1 << 20;
+const BY_STREAM: &str = "<d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine>";
 
 /// Two hosts with local storage. Their domains have no OS, and so write nothing.
 struct Hosts(Rig);
@@ -181,6 +182,15 @@ fn disks_that_fit_only_one_at_a_time_are_not_both_promised_or_taken() {
 
 #[test]
 fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
+    goes_and_comes_back("");
+}
+
+#[test]
+fn by_qemus_stream_a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
+    goes_and_comes_back(BY_STREAM);
+}
+
+fn goes_and_comes_back(metadata: &str) {
     in_sandbox(|options| {
         let hosts = Hosts::start(options)?.with_room("100M")?;
         let rig = &hosts.0;
@@ -192,7 +202,7 @@ fn a_disk_stays_thin_and_comes_back_with_nothing_overwritten() {
             "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
              <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{vars}</nvram>"
         );
-        hosts.boot_with("web", &disk, "", &uefi)?;
+        hosts.boot_with("web", &disk, metadata, &uefi)?;
         // As `virsh undefine --keep-nvram` leaves them.
         rig.run("b", &format!("cp /usr/share/OVMF/OVMF_VARS_4M.ms.fd {vars}"))?;
         hosts.start_agents(&["web"])?;
@@ -247,9 +257,19 @@ fn what_the_last_release_left_is_set_aside_unless_someone_has_written_to_it() {
 
 #[test]
 fn a_partial_copy_is_removed_after_a_cancel_a_crash_and_a_power_cut() {
+    leaves_no_partial_copy("");
+}
+
+#[test]
+fn by_qemus_stream_a_partial_copy_is_removed_after_a_cancel_a_crash_and_a_power_cut() {
+    leaves_no_partial_copy(BY_STREAM);
+}
+
+fn leaves_no_partial_copy(metadata: &str) {
     in_sandbox(|options| {
         let hosts = Hosts::start(options)?;
-        hosts.boot("web", 200)?;
+        hosts.make_disk("web", 200)?;
+        hosts.boot_with("web", &format!("{LOCAL}/web"), metadata, "")?;
         hosts.start_agents(&["web"])?;
         let Testbed { api, runtime, .. } = &*hosts.0.testbed;
         let destination = hosts.0.testbed.host("b");
@@ -299,9 +319,8 @@ fn storage_that_libvirt_does_not_know_to_be_shared_moves_as_the_dry_run_promises
         rig.run("a", "sed -i /shared_filesystems/d /etc/libvirt/qemu.conf")?;
         (rig.testbed.host("a").kill_libvirtd()?.heal)()?;
         rig.await_libvirtd("a")?;
-        let pinned = "<d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine>";
         let domains =
-            [("one", "", MigrationEngine::Decant), ("two", pinned, MigrationEngine::Libvirt)];
+            [("one", "", MigrationEngine::Decant), ("two", BY_STREAM, MigrationEngine::Libvirt)];
         for (name, metadata, _) in domains {
             let disk = Libvirtd::shared_directory().join(name).display().to_string();
             rig.run("a", &format!("qemu-img create -f qcow2 {disk} 16M"))?;

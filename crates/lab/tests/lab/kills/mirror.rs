@@ -290,6 +290,22 @@ fn a_checkpoint_that_began_in_a_backing_file_is_left_to_qemus_stream() {
     });
 }
 
+/// Each of its ticks dirties 64 KiB, which takes this move a second.
+#[test]
+fn a_guest_that_outpaces_the_copy_waits_for_it_and_loses_no_write() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let slowed = table.relays[0].hold(After(Qmp("block-job-change")));
+        let id = rig.send_in_postcopy_at("web", "b", 64 << 10)?;
+        slowed.recv_timeout(Duration::from_secs(120)).context("it is not slowed")?.send(true)?;
+        let ended = rig.await_end(id)?;
+        ensure!(ended.phase == Phase::Completed, "{ended:?}");
+        guest.home = "b";
+        guest.check_at_rest(rig)
+    });
+}
+
 /// A definition on the destination vouches for the place, so only the marker tells.
 #[test]
 fn a_disk_is_not_copied_onto_itself() {
