@@ -18,7 +18,7 @@ a writing guest, failing jobs, others' commands and deaths. It also finds five p
 | When | Beside the first round of RAM | Disks first. With `io='native'` each round drains the disks, and a drain waits for the mirror's requests with the guest frozen. For that too, a job has only 40 ms of the link in flight, and 4 MiB at most. |
 | A fast writer | `write-blocking` from the start; an I/O throttle; the vCPU throttle | `write-blocking`, but only once the backlog fails to shrink. From the start, every guest's writes would wait for the link. An I/O throttle must be undone after a crash, and collides with `<iotune>`. QEMU 7.2 cannot switch, so there the move fails. |
 | An overlay | Always flatten; always need the base | The source offers a proof of the base, and the destination says what it has opened below its new file. Anything but the same chain means a whole copy. The chain is left out of the live XML, or the next host would need that base too. |
-| Bitmaps | Leave such a domain to QEMU's stream; read them through an NBD export; write them into the copy's file | Read from the source's image, where QEMU stores them as it gives up its disks, and put in the devices' stream as QEMU's `dirty-bitmap` section. The first was built first: it blocked the drain of any host with incremental backups, and a bitmap that showed in no XML needed a way to doubt the survey. An export is one more thing to clear up after a death. The copy's file is open in the destination's QEMU. A backing file's bitmaps would have to be merged, and still need the stream. |
+| Bitmaps | Leave such a domain to QEMU's stream; read them through an NBD export; write them into the copy's file | Read from the source's image, where QEMU stores them as it gives up its disks, and put in the devices' stream as QEMU's `dirty-bitmap` section. The first was built first: it blocked the drain of any host with incremental backups, and a bitmap that showed in no XML needed a way to doubt the survey. An export is one more thing to clear up after a death. The copy's file is open in the destination's QEMU. The destination cannot ask its QEMU for the node's name, since libvirt keeps the monitor until Finish; it goes by the `index` in the XML. A backing file's bitmaps would have to be merged, and still need the stream. |
 | Which files a source may name | All of `local_directories` | Only the places that it has claimed, in their formats, and read-only the files whose hashes it has given. |
 | The default | No local directory | libvirt's default pool. If that is in truth shared, a copy would zero its own source, so the source leaves a marker, and a destination that sees it refuses. |
 
@@ -31,7 +31,20 @@ A descriptor looked like the way past AppArmor and SELinux. But QEMU's NBD clien
     6946  close(12) = -1 EBADF
 
 The second thread would close, or speak NBD to, whatever got that number in between, and a failed move is just when QEMU opens its images again. One try on each of 7.2, 10.0 and 11.1 did not hit that race.
-The socket is instead in the directory that libvirt makes for that QEMU alone, and is unlinked once QEMU has connected.
+The socket is instead in the directory that libvirt makes for that QEMU alone, and is unlinked once the jobs have started.
+
+## Ending a job whose relay stands still
+
+A job ends only when its requests do. The guard first shut down QEMU's own end of the socket. But with a frozen agent's queue full (219 KB), the job was still `running` 80 s later:
+QEMU polls for room to write, and a shutdown gives it only a hang-up. So the guard shuts down the agent's end, and reads it empty.
+
+## What a large disk showed
+
+One drain, on a machine with a load of 110, of a 200 GiB qcow2 image with preallocated metadata and 768 MiB of data, and two raw files of 1 GiB with 64 MiB each. It sent 933 MiB, and the three copies compared equal.
+
+- It took 86 s, nearly all of it going through zeros at about 2.5 GiB/s. By `block/mirror.c`, QEMU reads a cluster that is mapped even if it knows it for zeros. No run of `virsh` was made beside it.
+- The qcow2 copy took 794 MiB, and the raw one with `discard='unmap'` 64 MiB. The other raw one took its full size, as booked: the destination's QEMU allocates the zeros that it is sent unless its disk may discard.
+  Giving it that would change what the guest's own discards do.
 
 ## A QEMU that misses writes
 

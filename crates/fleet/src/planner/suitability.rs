@@ -41,6 +41,8 @@ pub(super) enum Unsuitable<'a> {
     NoVmm(&'a str),
     #[error("cannot take it by libvirt's own migration until you upgrade decant on `{0}`")]
     NoStream(&'a str),
+    #[error("cannot take its local disks until you upgrade decant there")]
+    NoMirror,
     #[error("has `{0}`, which is in the same anti-affinity group, `{1}`")]
     SameGroup(&'a str, &'a str),
     #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
@@ -204,6 +206,9 @@ impl<'a> CapacityTable<'a> {
             && let Some(old) = [source, host].into_iter().find(is_old)
         {
             return Err(Unsuitable::NoStream(old.name));
+        }
+        if !vm.disks.is_empty() && is_old(&host) {
+            return Err(Unsuitable::NoMirror);
         }
         match self.snapshot.refusal(vm, host.name) {
             Some(it) if !it.is_of_engine => return Err(Unsuitable::Refused(&it.reason)),
