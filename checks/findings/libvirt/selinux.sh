@@ -10,10 +10,10 @@ mount -t selinuxfs none /sys/fs/selinux || fail "this kernel lacks SELinux"
 load() { dd if="$(echo "$1"/policy.*)" of=/sys/fs/selinux/load bs=64M iflag=fullblock status=none || fail "no policy in $1"; }
 policy=${POLICY:-$ROOT/etc/selinux/default}; load "$policy/policy"
 echo 0 >/proc/sys/kernel/printk_ratelimit; echo 1 >/sys/fs/selinux/booleans/virt_use_nfs; echo 1 >/sys/fs/selinux/commit_pending_bools
-# The agents get the type that systemd gives a service with no policy of its own.
+# The agents get the label that systemd gives a service with no policy of its own.
 subject() { printf 'system_u:system_r:%s:s0-s0:c0.c1023' "$1"; }
 { printf '%s system_u:object_r:bin_t:s0 %s' "$(subject init_t)" "$(cat /sys/fs/selinux/class/process/index)" >&3; service=$(cut -d: -f3 <&3); } 3<>/sys/fs/selinux/create
-subject "$service" >/proc/self/attr/current || fail "no type for a service"; echo "The agents are $service."
+printf "system_u:system_r:%s:s0" "$service" >/proc/self/attr/current || fail "no type for a service"; echo "The agents are $service."
 
 # The nested machine keeps these changes in memory. With no config, `mount` would drop `context`.
 chcon system_u:object_r:root_t:s0 /; chcon -h system_u:object_r:lib_t:s0 /lib /lib64; chmod 666 /dev/kvm
@@ -30,7 +30,8 @@ runcon $(subject unconfined_t) mount -n -t overlay debian -o lowerdir=$W/debian:
 mkdir -p /run/libvirt/qemu /run/lib; mount -n --bind /run/lib /usr/lib/decant
 programs='/usr/bin/qemu-system-x86_64 /usr/sbin/libvirtd'
 for it in \$programs; do cp \$it /run; mount -n --bind /run/\${it##*/} \$it; done
-setfiles -F /etc/selinux/default/contexts/files/file_contexts /etc /var /var/lib/libvirt/qemu/ram /run /dev /usr/lib/decant \$programs
+setfiles -F /etc/selinux/default/contexts/files/file_contexts /etc /var /var/lib/libvirt/qemu/ram /run /dev \$programs
+chcon --reference /usr/lib /usr/lib/decant
 END
 start_libvirtd() {
     mkdir "$W/$1/etc/selinux"; cp "$ROOT/etc/selinux/config" "$W/$1/etc/selinux"; cp -r "$policy" "$W/$1/etc/selinux/default"
@@ -48,7 +49,8 @@ denials() { dmesg | grep -o 'denied.*' | sed -E 's/ (pid|ino|dev)=[^ ]*//g; s/sy
 is_confined() { grep -Eqa ':svirt_t:s0:c[0-9]+,c[0-9]+' "/proc/$(qemu_pid "$@")/attr/current" && grep -q 1 /sys/fs/selinux/enforce; }
 # Debian's policy allows no emulated guest. In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
 export EDIT="s/<domain type='qemu'/<domain type='kvm'/; s|<devices>|<cputune><vcpupin vcpu='0' cpuset='1-3'/></cputune>&|"
-sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+# QEMU's stream copies a disk only between hosts that trust each other.
+[ "$1" = stream ] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
 start_decant() { [ -n "$POLICY" ] || load "$ROOT/etc/selinux/with-decant"; fleet a b; }
 case $1 in
 memory)

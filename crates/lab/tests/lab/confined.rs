@@ -25,11 +25,11 @@ macro_rules! cases {
 }
 
 fn apparmor(case: &str) {
-    run("apparmor", case, "trixie+devices", "");
+    run("apparmor", case, "trixie+devices", "tsc=reliable");
 }
 
 fn selinux(case: &str) {
-    run("selinux", case, "trixie+selinux", "security=selinux enforcing=0");
+    run("selinux", case, "trixie+selinux", "security=selinux enforcing=0 tsc=reliable");
 }
 
 cases! {
