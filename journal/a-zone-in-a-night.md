@@ -34,7 +34,7 @@ With those rules, 4,000 hosts took 3.97 h on seed 1, and 6.36 h with `--tight`. 
 1. Headroom was held only in pieces of an eighth of the biggest VM or more. The rollout went on taking the smaller gaps that deletions left, while creations used up the pieces. It is now held in pieces of any size, the biggest first.
 2. Until the first hosts return, no gap fits a big VM but the one that a deletion has left, which may be reserved, or on a draining host. A new VM that has no other room now takes a reservation, and then a draining host's turn.
 
-The two were measured only together, and on other seeds: no creation was refused in six nights of 4,000 hosts. The last host was due back after 3.97 to 3.98 h, so they cost nothing that shows beside seed 1.
+The two were measured only together, and on other seeds: no creation was refused in seven nights of 4,000 hosts. The last host was due back after 3.97 to 3.98 h, so they cost nothing that shows beside seed 1.
 [The results](../docs/results.md#a-zone-in-a-night) are 0.15 h longer, which is the wait for a last host that never returns.
 
 ## Packing
