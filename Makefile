@@ -144,6 +144,7 @@ paging: test-packages nextest
 
 # Linux with vhost-net, under the nested machine's KVM: moves, and agents killed in mid-move. It takes minutes.
 vhost-net: test-packages nextest
+	$(MAKE) test-guests sabotage
 	scripts/test --test lab --run-ignored only kinds::vhost_net
 
 # Moves by each carrier under enforcing AppArmor and SELinux, in the nested machine. See docs/platforms.md.

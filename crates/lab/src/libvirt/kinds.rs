@@ -75,6 +75,8 @@ fn run_nested(command: &[String], kind: Kind) -> Outcome {
     let run = || {
         ensure!(!decant_nested::is_inside(), "the nested machine has no KVM, or no vhost-net");
         progress(format_args!("starting {name} in the nested machine, which takes minutes"));
+        // The nested machine has no network to fetch their packages by.
+        crate::qemu::build_images()?;
         let command = Vec::from_iter(command.iter().map(decant_nested::quoted)).join(" ");
         // Status 1 comes with a report.
         let script = format!("{PREPARE_NESTED}; {command} --only {name} --json; [ $? -le 1 ]");
