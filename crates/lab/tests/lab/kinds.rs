@@ -4,12 +4,12 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use decant_api::Milestone::{Copying, Resumed};
-use decant_api::{MigrationEngine, Phase, Postcopy};
-use decant_lab::libvirt::strikes::Side::{Destination, Source};
-use decant_lab::libvirt::strikes::{Action, Strike, Trial};
-use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults, kinds};
-use decant_lab::workload::Kind::AgentCrash;
+use decant_api::VmOutcome::Stayed;
+use decant_api::controller::MigrateVm;
+use decant_api::{Migration, MigrationEngine, Parameters, Phase, Postcopy};
+use decant_lab::libvirt::{Domain, Guest, Kind, Rig, kinds};
+use decant_lab::progress::progress;
+use decant_lab::testbed::{Options, Testbed};
 
 use crate::qemu::in_sandbox;
 use crate::support::text;
@@ -115,21 +115,58 @@ fn vhost_net_outlives_either_agent_in_precopy_and_in_postcopy_on_linux_6_1() {
 fn vhost_net_outlives_agents() {
     in_sandbox(|options| {
         ensure!(Command::new("sh").args(["-c", kinds::PREPARE_NESTED]).status()?.success());
-        outlives_agents(Kind::VhostNet, options)
+        outlives_agents(Kind::VhostNet, options, |_| ())
     });
 }
 
-fn outlives_agents(kind: Kind, options: decant_lab::testbed::Options) -> Result<()> {
-    let trial = |side, step| {
-        let action = Action::Fault(AgentCrash);
-        let strike = Strike { action, side, step: Some(step), delay: 0.0, length: 0.2 };
-        Trial { postcopy: Postcopy::Force, strikes: vec![strike] }
-    };
-    let trials = [Copying, Resumed].map(|step| [Source, Destination].map(|side| trial(side, step)));
-    let domains = Vec::from_iter((0..8).map(|number| Domain::typical(number, kind)));
-    let rig = Rig::start_for(2, 0.1, &domains, options)?;
-    let summary = faults::run(&rig, trials.as_flattened(), domains);
-    println!("{summary}");
-    assert!(summary.ok && summary.faults_fired == 4 && summary.postcopy_moves >= 2, "{summary}");
+/// Kills the source's agent and then the destination's, each in a precopy and in a postcopy.
+pub fn outlives_agents(kind: Kind, options: Options, prepare: fn(&Testbed)) -> Result<()> {
+    let domains = [Domain::typical(0, kind)];
+    let rig = Rig::start_for(2, 0.05, &domains, options)?;
+    prepare(&rig.testbed);
+    let [domain] = domains;
+    let mut guest = Guest::boot(&rig, "a", domain)?;
+    rig.testbed.start_agents()?;
+    guest.expect_on("a")?;
+    // Host `a` is the source of the first two moves, and the destination of the others.
+    for (from, to) in [("a", "b"), ("b", "a")] {
+        let killed = move_and_kill_on_a(&rig, &guest.domain.name, to, false)?;
+        ensure!(killed.failure.as_ref().is_some_and(|it| it.vm_outcome == Stayed), "{killed:?}");
+        guest.expect_on(from)?;
+        let killed = move_and_kill_on_a(&rig, &guest.domain.name, to, true)?;
+        ensure!(killed.phase == Phase::Completed, "{killed:?}");
+        guest.expect_on(to)?;
+    }
+    let tally = guest.finish()?;
+    println!("{tally:?}");
+    ensure!(tally.failures.is_empty());
     Ok(())
+}
+
+fn move_and_kill_on_a(rig: &Rig, name: &str, to: &str, in_postcopy: bool) -> Result<Migration> {
+    let (postcopy, bandwidth) = (Postcopy::Force, Some(1 << 20));
+    let parameters = Some(Parameters { postcopy, bandwidth, ..Parameters::default() });
+    let order = MigrateVm { destination: Some(to.into()), parameters };
+    let id = rig.testbed.insist(async |api| api.migrate_vm(name, &order).await)?.id;
+    let reach = |what: &str, holds: fn(&Migration) -> bool| {
+        let migration = rig.retry(what, || {
+            let migration = rig.testbed.insist(async |api| api.migration(id).await)?;
+            ensure!(holds(&migration) || migration.phase.is_over(), "{migration:?}");
+            Ok(migration)
+        })?;
+        ensure!(!migration.phase.is_over(), "it ended before {what}: {migration:?}");
+        progress(format_args!("{name} to {to}: {what}"));
+        Ok(())
+    };
+    reach("a precopy of 4 MiB", |it| it.stats.sent_bytes > 4 << 20)?;
+    if in_postcopy {
+        rig.testbed.insist(async |api| api.postcopy(id).await)?;
+        reach("a fetch", |it| it.stats.remote_faults > 0)?;
+    }
+    let killed = rig.testbed.host("a").kill_agent()?;
+    if in_postcopy {
+        reach("a paused postcopy", |it| it.phase == Phase::PostcopyPaused)?;
+    }
+    (killed.heal)()?;
+    rig.await_end(id)
 }

@@ -152,3 +152,9 @@ fn a_domain_with_a_balloon_outlives_its_agents_with_either_kind_of_ram() {
         Ok(())
     });
 }
+
+#[test]
+#[ignore = "it takes minutes; `make paging` runs it"]
+fn a_domain_with_two_queues_outlives_either_agent_in_precopy_and_in_postcopy() {
+    in_sandbox(|options| crate::kinds::outlives_agents(Kind::Multiqueue, options, pretend));
+}
