@@ -69,7 +69,7 @@ fn a_host_whose_filter_forbids_cachestat_finds_holes_all_the_same() {
 }
 
 #[test]
-fn mapping_a_file_of_huge_pages_fills_no_hole_though_memory_is_locked() {
+fn mapping_a_file_of_huge_pages_fills_no_hole_though_memory_is_locked_on_debians_kernel() {
     decant_nested::test("hugepages=8", || {
         decant_memory::lock_own_memory().unwrap();
         let huge = rustix::fs::memfd_create("ram", rustix::fs::MemfdFlags::HUGETLB).unwrap();

@@ -7,7 +7,7 @@ use decant_nested::OLDEST_KERNEL;
 
 use crate::{paging, regions};
 
-/// The traps that boot the nested machine, and these ones.
+/// These traps, and those that boot the nested machine. A new one of those needs such a name.
 const SLOW: [&str; 4] = ["paging::", "debians_kernel", "ksm", "older_kernels::"];
 
 /// Without `cachestat`, a page of zeros that is not up to date is a hole, and 256 GiB of holes take long
