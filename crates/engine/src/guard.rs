@@ -10,7 +10,7 @@
 //! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
 //!    no request behind.
 //!
-//! On a kernel whose write faults wait for the agent, it also [stands in](crate::stand_in) for that.
+//! On a kernel whose write faults wait for the agent, it also stands in for that (`stand_in.rs`).
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Read, Write};
