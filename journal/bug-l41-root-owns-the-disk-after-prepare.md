@@ -11,4 +11,7 @@ The agent gives such disks back, but it noted their owners only after Prepare ha
 
 **Test.** `a_disk_keeps_its_owner_if_the_destinations_libvirtd_dies_in_prepare`.
 
+**Again, by a power cut** (the same soak, seed 4402). The source died between its Confirm, at which libvirt 9.0 gave the image to root, and its agent's giving it back.
+No repair by the host whose QEMU ended can cover that. So the host whose QEMU lives now checks the owners too, ever more rarely, for as long as it lives (`KeptOwners`).
+
 Stock libvirt probably does the same. No control was run, and nor was NFS.

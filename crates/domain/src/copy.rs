@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
-use crate::disks::owners::DiskOwner;
+use crate::disks::owners::{DiskOwner, KeptOwners};
 use crate::record::{Record, Side};
 use crate::shutdown::ShutdownWatch;
 use crate::{Libvirt, definition, leases};
@@ -42,7 +42,9 @@ pub struct DomainCopy {
 impl DomainCopy {
     /// Records a move's start, and puts a userfaultfd into QEMU unless one is there.
     pub fn create(libvirt: &Libvirt, file: &Path, record: Record) -> Result<Self, Error> {
-        record.save(file).map_err(|error| Error::failed("be recorded", error))?;
+        KeptOwners::keep(&record.process, &record.disk_owners)
+            .and_then(|()| record.save(file))
+            .map_err(|error| Error::failed("be recorded", error))?;
         let this = Self::open(libvirt, file, record)?;
         this.shutdown.start(libvirt, &this.domain);
         if this.is_streamed() {

@@ -13,7 +13,7 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::{abilities, nesting};
 use crate::disks::open_images::{Recorder, has_hung_image};
-use crate::disks::owners::OwnersBeforePrepare;
+use crate::disks::owners::{KeptOwners, OwnersBeforePrepare};
 use crate::offer::{HANGS, check_files};
 use crate::traits::{Demands, FactFinder, HostFacts};
 use crate::workarounds::interrupts;
@@ -144,6 +144,7 @@ impl Survey {
 
     /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
     pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
+        KeptOwners::check_all();
         OwnersBeforePrepare::settle_all(&mut self.connection, &is_moving);
         crate::workarounds::tpm_placeholder::finish_all(&mut self.connection, is_moving);
     }

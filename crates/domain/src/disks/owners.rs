@@ -5,11 +5,14 @@
 //! files that it has open, and fails when it next opens one, as it does to resume after a handover.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use decant_libvirt::{Connection, Domain, DomainXml};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use decant_vmm::Process;
 use decant_vmm::storage::{Handle, Storage};
 
 /// Who owned a disk's file when the move began.
@@ -40,7 +43,9 @@ impl DiskOwner {
     /// Gives back the disks that root has now.
     pub fn restore_all(owners: &[Self]) {
         for owner in owners {
-            if let Err(error) = owner.restore() {
+            if let Err(error) = owner.restore()
+                && error.kind() != io::ErrorKind::NotFound
+            {
                 tracing::warn!(disk = ?owner.path, %error, "cannot check who owns a disk");
             }
         }
@@ -103,6 +108,59 @@ impl OwnersBeforePrepare {
 
     fn load(file: &Path) -> Option<Self> {
         serde_json::from_slice(&fs::read(file).ok()?).ok()
+    }
+}
+
+/// The owners that a QEMU needs, from its first move until it ends. The other host may lose power
+/// after its libvirt has given the disks to root, and before its agent has given them back.
+#[derive(Serialize, Deserialize)]
+pub struct KeptOwners {
+    qemu: String,
+    since: SystemTime,
+    owners: Vec<DiskOwner>,
+}
+
+impl KeptOwners {
+    const DIRECTORY: &str = "/run/libvirt/decant-kept-owners";
+
+    /// `qemu` is a [`Process::identity`].
+    pub fn keep(qemu: &str, owners: &[DiskOwner]) -> io::Result<()> {
+        if owners.iter().all(|it| it.user == 0) {
+            return Ok(());
+        }
+        let note = Self { qemu: qemu.into(), since: SystemTime::now(), owners: owners.into() };
+        fs::create_dir_all(Self::DIRECTORY)?;
+        fs::write(Path::new(Self::DIRECTORY).join(qemu.trim()), serde_json::to_vec(&note)?)
+    }
+
+    /// Gives back the disks of QEMUs that live. It does so on a thread, since their storage may hang.
+    pub fn check_all() {
+        static CHECKING: Mutex<()> = Mutex::new(());
+        let files = fs::read_dir(Self::DIRECTORY).into_iter().flatten().flatten();
+        let due: Vec<_> = files.filter_map(|it| Self::load_if_due(it.path())).collect();
+        if due.is_empty() {
+            return;
+        }
+        _ = std::thread::Builder::new().name("disk-owners".into()).spawn(move || {
+            let Some(_alone) = CHECKING.try_lock() else { return };
+            due.iter().for_each(|(file, note)| _ = note.check(file));
+        });
+    }
+
+    /// Checks grow rarer as the move recedes. The file's mtime is the time of the last.
+    fn load_if_due(file: PathBuf) -> Option<(PathBuf, Self)> {
+        let note: Self = serde_json::from_slice(&fs::read(&file).ok()?).ok()?;
+        let rest = (note.since.elapsed().unwrap_or_default() / 8).min(Duration::from_secs(600));
+        let checked = fs::metadata(&file).and_then(|it| it.modified()).ok()?;
+        checked.elapsed().ok().is_none_or(|it| it > rest).then_some((file, note))
+    }
+
+    fn check(&self, file: &Path) -> io::Result<()> {
+        if !Process::with_identity(&self.qemu)?.is_some_and(|it| it.is_alive()) {
+            return fs::remove_file(file);
+        }
+        DiskOwner::restore_all(&self.owners);
+        fs::File::open(file)?.set_modified(SystemTime::now())
     }
 }
 

@@ -29,3 +29,22 @@ fn a_disk_keeps_its_owner_if_the_destinations_libvirtd_dies_in_prepare() {
         })
     });
 }
+
+/// The test stands in for a source that loses power as its libvirt has ended the old QEMU.
+#[test]
+fn the_host_that_runs_a_moved_guest_takes_its_disk_back_from_root() {
+    in_sandbox(|options| {
+        let table = Table::start(MigrationEngine::Decant, Victim::Controller, options)?;
+        let (rig, disk) = (&table.rig, Libvirtd::shared_directory().join("web.qcow2"));
+        let _guest = Guest::boot(rig, "web".into(), table.carrier)?;
+        let owner = fs::metadata(&disk)?.uid();
+        table.order("web", "b");
+        ensure!(owner != 0 && rig.settle("web")? == Some("b"));
+        let _dead = rig.testbed.host("a").kill_agent()?;
+        std::os::unix::fs::chown(&disk, Some(0), Some(0))?;
+        rig.retry("the disk to have its owner", || {
+            ensure!(fs::metadata(&disk)?.uid() == owner, "root owns it");
+            Ok(())
+        })
+    });
+}
