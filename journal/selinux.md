@@ -34,9 +34,8 @@ So each host that enforces labels refuses such a move before Prepare, for either
 - **That a library with the right label gets loaded.** Without `noatsecure` from libvirtd's type to QEMU's, the loader runs in secure mode and ignores `LD_PRELOAD`. Policies do not log that denial, so only the look at QEMU's mappings showed it.
   The module allows it, and the agent asks for it. In secure mode the loader does take a set-user-ID library from its own directories, which would need no rule; that was not tried.
 - **That the agent's categories do not matter.** An accepted socket gets its caller's, so a QEMU could not read from an agent that had them all. A service has none. Connecting with QEMU's label would end that; it was not built.
-- **That a QEMU may connect to a socket of its own label.** Debian's policy denies `connectto`, so the mirror could not reach the relay. The module allows it.
+- **That a QEMU may connect to a socket of its own label.** Debian's policy denies `connectto`, so the mirror could not reach the relay. The module allows it; no move has yet been seen to complete by that rule.
 
 ## In the nested machine
 
-A command's first TLS handshake took 4 s of emulated CPU, and timed out, so the tests use no TLS. An agent's first order to send then took 10 s in four runs, and the destination gave up; its second did not.
-The seeding of the random number generator is suspected.
+A command's first TLS handshake took 4 s of emulated CPU, and timed out, so the tests use no TLS. In six attempts the destination gave up after 10 s of silence. In the three whose logs were read, the source was still taking its order.

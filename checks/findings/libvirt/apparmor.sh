@@ -24,8 +24,8 @@ start_libvirtd() {
     await 300 v "$1" capabilities || fail "libvirtd on $1"
 }
 for h in a b; do mkdir "/sys/kernel/security/apparmor/policy/namespaces/$h"; host $h; done
-# QEMU's stream copies a disk only between hosts that trust each other.
-[ "$1" = stream ] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+# The stream copies a disk, and an unlisted server is used, only between hosts that trust each other.
+[[ $1 = stream || $1 = network ]] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
 denials() { dmesg | grep -o 'DENIED.*' | sed -E 's/ (class|namespace|profile|pid|comm|fsuid|ouid)=[^ ]*//g' | sort | uniq -c; }
 is_confined() { grep -q 'libvirt-.*(enforce)' "/proc/$(qemu_pid "$@")/attr/current"; }
 # The sockets' paths hold the domain's name, and this one is the longest that fits.

@@ -49,8 +49,8 @@ denials() { dmesg | grep -o 'denied.*' | sed -E 's/ (pid|ino|dev)=[^ ]*//g; s/sy
 is_confined() { grep -Eqa ':svirt_t:s0:c[0-9]+,c[0-9]+' "/proc/$(qemu_pid "$@")/attr/current" && grep -q 1 /sys/fs/selinux/enforce; }
 # Debian's policy allows no emulated guest. In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
 export EDIT="s/<domain type='qemu'/<domain type='kvm'/; s|<devices>|<cputune><vcpupin vcpu='0' cpuset='1-3'/></cputune>&|"
-# QEMU's stream copies a disk only between hosts that trust each other.
-[ "$1" = stream ] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+# The stream copies a disk, and an unlisted server is used, only between hosts that trust each other.
+[[ $1 = stream || $1 = network ]] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
 start_decant() { [ -n "$POLICY" ] || load "$ROOT/etc/selinux/with-decant"; fleet a b; }
 case $1 in
 memory)
