@@ -23,6 +23,7 @@ for its_agent in up down; do
     [ $its_agent = up ] || end "${AGENT[a]}"
     end "$(qemu_pid b web)"
     [ $its_agent = up ] || start_agent a
+    [ "$1" = paused ] || await 20 advances a web || bug "the guest stays frozen: $(v a qemu-monitor-command web query-status)"
     await 60 is_over || bug "the guest stays frozen: $(v a qemu-monitor-command web query-status)"
     if [ "$1" = paused ]; then
         { ! advances a web && [ "$(ticks a web)" = "$ticked" ]; } || bug "the paused guest has run"
