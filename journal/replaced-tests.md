@@ -38,3 +38,39 @@ One move for both carriers, a wider engine and the new postcopy rules changed ma
 - H1 is fixed by giving such a VM no memory limit, so its test can only show that there is none.
 - X6's control kills libvirtd, since stock libvirt has no proxy. The harm is the same; the steps cannot be.
 - L12's `doubted` asserts that autostart stays off. That is the safe choice, but it is the old harm, so it is a known issue again.
+
+## After 2e45aee
+
+Network disks, the mirror, the relay and older kernels changed more tests. Again someone who wrote none of that compared every test function, listed case and judge, this time with 2e45aee's.
+
+| weaker | what it had lost | now |
+| --- | --- | --- |
+| 17 cases of local disks, such as `local-disk-*.sh` and `fallback-overwrites-disk.sh` | Their text was unchanged, but a local disk no longer chooses QEMU's stream. So nothing tried that carrier's refusal to overwrite. | Each also runs `by-stream`, and passes. |
+| `fails-in-the-pause.sh` | The guest had 80 s to run again, where it had had 20. | It passes with 20 s. |
+| K37, for a QEMU that already has a userfaultfd and no filter | Deleted with its set-up. But 39a7c91 leaves such a QEMU if it has no sandbox, and by reading, a later agent adds no filter. | In K37's line again, with no test. |
+
+These check less, since the product now does something else:
+
+- `fallback-qcow2-on-lun.sh` and the TPM's test in `arrival::` send the stream round the relay, which carries no last page for a frozen agent. By the relay, only the domains' soak kills a TPM's destination.
+- `untested-destination.sh` has a disk now, since the engine takes a domain without one to any newer QEMU.
+- `unprotected-in-postcopy.sh` lost two open cases, in which `virsh desc` gets in. It still does. The harm was a dead device, and `plugged-in-postcopy.sh` demands a live one at both moments.
+- Three tests that old kernels are refused went with the refusal. No test has a kernel that fails the probes which replaced it.
+- K27's test waits 60 s, not 1 s, for the thread to run. The agent stays frozen throughout, so it cannot pass by waiting.
+- `a_domain_keeps_its_networks_when_libvirt_is_to_carry_it` went because networks are no longer in the settings that this rewrites.
+
+Stricter, or as strict: the lab's judge of a late kill, `end-told-twice.py`, the tests of C19 and C23, `after_a_move::`, and the scripts that now name their carrier. `started-on-drained.sh` has two assertions reversed, which had demanded the bug E15.
+
+### The cases that left the known issues
+
+A case may leave only if stock libvirt does the same harm on the same steps. The controls are in `stock-faults.sh`.
+
+| case | control | verdict |
+| --- | --- | --- |
+| C5 | `dies-in-the-pause`. A freeze was claimed and not tried; it is now. | Stock's too, at Finish. Early in the pause stock survives its one kill, and decant does not survive two. |
+| W1 | `unreadable-page` | Stock's too. |
+| N1 | `other-emulator` | Stock's too. |
+| N2 | `full-log`. A stuck log was claimed and not tried; `stuck-log` is new. | Stock's too. |
+| K38 | It had none. `any-bridge` is new. | Stock's too. |
+| K41 | It had none. `no-limits` is new, and stands in for an escape by QEMU's monitor. | Stock's too. |
+| M10 | None can be run, since libvirt has no controller to lie to. The reason given was a login between hosts, which decant does not need. | **A known issue again.** |
+| A network disk whose name or address is taken | `virsh_too_moves_a_guest_onto_…` | Stock's too. |
