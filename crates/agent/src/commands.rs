@@ -184,6 +184,7 @@ impl Agent {
         Report {
             host: self.config.name.clone(),
             version: Some(env!("CARGO_PKG_VERSION").into()),
+            kernel: Some(rustix::system::uname().release().to_string_lossy().into()),
             boot_id: host.files.boot.clone(),
             watermark,
             capacity_mib: self.config.capacity_mib,

@@ -10,6 +10,7 @@ mod cloud;
 mod commands;
 mod config;
 mod discovery;
+mod doctor;
 mod domains;
 mod epochs;
 mod files;
@@ -125,6 +126,7 @@ pub async fn run(
     term_file: Option<PathBuf>,
     guard_arguments: &[&str],
 ) -> Result<(), Error> {
+    let doctor = doctor::Doctor::new(config);
     let mut config = Config::load(config)?;
     config.term_file = term_file.unwrap_or(config.term_file);
     decant_memory::check_host(&config.memory_dir)?;
@@ -197,7 +199,7 @@ pub async fn run(
             _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
         }
     };
-    let router = routes::router(agent.clone(), identity.clone());
+    let router = routes::router(agent.clone(), identity.clone(), doctor.into());
     tokio::select! {
         _ = decant_http::serve(listener, identity, router) => {}
         () = stop => {}

@@ -8,9 +8,9 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, DomainState, GrantedArrival, GrantedDisks, IncomingDisks,
-    IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, Tidy,
-    Watermark,
+    Accepted, Arrival, Attempt, Consent, DomainState, FailedCheck, GrantedArrival, GrantedDisks,
+    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve,
+    SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
@@ -23,9 +23,10 @@ use decant_trust::{Identity, Principal};
 use tokio::sync::Semaphore;
 
 use crate::commands::Agent;
+use crate::doctor::Doctor;
 use crate::metrics;
 
-pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
+pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>) -> Router {
     let gate = agent.gate.clone();
     let revocations = revocation_routes(identity.clone());
     let routes = Router::new()
@@ -33,6 +34,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>) -> Router {
         .on(route::WATCH, watch)
         .on(route::DELTAS, deltas)
         .on(route::WATERMARK, watermark)
+        .on(route::DOCTOR, move |_: ReadAccess| examine(doctor.clone()))
         .on(route::START_VM, start)
         .on(route::DESTROY_VM, destroy)
         .on(route::RESOLVE_VM, resolve)
@@ -155,6 +157,10 @@ async fn watermark(ReadAccess(agent): ReadAccess) -> Json<Watermark> {
     let watermark = agent.gate.watermark();
     agent.changes.send_replace(());
     Json(watermark)
+}
+
+async fn examine(doctor: Arc<Doctor>) -> Reply<Vec<FailedCheck>> {
+    Ok(Json(doctor.failed_checks().await?))
 }
 
 async fn console(

@@ -45,6 +45,9 @@ pub struct Report {
     /// The agent's release. Absent from 0.1.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// The host's kernel, as `uname -r` gives it. Absent from 39a7c91.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<String>,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
     /// If it is known not to have rebooted, the part before any `.` stays.
     #[serde(alias = "boot")]
@@ -117,6 +120,15 @@ pub struct Report {
     pub memory_stats: BTreeMap<String, MemoryStats>,
 }
 
+/// One of the doctor's checks that a host has failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FailedCheck {
+    /// What was checked.
+    pub check: String,
+    /// The cause and the remedy.
+    pub detail: String,
+}
+
 /// Why decant's engine cannot bring a domain to a host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EngineRefusal {
@@ -160,6 +172,7 @@ impl Delta {
         let report = Report {
             host: new.host.clone(),
             version: new.version.clone(),
+            kernel: new.kernel.clone(),
             boot_id: new.boot_id.clone(),
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),

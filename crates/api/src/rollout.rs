@@ -21,7 +21,7 @@ pub struct StartRollout {
 /// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has
 /// failed.
 // The switches that are off by default are explained in `default`, below.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// The most hosts out at once. With `null`, as many as spare capacity allows.
@@ -40,8 +40,8 @@ pub struct Policy {
     pub patch_timeout_ms: u64,
     /// Whether a host counts as back only once it has rebooted.
     pub reboot: bool,
-    /// The maintenance window. The web page and the alerts measure the rollout against it; nothing
-    /// stops at its end.
+    /// How long the rollout is meant to take, for the web page and the alerts. Nothing stops then;
+    /// that is what `schedule` is for.
     pub window_ms: Option<u64>,
     /// Replaces each moving VM's own goal for its brownout; 0 is no limit.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -53,6 +53,133 @@ pub struct Policy {
     /// Memory to leave free for the VMs that are created meanwhile, in pieces that fit the biggest.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub headroom_mib: Option<u64>,
+    /// What a patched host must pass before it returns to service.
+    #[serde(skip_serializing_if = "is_default")]
+    pub checks: Checks,
+    /// When hosts may be out. With `null`, at any time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<Schedule>,
+    /// The most hosts that the controller's `install_hook` runs for at once. With `null`, a tenth.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_installing: Option<usize>,
+    /// What to do about VMs that cannot move.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unmovable: Unmovable,
+}
+
+/// A controller of 39a7c91 refuses keys that it does not know, so defaults are left out.
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What a patched host must pass before it returns to service, besides the controller's `check_hook`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Checks {
+    /// Whether the host's agent runs the doctor's checks of its machine.
+    pub doctor: bool,
+    /// The kernel that the host must run, as `uname -r` gives it.
+    pub kernel: Option<String>,
+    /// Whether to skip the hosts that run that kernel when the rollout starts.
+    pub skip_patched: bool,
+    /// Checks that fail are repeated for so long. Then the host has failed.
+    pub timeout_ms: u64,
+    /// So many hosts must be back in service before any other is taken out. Until then, any failure
+    /// pauses the rollout.
+    pub canaries: usize,
+    /// How long a canary must keep passing its checks before it returns to service.
+    pub min_ready_ms: u64,
+}
+
+impl Default for Checks {
+    fn default() -> Self {
+        Self {
+            doctor: true,
+            // Catches a host that boots its old kernel. Off because only the operator knows the
+            // new one. Set it for every kernel patch. See journal/unattended-rollouts.md.
+            kernel: None,
+            // Spares a host a second turn. Off because a patch may be more than a kernel. Set it
+            // when an earlier rollout has done some hosts. See the same entry.
+            skip_patched: false,
+            timeout_ms: 5 * 60_000,
+            // Keeps a bad patch to so many hosts. Off because it lengthens the night by one turn
+            // and `min_ready_ms`. Set it unless the patch has been tried. See the same entry.
+            canaries: 0,
+            min_ready_ms: 10 * 60_000,
+        }
+    }
+}
+
+/// The maintenance windows. No host is taken out that is not expected back by its window's end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    /// The windows of each day.
+    pub windows: Vec<DailyWindow>,
+    /// The IANA name of their time zone, such as `Europe/Berlin`.
+    pub time_zone: String,
+    /// The days on which a window may start, such as `mo` or `monday`; all, if this is empty.
+    #[serde(default)]
+    pub days: Vec<String>,
+    /// How long a host is expected to take from its handover until it is back, as long as none has
+    /// been. With `null`, the patch timeout.
+    pub patch_ms: Option<u64>,
+}
+
+/// A window by the clock. Times are `HH:MM` or `HH:MM:SS`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DailyWindow {
+    /// When the window opens.
+    pub start_time: String,
+    /// When it closes: on the next day, if this is before its start.
+    pub end_time: String,
+}
+
+/// One opening of a window, in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Window {
+    /// When it opens.
+    pub start_ms: u64,
+    /// When it closes.
+    pub end_ms: u64,
+}
+
+/// What to do about VMs that cannot move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Unmovable {
+    /// Wait until they can.
+    #[default]
+    Block,
+    /// Leave their hosts in service and unpatched, once no other host is left to do.
+    // Lets a night finish with nobody there. Off because those hosts then lack the patch. Use it if
+    // they are patched another way. See journal/unattended-rollouts.md.
+    Skip,
+}
+
+/// A host's turn in a rollout, as far as it has come. Times are in milliseconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Turn {
+    /// When the `install_hook` succeeded.
+    pub installed_ms: Option<u64>,
+    /// When the host was last taken out.
+    pub out_ms: Option<u64>,
+    /// When it was found empty.
+    pub drained_ms: Option<u64>,
+    /// When it was handed over to be patched.
+    pub handed_over_ms: Option<u64>,
+    /// When its hook succeeded, or the operator said `done`.
+    pub patched_ms: Option<u64>,
+    /// When it returned to service.
+    pub back_ms: Option<u64>,
+    /// Its kernel when it was taken out, if its agent said.
+    pub kernel_before: Option<String>,
+    /// Its kernel when it returned, or failed its checks.
+    pub kernel_after: Option<String>,
+    /// Whether it was taken out as a canary.
+    pub is_canary: bool,
 }
 
 impl Default for Policy {
@@ -87,6 +214,12 @@ impl Default for Policy {
             // operator knows how many come. Set it to a few minutes' worth of them. See
             // journal/a-zone-in-a-night.md, which has its gain and its cost.
             headroom_mib: None,
+            checks: Checks::default(),
+            // Has every host in service outside the windows. Off because only the operator knows
+            // them. Set it whenever there is one. See journal/unattended-rollouts.md.
+            schedule: None,
+            max_installing: None,
+            unmovable: Unmovable::Block,
         }
     }
 }
@@ -107,6 +240,27 @@ pub struct Rollout {
     pub failures: usize,
     /// The rollout's hosts, by name.
     pub hosts: Vec<Member>,
+    /// The hosts that the rollout has left out, by name. They are not among `hosts`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<Skipped>,
+    /// Why no further host is taken out, if that is for the canaries or the schedule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<String>,
+    /// The first window that has time left for another host's turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window: Option<Window>,
+    /// When the rollout should finish, at its pace so far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_end_ms: Option<u64>,
+}
+
+/// A host that a rollout has left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Skipped {
+    /// The host's name.
+    pub name: String,
+    /// What kept it from being emptied. With `null`, it had the patch already.
+    pub blocked_by: Option<String>,
 }
 
 /// A rollout's state.
@@ -141,6 +295,9 @@ pub struct Member {
     /// What a host that is out waits for, unless that is only for its VMs to move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits_for: Option<String>,
+    /// The host's times and kernels. An overview leaves them out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub turn: Turn,
 }
 
 /// How far a host has come in a rollout.
@@ -158,7 +315,7 @@ pub enum Stage {
     Draining,
     /// The host is drained and handed over: patch and reboot it, then say `done`.
     Patching,
-    /// The patch is done, and the controller waits for the host's agent.
+    /// The patch is done, and the controller waits for the host's agent and its checks.
     Returning,
     /// The host is back in service.
     Patched,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::agent::Attempt;
 use crate::migration::{is_default_brownout, is_default_throttle};
-use crate::rollout::{Policy, State};
+use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn, Unmovable, is_default};
 use crate::rules::{Labels, VmRules};
 use crate::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
@@ -105,6 +105,11 @@ storable! {
     Latency => StoredLatency,
     BrownoutMiss => StoredBrownoutMiss,
     Policy => StoredPolicy,
+    Checks => StoredChecks,
+    Schedule => StoredSchedule,
+    DailyWindow => StoredDailyWindow,
+    Unmovable => StoredUnmovable,
+    Turn => StoredTurn,
     State => StoredState,
     VmRules => StoredVmRules,
 }
@@ -121,6 +126,14 @@ struct LaterGoals {
     links_per_uplink: Option<usize>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     headroom_mib: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default", with = "self")]
+    checks: Checks,
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "self")]
+    schedule: Option<Schedule>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_installing: Option<usize>,
+    #[serde(default, skip_serializing_if = "is_default", with = "self")]
+    unmovable: Unmovable,
 }
 
 trait HasGoals {
@@ -169,6 +182,10 @@ impl HasGoals for Policy {
             max_brownout_ms: self.max_brownout_ms.take(),
             links_per_uplink: self.links_per_uplink.take(),
             headroom_mib: self.headroom_mib.take(),
+            checks: std::mem::take(&mut self.checks),
+            schedule: self.schedule.take(),
+            max_installing: self.max_installing.take(),
+            unmovable: std::mem::take(&mut self.unmovable),
             ..LaterGoals::default()
         }
     }
@@ -176,11 +193,9 @@ impl HasGoals for Policy {
     fn put_later_goals(&mut self, later: LaterGoals) {
         self.max_brownout_ms = later.max_brownout_ms.or(self.max_brownout_ms);
         (self.links_per_uplink, self.headroom_mib) = (later.links_per_uplink, later.headroom_mib);
+        (self.checks, self.schedule) = (later.checks, later.schedule);
+        (self.max_installing, self.unmovable) = (later.max_installing, later.unmovable);
     }
-}
-
-fn is_default(later: &LaterGoals) -> bool {
-    *later == LaterGoals::default()
 }
 
 macro_rules! with_later_goals {
@@ -524,11 +539,68 @@ struct StoredPolicy {
     window_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     max_brownout_ms: Option<u64>,
-    // These two are only in `LaterGoals`.
+    // These are only in `LaterGoals`.
     #[serde(skip)]
     links_per_uplink: Option<usize>,
     #[serde(skip)]
     headroom_mib: Option<u64>,
+    #[serde(skip)]
+    checks: Checks,
+    #[serde(skip)]
+    schedule: Option<Schedule>,
+    #[serde(skip)]
+    max_installing: Option<usize>,
+    #[serde(skip)]
+    unmovable: Unmovable,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Checks")]
+struct StoredChecks {
+    doctor: bool,
+    kernel: Option<String>,
+    skip_patched: bool,
+    timeout_ms: u64,
+    canaries: usize,
+    min_ready_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Schedule")]
+struct StoredSchedule {
+    #[serde(with = "self")]
+    windows: Vec<DailyWindow>,
+    time_zone: String,
+    days: Vec<String>,
+    patch_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "DailyWindow")]
+struct StoredDailyWindow {
+    start_time: String,
+    end_time: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Unmovable", rename_all = "kebab-case")]
+enum StoredUnmovable {
+    Block,
+    Skip,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Turn")]
+struct StoredTurn {
+    installed_ms: Option<u64>,
+    out_ms: Option<u64>,
+    drained_ms: Option<u64>,
+    handed_over_ms: Option<u64>,
+    patched_ms: Option<u64>,
+    back_ms: Option<u64>,
+    kernel_before: Option<String>,
+    kernel_after: Option<String>,
+    is_canary: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -103,6 +103,13 @@ enum Command {
     /// Resume a guest whose agent fails in the pause. The agent runs it for each move
     #[command(hide = true)]
     Guard,
+    /// Run the doctor's checks of this host, for its agent
+    #[command(hide = true)]
+    CheckHost {
+        /// The agent's configuration
+        #[arg(long)]
+        config: PathBuf,
+    },
     /// Tell the leader how this machine's patch hooks ended. A hook runs it if its controller has died
     #[command(hide = true)]
     PostHookEnds {
@@ -155,6 +162,10 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
         Command::Doctor(args) => args.run(&session).await,
+        Command::CheckHost { config } => {
+            doctor::check_host(&config);
+            Ok(())
+        }
         Command::Completions { shell } => manual::print_completions(shell),
         Command::SampleConfig { daemon } => manual::print_sample_config(daemon),
         Command::Man { dir } => manual::write_pages(&dir),

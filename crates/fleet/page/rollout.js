@@ -1,6 +1,6 @@
 // The rollout's progress, against its window.
 
-import { faint, make, show, time, word } from "./show.js";
+import { count, faint, make, row, show, table, time, word } from "./show.js";
 
 // From done to not begun.
 const STAGES = ["patched", "failed", "returning", "patching", "draining"];
@@ -8,21 +8,20 @@ const NAMED = 3;
 
 export function showRollout({ rollout, now_ms }) {
   if (!rollout) return show("rollout", faint("None yet. `decant rollout start` begins one."));
-  const { state, reason, hosts, started_ms, ended_ms, policy: { window_ms } } = rollout;
+  const { state, hosts } = rollout;
   const at = (...stages) => hosts.filter((host) => stages.includes(host.stage)).length;
-  const elapsed = (ended_ms ?? now_ms) - started_ms;
+  const [reason, clock] = [rollout.reason ?? rollout.waits_for, clockOf(rollout.policy.schedule)];
   const out = at("draining", "patching", "returning");
   show(
     "rollout",
-    make("p", {}, word(state), reason ? `: ${reason}. ` : ". ", outlook(rollout, elapsed, at("patched", "failed"))),
+    make("p", {}, word(state), reason ? `: ${reason}. ` : ". ", outlook(rollout, now_ms, clock)),
     meter(
       "hosts",
       STAGES.map((stage) => [stage, at(stage) / hosts.length]),
       `${at("patched")} of ${hosts.length} patched, ${out} out, ${at("failed")} failed`,
     ),
-    window_ms
-      ? meter("window", [[elapsed > window_ms ? "late" : "elapsed", elapsed / window_ms]], `${time(elapsed)} of ${time(window_ms)}`)
-      : faint(`${time(elapsed)} since its start. It was given no --window.`),
+    windowMeter(rollout, now_ms, clock),
+    ...terms(rollout),
     ...[...Map.groupBy(hosts.filter((host) => host.waits_for), (host) => host.waits_for)].map(waiting),
   );
 }
@@ -33,13 +32,50 @@ function waiting([cause, hosts]) {
   return make("div", { class: "faint" }, `${hosts.slice(0, NAMED).map((host) => host.name).join(", ")}${more}: ${cause}`);
 }
 
-function outlook({ state, hosts, policy: { window_ms } }, elapsed, done) {
-  if (state !== "running" || !done) return "";
-  const total = (elapsed * hosts.length) / done;
-  const pace = `At the pace so far it needs ${time(total - elapsed)} more`;
+function outlook({ started_ms, expected_end_ms, policy: { window_ms } }, now_ms, clock) {
+  if (!expected_end_ms) return "";
+  const total = expected_end_ms - started_ms;
+  const pace = `At the pace so far it needs ${time(Math.max(0, expected_end_ms - now_ms))} more, until ${clock(expected_end_ms)}`;
   if (!window_ms) return `${pace}.`;
   if (total > window_ms) return word("late", `${pace}, and overruns its window by ${time(total - window_ms)}.`);
   return `${pace}, with ${time(window_ms - total)} to spare.`;
+}
+
+function windowMeter({ window, started_ms, ended_ms, policy: { window_ms, schedule } }, now_ms, clock) {
+  const elapsed = (ended_ms ?? now_ms) - started_ms;
+  if (window) {
+    const share = Math.max(0, now_ms - window.start_ms) / (window.end_ms - window.start_ms);
+    return meter("window", [["elapsed", share]], `${clock(window.start_ms)} to ${clock(window.end_ms)}`);
+  }
+  if (!window_ms) return faint(`${time(elapsed)} since its start.${schedule ? "" : " It was given no window."}`);
+  return meter("window", [[elapsed > window_ms ? "late" : "elapsed", elapsed / window_ms]], `${time(elapsed)} of ${time(window_ms)}`);
+}
+
+// Formats times in the schedule's zone; in the browser's if there is none, or the browser does not know it.
+function clockOf(schedule) {
+  const style = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
+  try {
+    return new Intl.DateTimeFormat("en-GB", { ...style, timeZone: schedule?.time_zone }).format;
+  } catch {
+    return new Intl.DateTimeFormat("en-GB", style).format;
+  }
+}
+
+// What the rollout asks of its hosts beyond the defaults, and which it has left out.
+function terms({ skipped = [], policy: { checks, unmovable } }) {
+  const blocked = skipped.filter((host) => host.blocked_by);
+  const patched = skipped.length - blocked.length;
+  const sentences = [
+    checks?.kernel && `A patched host must run kernel ${checks.kernel}.`,
+    checks?.canaries && `Canaries: ${checks.canaries}, each healthy for ${time(checks.min_ready_ms)}.`,
+    unmovable && `VMs that cannot move: ${unmovable}.`,
+    patched && `${count(patched, "host")} had the patch already.`,
+  ].filter(Boolean);
+  const toRow = (host) => row({}, `host ${host.name}`, word("blocked", "skipped"), host.blocked_by);
+  return [
+    ...(sentences.length ? [make("div", { class: "faint" }, sentences.join(" "))] : []),
+    ...(blocked.length ? [table(blocked, toRow, "`decant rollout status`")] : []),
+  ];
 }
 
 function meter(name, shares, text) {

@@ -233,6 +233,8 @@ async fn start_controller(etcd: &Etcd, certs: Option<&Path>) -> SocketAddr {
         store: None,
         etcd: Some(etcd.config.clone()),
         patch_hook: Vec::new(),
+        install_hook: Vec::new(),
+        check_hook: Vec::new(),
         courier: None,
         hook_dir: Default::default(),
         certs: certs.map(Path::to_path_buf),

@@ -4,12 +4,16 @@ use std::collections::HashMap;
 
 use decant_api::ProblemKind;
 use decant_api::rollout::{
-    DryRun, DryRunProgress, Forecast, Policy, Rollout, Stage, StartRollout, State,
+    Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
+    StartRollout, State, Unmovable,
 };
 
 use crate::session::{Session, Wait};
-use crate::show::rollout::{forecast, headline, stage, status};
+use crate::show::rollout::{forecast, headline, outlook, stage, status};
 use crate::{Error, units};
+
+/// What a dry run takes `--patch-time` to be.
+const DRY_RUN_PATCH_MS: u64 = 15 * 60_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -18,9 +22,11 @@ pub enum Command {
 The controller's `patch_hook` patches and reboots each drained host. Without one, do that yourself
 when a host is handed over. Once it has rebooted, say `decant rollout done HOST`.
 
-Example:
-  decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run")]
-    Start(Start),
+Examples:
+  decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run
+  decant rollout start --canaries 2 --kernel 6.12.48+deb13-amd64 --skip-patched
+  decant rollout start --start-time 22:00 --end-time 06:00 --time-zone Europe/Berlin")]
+    Start(Box<Start>),
     /// Show how far the rollout has come, and what holds it up
     Status,
     /// Take no further host out, and hand none over
@@ -39,6 +45,7 @@ Example:
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("uses_link").multiple(true)))]
+#[command(group(clap::ArgGroup::new("uses_patch_time").args(["dry_run", "start_time"]).multiple(true)))]
 pub struct Start {
     /// The hosts to patch; by default all
     hosts: Vec<String>,
@@ -67,10 +74,52 @@ pub struct Start {
     /// Give up on a host that is not back this long after its handover [default: 30m]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     patch_timeout: Option<u64>,
-    /// How long it is meant to take, such as 6h, for the web page and alerts; nothing stops at its end
+    /// How long it is meant to take, such as 6h, for the web page and alerts; unlike `--end-time`, it stops nothing
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
-    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms, conflicts_with = "start_time")]
     window: Option<u64>,
+    /// When each day's window opens, such as 22:00; repeat it, and `--end-time`, for several a day
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "HH:MM", requires_all = ["end_time", "time_zone"])]
+    start_time: Vec<String>,
+    /// When it closes; no host is taken out that is not expected back by then
+    #[arg(long, value_name = "HH:MM", requires = "start_time")]
+    end_time: Vec<String>,
+    /// The time zone of those, such as Europe/Berlin or UTC
+    #[arg(long, value_name = "ZONE", requires = "start_time")]
+    time_zone: Option<String>,
+    /// The days on which a window opens, such as mo,tu,we; by default all
+    #[arg(long, value_name = "DAYS", value_delimiter = ',', requires = "start_time")]
+    reboot_days: Vec<String>,
+    /// The kernel that a patched host must run, as `uname -r` prints it
+    // Off by default: see `Checks` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "RELEASE")]
+    kernel: Option<String>,
+    /// Skip the hosts that run that kernel already
+    // Off by default: see `Checks` in crates/api/src/rollout.rs.
+    #[arg(long, requires = "kernel")]
+    skip_patched: bool,
+    /// Let a patched host return though `decant doctor` fails there
+    // Gets a rollout past a fault that the hosts had before. Off because the fault may be the patch's.
+    // Use it once you have read the doctor's findings. See journal/unattended-rollouts.md.
+    #[arg(long)]
+    no_doctor: bool,
+    /// Give up on a host whose checks have failed for so long [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+    check_timeout: Option<u64>,
+    /// Patch so many hosts first, and pause at any failure until they are back
+    // Off by default: see `Checks` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "N")]
+    canaries: Option<usize>,
+    /// How long a canary must keep passing its checks before it returns [default: 10m]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "canaries")]
+    min_ready: Option<u64>,
+    /// Hosts that the controller's `install_hook` runs for at once; by default a tenth
+    #[arg(long, value_name = "N")]
+    max_installing: Option<usize>,
+    /// What to do about VMs that cannot move
+    #[arg(long, value_name = "POLICY", default_value = "block")]
+    unmovable: UnmovableArg,
     /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
     // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
@@ -88,11 +137,19 @@ pub struct Start {
     /// For a dry run or `--rack-uplink`: what a host's link gives to migrations
     #[arg(long, value_name = "RATE", default_value = "25gbit", value_parser = units::parse_rate, requires = "uses_link")]
     link: u64,
-    /// For a dry run: how long a host takes to patch and reboot
-    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::parse_ms, requires = "dry_run")]
-    patch_time: u64,
+    /// How long a host takes to patch and reboot: for a dry run [default: 15m], and for a window until one has [default: the patch timeout]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "uses_patch_time")]
+    patch_time: Option<u64>,
     #[command(flatten)]
     wait: Wait,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum UnmovableArg {
+    /// Wait until they can
+    Block,
+    /// Leave their hosts unpatched
+    Skip,
 }
 
 impl Command {
@@ -118,9 +175,13 @@ impl Command {
 impl Start {
     async fn run(self, session: &Session) -> Result<(), Error> {
         let Session { controller, output } = session;
-        let rollout = StartRollout { policy: self.policy(), hosts: self.hosts };
+        let rollout = StartRollout { policy: self.policy()?, hosts: self.hosts };
         if self.dry_run {
-            let request = DryRun { rollout, link_rate: self.link, patch_ms: self.patch_time };
+            let request = DryRun {
+                rollout,
+                link_rate: self.link,
+                patch_ms: self.patch_time.unwrap_or(DRY_RUN_PATCH_MS),
+            };
             let plan = dry_run(session, &request).await?;
             output.result(&plan, |it| forecast(it, &request));
             return match plan.blocked.len() {
@@ -136,7 +197,8 @@ impl Start {
         let goes_on = "the rollout goes on; see `decant rollout status`".into();
         let last = self.wait.on(follow(session), goes_on).await?;
         output.result(&last, status);
-        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched);
+        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
+            && last.skipped.iter().all(|host| host.blocked_by.is_none());
         match last.state {
             State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),
             _ if all_patched => Ok(()),
@@ -144,8 +206,21 @@ impl Start {
         }
     }
 
-    fn policy(&self) -> Policy {
-        Policy {
+    fn policy(&self) -> Result<Policy, Error> {
+        if self.start_time.len() != self.end_time.len() {
+            return Err(Error::Usage("give one --end-time for each --start-time"));
+        }
+        let times = self.start_time.iter().cloned().zip(self.end_time.iter().cloned());
+        let schedule = self.time_zone.clone().map(|time_zone| Schedule {
+            windows: times
+                .map(|(start_time, end_time)| DailyWindow { start_time, end_time })
+                .collect(),
+            time_zone,
+            days: self.reboot_days.clone(),
+            patch_ms: self.patch_time,
+        });
+        let default = Checks::default();
+        Ok(Policy {
             max_unavailable: self.max_unavailable,
             max_unavailable_per_rack: self.max_unavailable_per_rack,
             moves_per_host: self.moves_per_host,
@@ -156,7 +231,21 @@ impl Start {
             max_brownout_ms: self.max_brownout,
             links_per_uplink: self.rack_uplink.map(|it| (it / self.link.max(1)).max(1) as usize),
             headroom_mib: self.headroom,
-        }
+            checks: Checks {
+                doctor: !self.no_doctor,
+                kernel: self.kernel.clone(),
+                skip_patched: self.skip_patched,
+                timeout_ms: self.check_timeout.unwrap_or(default.timeout_ms),
+                canaries: self.canaries.unwrap_or(default.canaries),
+                min_ready_ms: self.min_ready.unwrap_or(default.min_ready_ms),
+            },
+            schedule,
+            max_installing: self.max_installing,
+            unmovable: match self.unmovable {
+                UnmovableArg::Block => Unmovable::Block,
+                UnmovableArg::Skip => Unmovable::Skip,
+            },
+        })
     }
 }
 
@@ -189,7 +278,7 @@ async fn dry_run(
 
 /// Prints each host's changes of stage, until the rollout ends or needs an operator.
 async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> {
-    let mut shown = HashMap::new();
+    let (mut shown, mut waits_for) = (HashMap::new(), None);
     loop {
         let mut watch = controller.watch_rollout().await?;
         // A watch ends with its controller's lead, and the next one finds the new leader.
@@ -202,6 +291,10 @@ async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> 
                     *before = now;
                 }
             }
+            if rollout.waits_for != waits_for && rollout.waits_for.is_some() {
+                crate::show::note(outlook(&rollout).trim_start());
+            }
+            waits_for.clone_from(&rollout.waits_for);
             if !matches!(rollout.state, State::Running | State::Blocked) {
                 return Ok(rollout);
             }

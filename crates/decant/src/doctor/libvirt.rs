@@ -22,7 +22,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
         Ok(found) => {
             let (count, socket) = (found.len(), libvirt.socket.display());
             findings.push(ok(format!("it runs {count} domains, at {socket}")).of("libvirtd"));
-            let check = |it: &Found| domain(it, is_proxied).of(format!("domain {}", it.name));
+            let check = |it: &Found| domain(it, is_proxied).of_domain(&it.name);
             findings.extend(found.iter().map(check));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
         }

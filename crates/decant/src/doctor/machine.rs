@@ -55,6 +55,8 @@ pub async fn controller(path: &Path) -> Vec<Finding> {
         certificate(config.identity(), config.certs.as_deref()).of("controller's certs"),
     ];
     findings.extend(config.patch_hook.first().map(|hook| program(hook).of("patch_hook")));
+    findings.extend(config.install_hook.first().map(|hook| program(hook).of("install_hook")));
+    findings.extend(config.check_hook.first().map(|hook| program(hook).of("check_hook")));
     if let Some(etcd) = &config.etcd {
         findings.push(etcd.check().await.map_or_else(failed, |()| ok("it answers")).of("etcd"));
     }

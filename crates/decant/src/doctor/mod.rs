@@ -57,6 +57,8 @@ struct Finding {
     check: String,
     #[serde(flatten)]
     outcome: Outcome,
+    #[serde(skip)]
+    is_of_domain: bool,
 }
 
 impl Args {
@@ -75,7 +77,7 @@ impl Args {
                 "there is nothing to check: give --agent-config, --controller-config or --controller",
             ));
         }
-        let row = |Finding { check, outcome }: &Finding| {
+        let row = |Finding { check, outcome, .. }: &Finding| {
             [word(outcome.severity), check.clone(), outcome.detail.clone()]
         };
         let output = session.output();
@@ -87,9 +89,21 @@ impl Args {
     }
 }
 
+/// Prints, as JSON, the checks that keep a host from returning to service. Those of its domains do
+/// not: they say what would block its next drain.
+pub fn check_host(config: &Path) {
+    let mut findings = machine::agent(config);
+    findings.retain(|it| it.outcome.severity == Severity::Failed && !it.is_of_domain);
+    println!("{}", serde_json::json!(findings));
+}
+
 impl Outcome {
     fn of(self, check: impl Into<String>) -> Finding {
-        Finding { check: check.into(), outcome: self }
+        Finding { check: check.into(), outcome: self, is_of_domain: false }
+    }
+
+    fn of_domain(self, name: &str) -> Finding {
+        Finding { is_of_domain: true, ..self.of(format!("domain {name}")) }
     }
 }
 

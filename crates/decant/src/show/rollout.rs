@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 
 use super::{blockers, doubts, refusals, table};
 use crate::units;
@@ -30,10 +32,37 @@ pub fn headline(rollout: &Rollout) -> String {
 /// The headline, and the hosts of which there is something to tell.
 pub fn status(rollout: &Rollout) -> String {
     let notable = rollout.hosts.iter().filter(|host| match &host.stage {
-        Stage::Waiting { blockers } => !blockers.is_empty(),
+        Stage::Waiting { blockers } => !blockers.is_empty() || host.waits_for.is_some(),
         stage => *stage != Stage::Patched,
     });
-    headline(rollout) + &members(notable)
+    headline(rollout) + &outlook(rollout) + &members(notable) + &skipped(rollout)
+}
+
+/// A line each for what the rollout waits for, its window and its forecast.
+pub fn outlook(Rollout { policy, waits_for, window, expected_end_ms, .. }: &Rollout) -> String {
+    let zone = policy.schedule.as_ref().and_then(|it| TimeZone::get(&it.time_zone).ok());
+    let zone = zone.unwrap_or(TimeZone::UTC);
+    let clock = |ms: u64| {
+        let instant = Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
+        instant.to_zoned_datetime(zone.clone()).strftime("%a %F %H:%M %Z").to_string()
+    };
+    let lines = [
+        waits_for.clone(),
+        window.map(|it| format!("window: {} to {}", clock(it.start_ms), clock(it.end_ms))),
+        expected_end_ms.map(|ms| format!("expected to finish: {}", clock(ms))),
+    ];
+    lines.into_iter().flatten().map(|line| format!("\n{line}")).collect()
+}
+
+fn skipped(Rollout { skipped, .. }: &Rollout) -> String {
+    let blocked = skipped.iter().filter_map(|it| Some((&it.name, it.blocked_by.as_ref()?)));
+    let blocked = Vec::from_iter(
+        blocked.map(|(name, why)| format!("\n{name}: skipped, and not patched: {why}")),
+    );
+    match skipped.len() - blocked.len() {
+        0 => blocked.concat(),
+        count => format!("{}\nhosts skipped since they had the patch: {count}", blocked.concat()),
+    }
 }
 
 pub fn stage(Member { stage, waits_for, .. }: &Member) -> String {

@@ -29,6 +29,17 @@ pub struct Config {
     // its reboot. See journal/fencing.md.
     #[serde(default)]
     pub patch_hook: Vec<String>,
+    /// The same, to install the patch before the host is drained. `patch_hook` then only reboots it.
+    // Shortens the time for which a host holds spare memory, and so the night. Off because it changes
+    // a host under its VMs. Set it for patches that take effect at the reboot. See
+    // journal/unattended-rollouts.md, which has its gain.
+    #[serde(default)]
+    pub install_hook: Vec<String>,
+    /// The same, to check a patched host. It returns to service only if this exits with 0.
+    // Catches what the doctor cannot, such as a bridge with no uplink. Off because each site has its
+    // own. Set it for any rollout that nobody watches. See journal/unattended-rollouts.md.
+    #[serde(default)]
+    pub check_hook: Vec<String>,
     /// Where the hook's runs are recorded. It comes from the command line.
     #[serde(skip)]
     pub hook_dir: PathBuf,

@@ -1,4 +1,6 @@
-//! Runs the operator's patch-and-reboot step. A hook belongs to no term and no controller process:
+//! Runs the operator's install step and patch-and-reboot step.
+//!
+//! A hook belongs to no term and no controller process:
 //! killing it when one ends could leave its host half patched.
 //!
 //! Each run has a file, which is made before the store hears of the run. Its extension is its state:
@@ -42,10 +44,11 @@ mv "$run.started" "$end"
 /// The status that a shell gives a command which it cannot run.
 const CANNOT_RUN: &str = "126";
 
-/// The hook's command, and the records of its runs.
+/// The hooks' commands, and the records of their runs.
 #[derive(Clone, Debug)]
 pub(super) struct Hook {
-    command: Vec<String>,
+    pub command: Vec<String>,
+    pub install_command: Vec<String>,
     directory: PathBuf,
     kernel_boot: String,
     /// See [`Config::courier`](super::Config::courier).
@@ -82,7 +85,8 @@ impl Hook {
         rustix::fs::access(&directory, rustix::fs::Access::WRITE_OK)?;
         let kernel_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let directory = std::path::absolute(directory)?;
-        let hook = Self { command, directory, kernel_boot, courier: None };
+        let hook =
+            Self { command, install_command: Vec::new(), directory, kernel_boot, courier: None };
         // Nothing is synced, so after a loss of power a run that has started may look due.
         for (file, record) in hook.records() {
             if record.is_none_or(|it| it.kernel_boot != hook.kernel_boot) {
@@ -100,14 +104,23 @@ impl Hook {
         fs::write(self.file(run.id, "due"), serde_json::to_vec(&record)?)
     }
 
-    /// Starts a run that is due.
+    /// Starts a run of the patch hook that is due.
     pub fn start(&self, id: u64, host: &str, ip: IpAddr, limit: Duration) {
+        self.launch(&self.command, id, host, ip, limit);
+    }
+
+    /// The same for the install hook.
+    pub fn start_install(&self, id: u64, host: &str, ip: IpAddr, limit: Duration) {
+        self.launch(&self.install_command, id, host, ip, limit);
+    }
+
+    fn launch(&self, words: &[String], id: u64, host: &str, ip: IpAddr, limit: Duration) {
         // A limit of 0 would be none.
         let limit = format!("{:.3}", limit.as_secs_f64().max(0.001));
         let mut command = Command::new("sh");
         command.args(["-c", SCRIPT, "patch-hook"]).arg(self.file(id, ""));
         command.args(self.courier.clone().unwrap_or_default()).arg(limit);
-        command.args(&self.command).stdin(Stdio::null()).process_group(0);
+        command.args(words).stdin(Stdio::null()).process_group(0);
         command.env("DECANT_HOST", host).env("DECANT_HOST_IP", ip.to_string());
         let (child, this) = (command.spawn(), self.clone());
         tokio::spawn(async move {
@@ -175,7 +188,7 @@ mod tests {
     }
 
     fn run(id: u64) -> HookRun {
-        HookRun { id, host: "a".into(), rollout_ms: 0 }
+        HookRun { id, host: "a".into(), rollout_ms: 0, is_install: false }
     }
 
     /// Starts a run, of which this process then takes no more notice.

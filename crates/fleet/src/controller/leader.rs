@@ -18,7 +18,7 @@ use super::lane::Lane;
 use super::pages::Pages;
 use super::term::Term;
 use super::{Setup, hook};
-use crate::state::{Change, EventRecorder, Fleet, HookEnd, HookRun, Intent};
+use crate::state::{Change, EventRecorder, Fleet, HookEnd, HookRun, Hooks, Intent};
 use crate::store::{self, Leadership};
 
 /// The planner runs at least this often, so that timeouts and backoffs expire.
@@ -71,9 +71,11 @@ impl Leader {
     pub fn start(leadership: Leadership, intent: Intent, setup: Setup) -> Arc<Self> {
         let hosts = intent.hosts.clone();
         let mut fleet = Fleet::new(intent, rand::make_rng());
-        if setup.hook.is_some() {
-            fleet.use_hook();
-        }
+        fleet.use_hooks(Hooks {
+            installs: setup.hook.as_ref().is_some_and(|it| !it.install_command.is_empty()),
+            patches: setup.hook.as_ref().is_some_and(|it| !it.command.is_empty()),
+            checks: !setup.check_hook.is_empty(),
+        });
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),
             lanes: setup.lanes.iter().map(|runtime| Lane::new(runtime.clone()).into()).collect(),
@@ -151,8 +153,10 @@ impl Leader {
     async fn hear_hook(&self, run: &HookRun, end: HookEnd) -> Option<()> {
         match end {
             HookEnd::Exited(0) => {}
-            HookEnd::Withdrawn => tracing::info!(host = run.host, "the patch hook was not started"),
-            _ => tracing::warn!(host = run.host, ?end, "the patch hook failed"),
+            HookEnd::Withdrawn => {
+                tracing::info!(host = run.host, run.is_install, "the patch hook was not started")
+            }
+            _ => tracing::warn!(host = run.host, run.is_install, ?end, "the patch hook failed"),
         }
         self.update(|fleet| fleet.handle_hook_end(run, end));
         self.saved().await.ok()
@@ -162,7 +166,10 @@ impl Leader {
         if let Some(Err(error)) = self.setup.hook.as_ref().map(|hook| hook.note_due(run)) {
             let reason = format!("the patch hook was not started, for want of a record: {error}");
             self.update(|fleet| {
-                fleet.patch_failed(&run.host, reason);
+                match run.is_install {
+                    true => fleet.install_failed(&run.host, reason),
+                    false => fleet.patch_failed(&run.host, reason),
+                }
                 fleet.handle_hook_end(run, HookEnd::Withdrawn);
             });
         }
@@ -191,7 +198,7 @@ impl Leader {
         let mut sleep_until = Instant::now();
         loop {
             let started = Instant::now();
-            for order in self.update(|fleet| fleet.step(self.term.steady_ms())) {
+            for order in self.term.step() {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }

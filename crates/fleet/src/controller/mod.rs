@@ -1,6 +1,7 @@
 //! The daemon: it drives a [`Fleet`](crate::state::Fleet) with real agents, operators and time.
 
 mod agent_connection;
+mod checks;
 mod config;
 mod cpu_limit;
 mod events;
@@ -72,6 +73,7 @@ pub struct Controller {
 struct Setup {
     identity: Option<Identity>,
     hook: Option<Hook>,
+    check_hook: Vec<String>,
     events: Events,
     lanes: [SideRuntime; LANES],
 }
@@ -86,14 +88,15 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        let Config { patch_hook, hook_dir, courier, etcd, .. } = config;
-        let hook = (!patch_hook.is_empty()).then(|| Hook::new(patch_hook, hook_dir.clone()));
+        let Config { patch_hook, install_hook, check_hook, hook_dir, courier, etcd, .. } = config;
+        let has_hook = !(patch_hook.is_empty() && install_hook.is_empty());
+        let hook = has_hook.then(|| Hook::new(patch_hook, hook_dir.clone()));
         let mut hook = hook.transpose().map_err(|cause| Error::HookDir(hook_dir, cause))?;
         if let Some(hook) = &mut hook {
-            hook.courier = etcd.and(courier);
+            (hook.courier, hook.install_command) = (etcd.and(courier), install_hook);
         }
         let lanes = [(); LANES].map(|()| SideRuntime::start("lane"));
-        let setup = Setup { identity, hook, events: Events::new(), lanes };
+        let setup = Setup { identity, hook, check_hook, events: Events::new(), lanes };
         Ok(Self { listener, setup, store })
     }
 

@@ -20,6 +20,16 @@ impl Leader {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
             Order::Patch { host } => self.patch(host),
+            Order::Install { host, run } => self.install(&host, run),
+            Order::Check { ref host, doctor, hook, .. } => {
+                let failure = self.check(host, doctor, hook).await.err().map(|error| {
+                    let message = error.to_string();
+                    tracing::warn!(host, cause = ?message, "a patched host failed a check");
+                    Failure { kind: FailureKind::Host, vm_outcome: VmOutcome::Stayed, message }
+                });
+                self.refresh(host).await;
+                self.update(|fleet| fleet.finished(&order, failure));
+            }
             Order::Refresh { ref host, .. } => {
                 self.refresh(host).await;
                 self.update(|fleet| fleet.finished(&order, None));
@@ -50,15 +60,37 @@ impl Leader {
     fn patch(&self, host: String) {
         tracing::info!(host, "handed over to be patched");
         let Some(hook) = &self.setup.hook else { return };
-        let Some((address, id, policy)) = self.read(|fleet| {
-            Some((fleet.host(&host).ok()?.address, fleet.hook_run(&host)?, fleet.policy()))
+        let Some((address, id, timeout_ms)) = self.read(|fleet| {
+            Some((
+                fleet.host(&host).ok()?.address,
+                fleet.hook_run(&host)?,
+                fleet.policy().patch_timeout_ms,
+            ))
         }) else {
             return;
         };
         if self.term.leadership.certain_for().is_zero() {
             return hook.withdraw(id);
         }
-        hook.start(id, &host, address.ip(), Duration::from_millis(policy.patch_timeout_ms));
+        hook.start(id, &host, address.ip(), Duration::from_millis(timeout_ms));
+    }
+
+    fn install(&self, host: &str, id: u64) {
+        let Some(hook) = self.setup.hook.as_ref().filter(|it| !it.install_command.is_empty())
+        else {
+            let reason =
+                "the rollout began with an `install_hook`, and the controller that leads has none";
+            return self.update(|fleet| fleet.install_failed(host, reason.into()));
+        };
+        let (known, timeout_ms) =
+            self.read(|fleet| (fleet.host(host), fleet.policy().patch_timeout_ms));
+        match known {
+            Ok(known) if !self.term.leadership.certain_for().is_zero() => {
+                tracing::info!(host, "installing the patch");
+                hook.start_install(id, host, known.address.ip(), Duration::from_millis(timeout_ms));
+            }
+            _ => hook.withdraw(id),
+        }
     }
 
     pub async fn start_move(&self, outgoing: Outgoing) -> Result<(), Error> {

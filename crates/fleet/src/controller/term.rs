@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce, watch};
 
-use crate::state::Fleet;
+use crate::state::{Fleet, Order};
 use crate::store::Leadership;
 
 #[derive(Debug)]
@@ -42,6 +42,16 @@ impl Term {
     /// the clock affects no timeout.
     pub fn steady_ms(&self) -> u64 {
         self.began.1 + self.began.0.elapsed().as_millis() as u64
+    }
+
+    /// Steps the fleet. Its windows go by the time of day, however that has been set since.
+    pub fn step(&self) -> Vec<Order> {
+        self.update(|fleet| {
+            let steady_ms = self.steady_ms();
+            // In whole seconds, or rounding would make it waver.
+            fleet.set_clock_offset((now_ms() as i64 - steady_ms as i64) / 1000 * 1000);
+            fleet.step(steady_ms)
+        })
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {

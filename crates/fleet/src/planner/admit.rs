@@ -184,6 +184,7 @@ impl<'a> CapacityTable<'a> {
         host.patch == Patch::Due
             && host.reachable
             && host.hindrance.is_none()
+            && !host.awaits_install
             && self.capacity(index).inbound_mib == 0
             && !host.occupancy.has_stuck()
     }

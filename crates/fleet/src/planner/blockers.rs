@@ -67,7 +67,9 @@ impl<'a> CapacityTable<'a> {
         let stalled = admitted.is_empty()
             && self.snapshot.limits.max_unavailable > 0
             && self.reservations().is_empty()
-            && !hosts.iter().any(|host| host.patch == Patch::Out)
+            && !hosts
+                .iter()
+                .any(|host| host.patch == Patch::Out || host.reachable && host.awaits_install)
             && !hosts.iter().any(|host| host.reachable && host.occupancy.is_in_motion());
         let (mut held_back, mut packed) = (BTreeMap::new(), 0);
         let is_backing_off = self.backoff_test();

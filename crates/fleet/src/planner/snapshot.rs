@@ -88,6 +88,8 @@ pub struct Host<'a> {
     pub patch: Patch,
     /// Why the host cannot be emptied just now, whatever its VMs are doing.
     pub hindrance: Option<&'a str>,
+    /// The host may be taken out only once its patch has been installed.
+    pub awaits_install: bool,
     /// A move from the host may just have completed, and its copy there be about to end.
     pub is_clearing: bool,
     /// The host's rack.

@@ -62,6 +62,7 @@ impl HostCapacity {
         let hosts = self.machines.iter().zip(&reports).map(|(machine, report)| Host {
             hindrance: None,
             is_clearing: false,
+            awaits_install: false,
             name: &machine.name,
             key: Key::of(&machine.name),
             reachable: true,

@@ -1,6 +1,6 @@
 //! A rollout's dry run.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_api::VmSpec;
@@ -50,7 +50,6 @@ pub fn forecast_with(
         let moves = rollout.policy.moves_per_host.unwrap_or(MOVES_OUT);
         rollout.policy.moves_per_host = Some(moves.saturating_mul(stride));
     }
-    rollout.policy.patch_timeout_ms = u64::MAX;
 
     let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
     let mut simulator = FleetSimulator::new(intent, reports, link_rate, once);
@@ -59,6 +58,9 @@ pub fn forecast_with(
     if let Some(links) = rollout.policy.links_per_uplink {
         simulator.set_uplink_rate(link_rate.saturating_mul(links as u64));
     }
+    // The forecast is of the time that the windows must add up to.
+    simulator.fleet.check_schedule(&rollout.policy, &BTreeSet::new(), 0)?;
+    (rollout.policy.schedule, rollout.policy.patch_timeout_ms) = (None, u64::MAX);
     simulator.fleet.start_rollout(rollout, 0)?;
     let total = simulator.fleet.rollout()?.hosts.len();
     play(simulator, tick_ms, patch_ms, |patched| progress(patched, total))
@@ -96,10 +98,11 @@ fn play(
                 }
                 Order::Patch { host } => {
                     simulator.power_off(&host);
+                    simulator.set_kernel(&host, simulator.fleet.policy().checks.kernel.clone());
                     let back_ms = now_ms.saturating_add(patch_ms);
                     patching.push_back(PlannedPatch { host, drained_ms: now_ms, back_ms });
                 }
-                Order::Repair { .. } | Order::Refresh { .. } => {}
+                _ => {}
             }
         }
         let out = simulator.fleet.hosts_out();

@@ -15,6 +15,8 @@ mod network_tests;
 mod placement_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod unattended_tests;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -91,7 +93,7 @@ impl<'a> FleetSimulator<'a> {
                     self.hosts.cancel(*id);
                     None
                 }
-                Order::Repair { .. } | Order::Refresh { .. } | Order::Patch { .. } => None,
+                _ => None,
             });
         }
         self.refused_moves += refusals.iter().flatten().count();
@@ -110,8 +112,8 @@ impl<'a> FleetSimulator<'a> {
         orders
     }
 
-    /// Plans at most once. A handover needs no plan, only saves and fresh reports, which take no
-    /// time here.
+    /// Plans at most once. A handover needs no plan, only saves and fresh reports. Those take no
+    /// time here, and nor do checks, which pass.
     fn step(&mut self, tick_ms: u64) -> Vec<Order> {
         let idle_step_ms = IDLE_STEP_MS.min(tick_ms * IDLE_STEP_TICKS);
         if !self.fleet.needs_step() && self.now_ms < self.stepped_ms + idle_step_ms {
@@ -122,7 +124,8 @@ impl<'a> FleetSimulator<'a> {
         (self.stepped_ms, self.slowest_step) =
             (self.now_ms, self.slowest_step.max(started.elapsed()));
         loop {
-            let refreshes = orders.extract_if(.., |it| matches!(it, Order::Refresh { .. }));
+            let refreshes = orders
+                .extract_if(.., |it| matches!(it, Order::Refresh { .. } | Order::Check { .. }));
             let refreshed = refreshes.map(|order| self.fleet.finished(&order, None)).count();
             let (changes, count) = self.fleet.take_changes();
             if refreshed == 0 && changes.is_empty() {
@@ -221,6 +224,11 @@ impl<'a> FleetSimulator<'a> {
     pub fn power_off(&mut self, host: &str) {
         self.set_reachable(host, false);
         self.hosts.agent(host).reboot();
+    }
+
+    /// Gives a host that is switched off the kernel that it will boot.
+    pub fn set_kernel(&mut self, host: &str, kernel: Option<String>) {
+        self.hosts.agent(host).report.kernel = kernel;
     }
 
     /// The longest wall-clock time that a step of the controller has taken.

@@ -33,6 +33,13 @@ pub(super) struct HostRecord {
     pub patching_ms: Option<u64>,
     /// Since when this controller has known that [`HostIntent::may_reboot_again`].
     pub hook_ended_ms: Option<u64>,
+    pub probation: Probation,
+    /// The host's install is recorded, and is ordered once the store has that.
+    pub install_order_pending: bool,
+    /// Since when this controller has waited for that install.
+    pub installing_ms: Option<u64>,
+    /// Since when the rollout has had nothing left but blocked hosts, this one among them.
+    pub left_over_ms: Option<u64>,
     pub reachable: bool,
     /// Why the agent last failed to answer.
     pub unreachable_reason: Option<String>,
@@ -81,6 +88,22 @@ pub(super) struct Setback {
     pub was_empty: bool,
 }
 
+/// What this controller knows of a patched host's [checks](super::checks).
+#[derive(Debug, Default)]
+pub(super) struct Probation {
+    /// When they were first due.
+    pub since_ms: Option<u64>,
+    /// When they are next due.
+    pub next_ms: u64,
+    pub is_checking: bool,
+    /// The boot in which the run that has just ended began, and why it failed.
+    pub result: Option<(String, Option<String>)>,
+    /// Why the last run failed.
+    pub failure: Option<String>,
+    /// The boot in which a canary first passed, and when.
+    pub ready: Option<(String, u64)>,
+}
+
 impl HostRecord {
     pub fn new(intent: HostIntent) -> Self {
         let (report, listed, expected, unconfirmed, departing) = Default::default();
@@ -93,6 +116,10 @@ impl HostRecord {
             blocked_ms: None,
             patching_ms: None,
             hook_ended_ms: None,
+            probation: Probation::default(),
+            install_order_pending: false,
+            installing_ms: None,
+            left_over_ms: None,
             reachable: false,
             unreachable_reason: None,
             report,
@@ -283,6 +310,10 @@ impl HostRecord {
         }
     }
 
+    pub fn is_installing(&self) -> bool {
+        self.intent.install_run.is_some()
+    }
+
     pub fn is_patching(&self) -> bool {
         matches!(self.intent.rollout_step, Some(RolloutStep::Patching { .. }))
     }
@@ -306,6 +337,10 @@ impl HostRecord {
 
     pub fn boot_id(&self) -> Option<&str> {
         Some(&self.report.as_ref()?.boot_id)
+    }
+
+    pub fn kernel(&self) -> Option<&str> {
+        self.report.as_ref()?.kernel.as_deref()
     }
 
     pub fn capacity_mib(&self) -> u64 {

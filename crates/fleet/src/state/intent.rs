@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use decant_api::agent::Attempt;
 use decant_api::overview::MigrationSummary;
-use decant_api::rollout::{Policy, State};
+use decant_api::rollout::{Policy, State, Turn};
 use decant_api::rules::{Labels, VmRules};
 use decant_api::{
     Failure, FailureKind, Mark, Migration, MigrationEngine, MigrationId, Milestone, Parameters,
@@ -262,6 +262,21 @@ pub struct HostIntent {
     /// Only a failed patch has cordoned the host, so one that works opens it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned_by_failure: bool,
+    /// The [`HookRun::id`](super::HookRun::id) of an install hook that has not been heard to end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub install_run: Option<u64>,
+    /// The host's times and kernels in the latest rollout.
+    #[serde(
+        rename = "times",
+        default,
+        skip_serializing_if = "is_unstarted",
+        with = "decant_api::stored"
+    )]
+    pub turn: Turn,
+}
+
+fn is_unstarted(turn: &Turn) -> bool {
+    *turn == Turn::default()
 }
 
 impl HostIntent {
@@ -285,6 +300,8 @@ impl HostIntent {
             may_reboot_again: false,
             is_handover_unchecked: false,
             cordoned_by_failure: false,
+            install_run: None,
+            turn: Turn::default(),
         }
     }
 
@@ -340,6 +357,15 @@ pub struct RolloutIntent {
     pub ended_ms: Option<u64>,
     /// Failed hosts and lost VMs, since it started or was last resumed.
     pub failures: usize,
+    /// The hosts that were left out, each with what blocked it, unless it had the patch.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub skipped: BTreeMap<String, Option<String>>,
+    /// The rollout began with an install hook, so a leader that has none must not do without.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_install_hook: bool,
+    /// The same of a check hook.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_check_hook: bool,
 }
 
 /// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its

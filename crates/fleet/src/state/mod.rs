@@ -7,6 +7,10 @@
 mod backoff;
 #[cfg(test)]
 mod bounds_tests;
+mod calendar;
+#[cfg(test)]
+mod check_tests;
+mod checks;
 mod consolidation;
 #[cfg(test)]
 mod domain_tests;
@@ -19,6 +23,7 @@ mod event_recorder;
 mod host;
 #[cfg(test)]
 mod index_tests;
+mod installs;
 mod intent;
 mod liveness;
 #[cfg(test)]
@@ -30,6 +35,7 @@ mod new_vms;
 mod old_store;
 mod orders;
 mod overview;
+mod pace;
 mod paused_postcopy;
 mod quota;
 #[cfg(test)]
@@ -78,10 +84,11 @@ use moves::MoveRecord;
 pub use names::Target;
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
+use pace::Curfew;
 pub use repairs::Repair;
 pub use requests::Error;
 use rivals::Rivals;
-pub use rollout::{HookEnd, HookRun};
+pub use rollout::{HookEnd, HookRun, Hooks};
 use snapshot::TraitSets;
 pub(crate) use validation::make_printable;
 use vm_index::VmIndex;
@@ -108,8 +115,11 @@ pub struct Fleet {
     witnesses: BTreeMap<String, u64>,
     /// See [`Self::handle_repeated_claim`].
     has_heeded_repeated_claim: bool,
-    /// Whether a hook patches the hosts that are handed over.
-    has_hook: bool,
+    hooks: Hooks,
+    /// What the rollout's schedule allowed at the last step.
+    curfew: Curfew,
+    /// See [`Self::set_clock_offset`].
+    clock_offset_ms: i64,
     /// See [`Self::take_due_hooks`].
     due_hooks: Vec<HookRun>,
     moves: MoveRecords,
@@ -152,7 +162,9 @@ impl Fleet {
             rollout: intent.rollout,
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
-            has_hook: false,
+            hooks: Hooks::default(),
+            curfew: Curfew::default(),
+            clock_offset_ms: 0,
             due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             told_ends: ToldEnds::new(intent.told_ends),

@@ -39,6 +39,24 @@ pub enum Order {
         /// The host to patch.
         host: String,
     },
+    /// Run the operator's install hook, and tell [`Fleet::handle_hook_end`].
+    Install {
+        /// The host to install the patch on.
+        host: String,
+        /// The [`HookRun::id`](super::HookRun::id).
+        run: u64,
+    },
+    /// Check a host that is back from its patch.
+    Check {
+        /// The host.
+        host: String,
+        /// The boot that it is in.
+        boot: String,
+        /// Whether to ask its agent's doctor.
+        doctor: bool,
+        /// Whether the operator's check hook must pass.
+        hook: bool,
+    },
 }
 
 /// A VM that an operator wants booted, and for which room is held.
@@ -51,7 +69,8 @@ pub struct Boot {
 }
 
 impl Fleet {
-    /// Marks an order as done. `refusal` says why a move did not start, or why a repair must be repeated.
+    /// Marks an order as done. `refusal` says why a move did not start, why a repair must be
+    /// repeated, or why a check failed.
     pub fn finished(&mut self, order: &Order, refusal: Option<Failure>) {
         self.needs_step = true;
         match order {
@@ -81,7 +100,10 @@ impl Fleet {
                     (host.is_refreshing, host.refreshed) = (false, Some(*change));
                 }
             }
-            Order::Patch { .. } => {}
+            Order::Check { host, boot, .. } => {
+                self.note_check(host, boot, refusal.map(|it| it.message))
+            }
+            Order::Patch { .. } | Order::Install { .. } => {}
         }
     }
 

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
-use decant_api::rollout::Stage;
+use decant_api::rollout::{Stage, Turn};
 use decant_api::{Vm, VmState};
 
 use super::names::runs_twice;
@@ -18,12 +18,14 @@ const LATEST: u64 = 20;
 impl Fleet {
     /// A summary of the whole fleet.
     pub fn overview(&self, now_ms: u64) -> Overview {
+        let mut rollout = self.rollout().ok();
+        rollout.iter_mut().flat_map(|it| &mut it.hosts).for_each(|it| it.turn = Turn::default());
         Overview {
             now_ms,
             hosts: self.host_summaries().collect(),
             unhealthy_vms: self.unhealthy_vms(),
             migrations: self.latest_migrations(),
-            rollout: self.rollout().ok(),
+            rollout,
         }
     }
 
@@ -71,7 +73,7 @@ impl Fleet {
         }
     }
 
-    fn is_rolling(&self) -> bool {
+    pub(super) fn is_rolling(&self) -> bool {
         self.rollout.as_ref().is_some_and(|rollout| rollout.ended_ms.is_none())
     }
 

@@ -48,12 +48,12 @@ impl Wait {
 }
 
 impl Fleet {
-    /// `None` if the host may return to service, or has not been handed over.
+    /// `None` if only its checks are left, or it has not been handed over.
     pub(super) fn wait_of(&self, host: &HostRecord) -> Option<Wait> {
         let Some(RolloutStep::Patching { boot, done }) = &host.intent.rollout_step else {
             return None;
         };
-        let Policy { reboot, patch_timeout_ms, .. } = self.policy();
+        let Policy { reboot, patch_timeout_ms, .. } = *self.policy();
         // A site whose patches are quick has quick reboots too.
         let settle_ms = SETTLE_MS.min(patch_timeout_ms / 3);
         let has_settled = host.hook_ended_ms.is_some_and(|it| self.now_ms >= it + settle_ms);
@@ -68,7 +68,7 @@ impl Fleet {
         }
     }
 
-    /// Puts a host that was handed over back in service, or gives up on it, if either is due.
+    /// Checks a host that was handed over, or gives up on it, if either is due.
     /// `is_fresh` says that its report was asked for after the last change to its record.
     pub(super) fn advance_return(&mut self, name: &str, is_fresh: bool) -> Option<Order> {
         let (now_ms, timeout_ms) = (self.now_ms, self.policy().patch_timeout_ms);
@@ -77,13 +77,13 @@ impl Fleet {
         let may_reboot_again = host.intent.may_reboot_again;
         host.hook_ended_ms = may_reboot_again.then(|| host.hook_ended_ms.unwrap_or(now_ms));
         let Some(wait) = self.wait_of(&self.hosts[name]) else {
-            self.amend(name, |it| {
-                it.set_cordon(it.cordoned && !it.cordoned_by_failure);
-                (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);
-            });
-            return None;
+            // The checks have a timeout of their own.
+            self.host_mut(name).patching_ms = Some(now_ms);
+            return self.advance_checks(name);
         };
-        if let Some(reason) =
+        if wait == Wait::Agent && self.hosts[name].probation.ready.is_some() {
+            self.fail_canary(name, &wait.to_string());
+        } else if let Some(reason) =
             wait.overdue().filter(|_| now_ms.saturating_sub(since_ms) >= timeout_ms)
         {
             self.patch_failed(name, reason.into());

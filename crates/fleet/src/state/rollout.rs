@@ -1,27 +1,31 @@
 //! A rollout: each host is drained, handed over to be patched, awaited, and put back in service.
 //!
 //! ```text
-//! waiting -> Draining -> Patching -> Patching, done -> Patched
+//! waiting -> Draining -> Patching -> Patching, done -> checks -> Patched
 //!    ^          |            |            |
-//!    '- blocked-'            '------------'-> Failed: the hook failed, or time ran out
+//!    '- blocked-'            '------------'-> Failed: the hook or a check failed, or time ran out
 //! ```
 //!
 //! `Patching` is stored twice. The first time it is unchecked: the host is asked once more, and any
-//! leader may still take the handover back. [`super::returns`] has the step to `Patched`.
+//! leader may still take the handover back. [`super::returns`] and [`super::checks`] have the steps to `Patched`.
 //!
 //! A host whose drain stays blocked, or whose moves keep failing, goes back to waiting, so that it holds up no other.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::LazyLock;
 
 use decant_api::Migration;
 use decant_api::controller::Blocker;
-use decant_api::rollout::{Member, Policy, Rollout, Stage, StartRollout, State};
+use decant_api::rollout::{
+    Checks, Member, Policy, Rollout, Skipped, Stage, StartRollout, State, Turn, Unmovable,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::host::Setback;
+use super::calendar::Calendar;
+use super::host::{Probation, Setback};
 use super::intent::{RolloutIntent, RolloutStep};
-use super::{Change, Error, Fleet, HostRecord, Order};
+use super::{Change, Error, Fleet, HostRecord, Order, pace};
 use crate::planner::{Limits, Patch};
 
 /// By default, a rollout tolerates one failure for this many hosts.
@@ -36,7 +40,18 @@ const MAX_DOUBLINGS: u32 = 8;
 /// The status of ssh itself, which says nothing of the command that it ran.
 const SSH_FAILED: u8 = 255;
 
-/// One order to run the patch hook. Its end may come late, and must not count for another.
+/// Which hooks a controller has.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hooks {
+    /// One that installs the patch before a host's drain.
+    pub installs: bool,
+    /// One that patches and reboots the hosts that are handed over.
+    pub patches: bool,
+    /// One that checks a host before it returns to service.
+    pub checks: bool,
+}
+
+/// One order to run the patch hook or the install hook. Its end may come late, and must not count for another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HookRun {
     /// Drawn at random.
@@ -45,9 +60,12 @@ pub struct HookRun {
     pub host: String,
     /// When its rollout started.
     pub rollout_ms: u64,
+    /// Whether it is the install hook.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_install: bool,
 }
 
-/// How a run of the patch hook ended.
+/// How a run of a hook ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum HookEnd {
@@ -64,38 +82,63 @@ impl Fleet {
     pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
         let StartRollout { hosts, policy } = request;
         self.check_no_rollout()?;
-        let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } = policy;
-        if [max_unavailable, max_unavailable_per_rack, moves_per_host, policy.links_per_uplink]
-            .contains(&Some(0))
-        {
-            return Err(Error::Invalid("with a limit of 0, no host could be patched".into()));
-        }
+        check_policy(&policy)?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_no_hook(name))?;
+        let Checks { kernel, skip_patched, .. } = &policy.checks;
+        let has_patch =
+            |name: &String| *skip_patched && self.hosts[name].kernel() == kernel.as_deref();
+        let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
+        self.check_schedule(&policy, &hosts, now_ms)?;
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
-        for name in self.hosts_where(|host| host.intent.rollout_step.is_some()) {
-            self.amend(&name, |intent| intent.rollout_step = None);
+        for name in self.hosts_where(|_| true) {
+            self.amend(&name, |it| (it.rollout_step, it.turn) = (None, Turn::default()));
         }
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
             self.end_consolidation(&name);
         }
         self.set_rollout(RolloutIntent {
-            hosts: hosts.into_iter().collect(),
+            hosts,
             policy,
             state: State::Running,
             started_ms: now_ms,
             ended_ms: None,
             failures: 0,
+            skipped: skipped.into_iter().map(|name| (name, None)).collect(),
+            has_install_hook: self.hooks.installs,
+            has_check_hook: self.hooks.checks,
         });
+        self.curfew = self.curfew_at(now_ms);
         self.backoff.forget_refusals();
         self.plan.held_back.clear();
-        self.hosts.values_mut().for_each(|host| host.setback = None);
+        self.hosts.values_mut().for_each(|host| (host.setback, host.left_over_ms) = (None, None));
         Ok(())
+    }
+
+    pub(crate) fn check_schedule(
+        &self,
+        policy: &Policy,
+        hosts: &BTreeSet<String>,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        let Policy { schedule: Some(schedule), checks, patch_timeout_ms, .. } = policy else {
+            return Ok(());
+        };
+        let calendar = Calendar::new(schedule).map_err(|it| Error::Invalid(it.to_string()))?;
+        let fullest_mib = hosts.iter().map(|name| self.hosts[name].live.1).max().unwrap_or(0);
+        let soak_ms = if checks.canaries > 0 { checks.min_ready_ms } else { 0 };
+        let patch_ms = schedule.patch_ms.unwrap_or(*patch_timeout_ms).saturating_add(soak_ms);
+        let curfew =
+            pace::curfew(Some(calendar), now_ms, pace::quickest_drain_ms(fullest_mib), patch_ms);
+        curfew
+            .explanation()
+            .filter(|_| curfew.is_endless())
+            .map_or(Ok(()), |it| Err(Error::Invalid(it)))
     }
 
     pub(super) fn check_no_rollout(&self) -> Result<(), Error> {
         let at_work = self.rollout.as_ref().is_some_and(|last| last.ended_ms.is_none());
-        if at_work || self.hosts.values().any(HostRecord::is_out) {
+        if at_work || self.hosts.values().any(|it| it.is_out() || it.is_installing()) {
             return Err(Error::RolloutAtWork);
         }
         Ok(())
@@ -117,7 +160,7 @@ impl Fleet {
         self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Aborted, Some(now_ms)))?;
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
-            self.set_rollout_step(&name, None);
+            self.put_back(&name);
         }
         Ok(())
     }
@@ -152,11 +195,13 @@ impl Fleet {
     }
 
     /// Takes in the end of a hook, whichever controller ordered it. It may be told more than once.
-    pub fn handle_hook_end(&mut self, HookRun { id, host, rollout_ms }: &HookRun, end: HookEnd) {
+    pub fn handle_hook_end(&mut self, run: &HookRun, end: HookEnd) {
+        let HookRun { id, host, rollout_ms, is_install } = run;
         if self.rollout_started_ms() != Some(*rollout_ms) || !self.hosts.contains_key(host) {
             return;
         }
         match end {
+            _ if *is_install => self.handle_install_end(run, end),
             HookEnd::Withdrawn if self.hook_run(host) != Some(*id) => {}
             HookEnd::Withdrawn => {
                 let is_patching = self.hosts[host].is_patching();
@@ -196,9 +241,11 @@ impl Fleet {
     }
 
     fn await_return(&mut self, name: &str) {
+        let now_ms = self.time_of_day_ms();
         self.amend(name, |intent| {
             if let Some(RolloutStep::Patching { done, .. }) = &mut intent.rollout_step {
                 *done = true;
+                intent.turn.patched_ms.get_or_insert(now_ms);
             }
         });
     }
@@ -220,6 +267,8 @@ impl Fleet {
     /// Gives up on a host that is being patched. It stays cordoned.
     pub fn patch_failed(&mut self, name: &str, reason: String) {
         if self.hosts.get(name).is_some_and(HostRecord::is_patching) {
+            // The pause is saved first, or a leader that died in between would leave none.
+            self.count_failure();
             let host = self.host_mut(name);
             host.patch_order_pending = false;
             let boot_now = host.boot_id().map(String::from);
@@ -229,16 +278,20 @@ impl Fleet {
                 (it.is_handover_unchecked, it.may_reboot_again) = (false, false);
                 it.fail(reason);
             });
-            self.count_failure();
         }
     }
 
-    /// Notes that there is a hook.
+    /// Notes that there is a patch hook.
     ///
     /// Unless it is withdrawn, a hook is never ordered again: its first run might still be going, and
     /// reboot the host when VMs are back on it.
     pub fn use_hook(&mut self) {
-        self.has_hook = true;
+        self.hooks.patches = true;
+    }
+
+    /// The same, for all the hooks.
+    pub fn use_hooks(&mut self, hooks: Hooks) {
+        self.hooks = hooks;
     }
 
     /// The latest rollout.
@@ -251,31 +304,45 @@ impl Fleet {
             Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
             Stage::Patched | Stage::Failed { .. } => None,
         };
-        let blocked = hosts.iter().filter_map(hindered).min() == Some(true);
+        let blocked = hosts.iter().filter_map(hindered).min() == Some(true)
+            || self.curfew.is_endless() && self.hosts_out() == 0;
         let state = match &rollout.state {
             State::Running if blocked => State::Blocked,
             state => state.clone(),
         };
-        let RolloutIntent { policy, started_ms, ended_ms, failures, .. } = *rollout;
-        Ok(Rollout { state, policy, started_ms, ended_ms, failures, hosts })
+        let RolloutIntent { started_ms, ended_ms, failures, .. } = *rollout;
+        let skipped = rollout.skipped.clone().into_iter();
+        let canaries = || (self.canaries_left() > 0).then(|| "the canaries go first".into());
+        let curfew = Some(self.curfew).filter(|_| rollout.state == State::Running);
+        Ok(Rollout {
+            expected_end_ms: (state == State::Running).then(|| self.expected_end_ms()).flatten(),
+            state,
+            policy: rollout.policy.clone(),
+            started_ms,
+            ended_ms,
+            failures,
+            hosts,
+            skipped: skipped.map(|(name, blocked_by)| Skipped { name, blocked_by }).collect(),
+            waits_for: curfew.and_then(|it| it.explanation().or_else(canaries)),
+            window: curfew.and_then(|it| it.window),
+        })
     }
 
     fn member(&self, name: &str, host: &HostRecord) -> Member {
         let stage = self.stage(name, host);
         let waits_for = match stage {
-            Stage::Patching | Stage::Returning => self.wait_of(host).map(|it| it.to_string()),
+            _ if host.is_installing() => Some("its patch is being installed".into()),
+            Stage::Patching | Stage::Returning => Some(match self.wait_of(host) {
+                Some(wait) => wait.to_string(),
+                None => host.probation.explanation(),
+            }),
             Stage::Draining if self.rollout_state() != Some(&State::Running) && host.is_empty() => {
                 Some("it is empty, and is handed over once the rollout is resumed".into())
             }
-            Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(
-                |Blocker { vm, reason }| match vm {
-                    Some(vm) => format!("{vm} cannot leave: {reason}"),
-                    None => reason.clone(),
-                },
-            ),
+            Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
             _ => None,
         };
-        Member { name: name.into(), stage, waits_for }
+        Member { name: name.into(), stage, waits_for, turn: host.intent.turn.clone() }
     }
 
     pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
@@ -312,21 +379,34 @@ impl Fleet {
     /// ordered once the store has that too, so a leader that finds it unchecked knows that it was not.
     pub(crate) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
         let mut orders = Vec::new();
-        let Some(state) = self.rollout_state().cloned() else { return orders };
+        if self.rollout.is_none() {
+            return orders;
+        }
+        let time_of_day_ms = self.time_of_day_ms();
+        self.curfew = self.curfew_at(time_of_day_ms);
         for name in self.hosts_where(HostRecord::is_out) {
+            // The last host may just have failed, and paused the rollout.
+            let state = self.rollout_state().cloned().expect("there is a rollout");
+            let is_called_off = state == State::Aborted || self.curfew.bars_handovers;
             let is_fresh = self.host_mut(&name).take_refreshed();
             let host = &self.hosts[&name];
             let boot_now = host.boot_id().unwrap_or_default();
             let is_saved = host.last_change <= self.changes.saved;
-            let is_ready = || state == State::Running && self.is_drained(&name, host);
+            let is_ready = || {
+                state == State::Running
+                    && !is_called_off
+                    && !self.lacks_install(host)
+                    && self.is_drained(&name, host)
+            };
             match host.intent.rollout_step.as_ref().expect("it is out") {
-                RolloutStep::Draining if state == State::Aborted => {
-                    self.set_rollout_step(&name, None)
-                }
+                RolloutStep::Draining if is_called_off => self.put_back(&name),
                 RolloutStep::Draining if is_ready() => match is_fresh {
                     true => self.record_handover(&name),
                     false => orders.extend(self.order_refresh(name)),
                 },
+                RolloutStep::Draining if self.is_drained(&name, host) => {
+                    self.amend(&name, |it| _ = it.turn.drained_ms.get_or_insert(time_of_day_ms));
+                }
                 RolloutStep::Patching { boot, .. } if host.is_handover_untold() => {
                     if !is_saved {
                         continue;
@@ -346,6 +426,9 @@ impl Fleet {
                 _ => {}
             }
         }
+        // A host that has just returned changes what is expected of the next.
+        self.curfew = self.curfew_at(time_of_day_ms);
+        orders.extend(self.advance_installs());
         self.finish_if_done(now_ms);
         orders
     }
@@ -357,12 +440,15 @@ impl Fleet {
     }
 
     fn record_handover(&mut self, name: &str) {
+        let now_ms = self.time_of_day_ms();
         let host = self.host_mut(name);
-        host.patching_ms = None;
+        (host.patching_ms, host.probation) = (None, Probation::default());
         let boot = host.boot_id().unwrap_or_default().to_owned();
         self.amend(name, |it| {
             it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
             (it.is_handover_unchecked, it.had_vms_since_handover) = (true, false);
+            it.turn.drained_ms.get_or_insert(now_ms);
+            it.turn.handed_over_ms = Some(now_ms);
         });
     }
 
@@ -370,14 +456,20 @@ impl Fleet {
         let host = self.host_mut(name);
         host.patch_order_pending = true;
         let boot = host.boot_id().unwrap_or_default().to_owned();
-        // Below 2^52, so that any reader of JSON keeps it exact.
-        let run = self.has_hook.then(|| self.random.random::<u64>() >> 12);
+        let run = self.hooks.patches.then(|| self.order_hook(name, false));
         self.amend(name, |it| {
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
         });
+    }
+
+    /// Makes a run of a hook [due](Self::take_due_hooks), and gives its ID.
+    pub(super) fn order_hook(&mut self, host: &str, is_install: bool) -> u64 {
+        // Below 2^52, so that any reader of JSON keeps it exact.
+        let id = self.random.random::<u64>() >> 12;
         let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
-        self.due_hooks.extend(run.map(|id| HookRun { id, host: name.into(), rollout_ms }));
+        self.due_hooks.push(HookRun { id, host: host.into(), rollout_ms, is_install });
+        id
     }
 
     /// For a handover that nobody has been told of.
@@ -393,34 +485,46 @@ impl Fleet {
 
     /// Takes out the hosts that the plan chose, and puts back those that it cannot empty.
     pub(super) fn follow_plan(&mut self, now_ms: u64) {
+        let (out_ms, is_canary) = (Some(self.time_of_day_ms()), self.canaries_left() > 0);
         for name in std::mem::take(&mut self.plan.admitted) {
-            self.set_rollout_step(&name, Some(RolloutStep::Draining));
+            let kernel_before = self.hosts[&name].kernel().map(String::from);
+            self.amend(&name, |it| {
+                it.rollout_step = Some(RolloutStep::Draining);
+                let installed_ms = it.turn.installed_ms;
+                it.turn =
+                    Turn { installed_ms, out_ms, kernel_before, is_canary, ..Turn::default() };
+            });
             let host = self.host_mut(&name);
             (host.failing_ms, host.progress) = (None, None);
         }
         self.set_back_stalled_hosts(now_ms);
-        self.fail_dead_hosts(now_ms);
+        self.give_up_on_leftovers(now_ms);
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
             let blocked = self.plan.blocked.contains_key(&name);
             let since = &mut self.host_mut(&name).blocked_ms;
             *since = blocked.then(|| since.unwrap_or(now_ms));
             if since.take_if(|since| now_ms >= *since + BLOCKED_TIMEOUT_MS).is_some() {
-                self.set_rollout_step(&name, None);
+                self.put_back(&name);
             }
         }
     }
 
-    /// Fails the waiting hosts that have been silent for the patch timeout, once the rollout has
-    /// nothing else to do. Until then such a host holds up no other, and may yet return for its turn.
-    fn fail_dead_hosts(&mut self, now_ms: u64) {
+    /// Once the rollout has nothing else to do, fails the waiting hosts that have been silent for the
+    /// patch timeout, and skips the blocked ones if it may. Until then such a host holds up no other,
+    /// and may yet have its turn.
+    fn give_up_on_leftovers(&mut self, now_ms: u64) {
         let is_settled = |(name, _, patch): (&String, _, _)| match patch {
             Patch::Due => self.plan.held_back.get(name).is_some_and(|it| !it.is_empty()),
             patch => patch == Patch::Done,
         };
         let is_running = self.rollout_state() == Some(&State::Running);
         if !(is_running && self.patch_statuses().all(is_settled)) || self.is_isolated() {
+            self.hosts.values_mut().for_each(|host| host.left_over_ms = None);
             return;
+        }
+        if self.policy().unmovable == Unmovable::Skip {
+            self.skip_blocked_hosts(now_ms);
         }
         let timeout_ms = self.policy().patch_timeout_ms;
         let is_dead = |name: &&String| {
@@ -432,6 +536,22 @@ impl Fleet {
             self.count_failure();
         }
         self.finish_if_done(now_ms);
+    }
+
+    fn skip_blocked_hosts(&mut self, now_ms: u64) {
+        let mut skipped = Vec::new();
+        for (name, blockers) in &self.plan.held_back {
+            let Some(host) = self.hosts.get_mut(name).filter(|it| it.reachable) else { continue };
+            if now_ms >= *host.left_over_ms.get_or_insert(now_ms) + BLOCKED_TIMEOUT_MS {
+                skipped.extend(blockers.first().map(|it| (name.clone(), Some(describe(it)))));
+            }
+        }
+        if !skipped.is_empty() {
+            let _ = self.amend_rollout(|it| {
+                it.skipped.extend(skipped);
+                it.hosts.retain(|name| !it.skipped.contains_key(name));
+            });
+        }
     }
 
     fn finish_if_done(&mut self, now_ms: u64) {
@@ -474,7 +594,7 @@ impl Fleet {
         {
             let (host, sent) = (self.host_mut(&name), sent.get(&name).copied().unwrap_or(0));
             let is_empty = host.occupants().next().is_none();
-            let is_due = host.is_in_motion() || is_empty && is_running;
+            let is_due = host.is_in_motion() || is_empty && is_running && !host.is_installing();
             let sent = (!is_empty).then_some(sent);
             let last = host.progress.filter(|&(last, _)| last == sent && is_due);
             let (_, since_ms) = *host.progress.insert(last.unwrap_or((sent, now_ms)));
@@ -499,14 +619,18 @@ impl Fleet {
             format!("{cause}; it will be tried again later, or at once by `decant rollout resume`");
         let until_ms = now_ms + (SETBACK_MS << count.min(MAX_DOUBLINGS));
         *setback = Some(Setback { count: count + 1, until_ms, reason, was_empty });
-        self.set_rollout_step(name, None);
+        self.put_back(name);
     }
 
     pub(super) fn count_failure(&mut self) {
+        let has_canaries = self.canaries_left() > 0;
         let _ = self.amend_rollout(|rollout| {
             rollout.failures += 1;
             let default = rollout.hosts.len() / HOSTS_PER_FAILURE;
-            if rollout.failures > rollout.policy.max_failures.unwrap_or(default) {
+            if has_canaries {
+                rollout.state =
+                    State::Paused { reason: "there was a failure in the canary wave".into() };
+            } else if rollout.failures > rollout.policy.max_failures.unwrap_or(default) {
                 let reason = format!("too many failed hosts and lost VMs: {}", rollout.failures);
                 rollout.state = State::Paused { reason };
             }
@@ -537,8 +661,9 @@ impl Fleet {
         let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } =
             rollout.policy;
         Limits {
-            max_unavailable: if rollout.state == State::Running {
-                max_unavailable.unwrap_or(usize::MAX)
+            max_unavailable: if rollout.state == State::Running && !self.curfew.bars_drains {
+                let canaries = Some(self.canaries_left()).filter(|&left| left > 0);
+                max_unavailable.into_iter().chain(canaries).min().unwrap_or(usize::MAX)
             } else {
                 0
             },
@@ -560,12 +685,24 @@ impl Fleet {
     }
 
     /// The latest rollout's policy.
-    pub fn policy(&self) -> Policy {
-        self.rollout.as_ref().map(|rollout| rollout.policy).unwrap_or_default()
+    pub fn policy(&self) -> &Policy {
+        static DEFAULT: LazyLock<Policy> = LazyLock::new(Policy::default);
+        self.rollout.as_ref().map_or(&DEFAULT, |rollout| &rollout.policy)
     }
 
-    fn set_rollout_step(&mut self, name: &str, rollout_step: Option<RolloutStep>) {
-        self.amend(name, |intent| intent.rollout_step = rollout_step);
+    /// Ends the turn of a draining host, which waits for another. A canary that has the untried
+    /// patch installed gets no VM, so it fails instead.
+    fn put_back(&mut self, name: &str) {
+        let Turn { installed_ms, is_canary, .. } = self.hosts[name].intent.turn;
+        if is_canary && (installed_ms.is_some() || self.hosts[name].is_installing()) {
+            let reason =
+                "its turn as a canary was cut short, after its install and before its checks";
+            self.count_failure();
+            return self.amend(name, |it| it.fail(reason.into()));
+        }
+        self.amend(name, |it| {
+            (it.rollout_step, it.turn) = (None, Turn { installed_ms, ..Turn::default() })
+        });
     }
 
     /// Changes the rollout, if it has not ended.
@@ -581,6 +718,37 @@ impl Fleet {
         self.changes.record(Change::Rollout(rollout.clone()));
         (self.rollout, self.needs_step) = (Some(rollout), true);
     }
+}
+
+fn check_policy(policy: &Policy) -> Result<(), Error> {
+    let Policy {
+        max_unavailable,
+        max_unavailable_per_rack,
+        moves_per_host,
+        links_per_uplink,
+        max_installing,
+        ..
+    } = *policy;
+    let limits = [
+        max_unavailable,
+        max_unavailable_per_rack,
+        moves_per_host,
+        links_per_uplink,
+        max_installing,
+    ];
+    let is_release =
+        |it: &str| (1..=64).contains(&it.len()) && it.chars().all(|it| it.is_ascii_graphic());
+    let complaint = match &policy.checks.kernel {
+        _ if limits.contains(&Some(0)) => "with a limit of 0, no host could be patched",
+        Some(kernel) if !is_release(kernel) => "give the kernel as `uname -r` prints it",
+        None if policy.checks.skip_patched => "give the kernel by which patched hosts are known",
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(complaint.into()))
+}
+
+fn describe(Blocker { vm, reason }: &Blocker) -> String {
+    vm.as_ref().map_or_else(|| reason.clone(), |vm| format!("{vm} cannot leave: {reason}"))
 }
 
 /// `is_listed` says that a rollout which has not ended names the host.

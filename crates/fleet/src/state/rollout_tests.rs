@@ -15,7 +15,7 @@ fn start(script: &mut Script, host: &str) -> Result<(), Error> {
 }
 
 /// Steps until the store has caught up, and gives the hosts that were handed over.
-fn handovers(script: &mut Script) -> Vec<String> {
+pub(super) fn handovers(script: &mut Script) -> Vec<String> {
     let orders = (0..4).flat_map(|_| {
         script.fleet.handle_saved(script.fleet.changes_made());
         script.step()
@@ -34,7 +34,9 @@ fn patching() -> Script {
 }
 
 fn hook_ends(script: &mut Script, rollout_ms: u64, end: HookEnd) {
-    script.fleet.handle_hook_end(&HookRun { id: 0, host: "b".into(), rollout_ms }, end);
+    script
+        .fleet
+        .handle_hook_end(&HookRun { id: 0, host: "b".into(), rollout_ms, is_install: false }, end);
     script.step();
 }
 
@@ -122,7 +124,7 @@ fn h17_a_host_that_only_lost_its_records_has_not_rebooted() {
 }
 
 /// Steps until the store has caught up, and gives the orders, of which none is answered.
-fn unanswered(script: &mut Script) -> Vec<Order> {
+pub(super) fn unanswered(script: &mut Script) -> Vec<Order> {
     let step = |_| {
         script.fleet.handle_saved(script.fleet.changes_made());
         script.fleet.step(script.now_ms)

@@ -99,6 +99,7 @@ impl Script {
             |(state, epoch)| Vm { spec: spec(), host: host.into(), epoch, state, reason: None };
         Report {
             version: None,
+            kernel: None,
             unlisted: None,
             can_fall_back: false,
             refuses_starts: None,
@@ -143,11 +144,12 @@ impl Script {
         self.fleet.handle_report(report);
     }
 
-    /// A host that is asked for a fresh report says what it last said.
+    /// A host that is asked for a fresh report says what it last said, and passes its checks.
     pub fn step(&mut self) -> Vec<Order> {
         let mut orders = self.fleet.step(self.now_ms);
-        let refreshes: Vec<_> =
-            orders.extract_if(.., |it| matches!(it, Order::Refresh { .. })).collect();
+        let refreshes: Vec<_> = orders
+            .extract_if(.., |it| matches!(it, Order::Refresh { .. } | Order::Check { .. }))
+            .collect();
         refreshes.iter().for_each(|it| self.fleet.finished(it, None));
         if !refreshes.is_empty() {
             orders.extend(self.fleet.step(self.now_ms));

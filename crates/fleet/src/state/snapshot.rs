@@ -43,6 +43,7 @@ impl TraitSets {
 
 impl Fleet {
     pub(super) fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
+        let installs_first = self.canaries_left() == 0;
         let hosts = self.patch_statuses().map(|(name, host, patch)| planner::Host {
             name,
             key: Key::of(name),
@@ -51,6 +52,7 @@ impl Fleet {
             // Its VMs are packed, and its reservations kept, as a rollout's are.
             patch: if host.intent.is_consolidating { Patch::Out } else { patch },
             hindrance: host.hindrance(&self.backoff, now_ms),
+            awaits_install: installs_first && patch == Patch::Due && self.lacks_install(host),
             is_clearing: host.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             rack: host.intent.rack.as_deref(),
             labels: &host.intent.labels,

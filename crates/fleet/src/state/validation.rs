@@ -70,6 +70,7 @@ pub(super) fn validate(
     let Report {
         host: reporter,
         version,
+        kernel,
         boot_id,
         features,
         vmms,
@@ -100,6 +101,7 @@ pub(super) fn validate(
     }
     check_names(memory_stats.keys())?;
     check_names(features.iter().chain(&*vmms).chain([&*boot_id]).chain(&*version))?;
+    check_names(&*kernel)?;
     *capacity_mib = MAX_MIB.min(*capacity_mib);
     let mut names = HashSet::new();
     for vm in vms {

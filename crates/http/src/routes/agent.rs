@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FencingToken, GrantedArrival,
-    GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report,
-    Resolve, SourceLost, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FailedCheck, FencingToken,
+    GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace,
+    Rehearsal, Report, Resolve, SourceLost, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -52,6 +52,8 @@ routes! {
     DELTAS = GET "/v2/deltas", fn deltas(; asks Pace) streams Delta;
     /// Take a watermark; each watch then gets a later one
     WATERMARK = GET "/v2/watermark", fn watermark() gives Watermark;
+    /// Run the doctor's checks of this host, and list those that fail
+    DOCTOR = GET "/v2/doctor", fn doctor() lists FailedCheck;
 
     /// Boot a VM
     START_VM = POST "/v2/vms", fn start_vm(; takes VmSpec) gives Vm;

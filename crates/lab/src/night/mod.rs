@@ -88,10 +88,10 @@ pub fn simulate(kind: Kind, hosts: usize, link_share: f64, seed: u64) -> Result<
     let (mut random, link_rate) = (generator([seed]), LINK_RATE * link_share);
     let mut scenario = Scenario::draw(kind, hosts, link_rate, &mut random);
     let faults = std::mem::take(&mut scenario.faults);
-    let Scenario { ref machines, patch_ms, policy, .. } = scenario;
+    let Scenario { ref machines, patch_ms, ref policy, .. } = scenario;
     let (mut simulator, loads) = site::stage(machines, link_rate);
     scenario.uplink_rate.inspect(|&rate| simulator.set_uplink_rate(rate as u64));
-    let rollout = StartRollout { hosts: Vec::new(), policy };
+    let rollout = StartRollout { hosts: Vec::new(), policy: policy.clone() };
     simulator.fleet.start_rollout(rollout, 0).map_err(Invalid::new)?;
     let alive: HashSet<_> = loads.borrow().keys().cloned().collect();
     let vms = alive.len();
@@ -149,7 +149,7 @@ impl Night {
             match order {
                 Order::Move(it) => self.count_move(&it.attempt.vm, &it.attempt.destination),
                 Order::Patch { host } => self.patch(host),
-                Order::Repair { .. } | Order::Refresh { .. } => {}
+                _ => {}
             }
         }
         self.kill_leader_at_peak(now_ms);

@@ -118,6 +118,11 @@ fn controller(index: u16, options: &Options, trust: &Trust) -> Result<Daemon> {
     };
     config.insert("listen".into(), Control::address(index).to_string().into());
     config.insert("patch_hook".into(), options.patch_hook.clone().into());
+    // The last release refuses these keys.
+    let hooks = [("install_hook", &options.install_hook), ("check_hook", &options.check_hook)];
+    for (key, hook) in hooks.into_iter().filter(|(_, hook)| !hook.is_empty()) {
+        config.insert(key.into(), hook.clone().into());
+    }
     trust.configure(&mut config, &Principal::controller())?;
     let config = (Path::new(DIRECTORY).join(format!("controller{index}.toml")), config);
     let log = options.log_file(&format!("_controller{index}"));

@@ -43,6 +43,10 @@ pub struct Options {
     pub store: Store,
     /// Their `patch_hook`.
     pub patch_hook: Vec<String>,
+    /// Their `install_hook`.
+    pub install_hook: Vec<String>,
+    /// Their `check_hook`.
+    pub check_hook: Vec<String>,
     /// The `[vmm.qemu]` table of each host that has one.
     pub qemu: BTreeMap<String, toml::Table>,
     /// The suite of Debian on each host in turn; the last serves for all the rest. With none, hosts
@@ -66,6 +70,8 @@ impl Options {
             heartbeat_us: guest::Settings::default().heartbeat_us,
             store: Store::default(),
             patch_hook: Vec::new(),
+            install_hook: Vec::new(),
+            check_hook: Vec::new(),
             qemu: BTreeMap::new(),
             debian: Vec::new(),
             libvirt: None,

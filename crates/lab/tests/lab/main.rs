@@ -34,5 +34,6 @@ mod stream;
 mod support;
 mod swap;
 mod throttle;
+mod unattended;
 mod upgrade;
 mod versions;

@@ -209,6 +209,7 @@ fn an_agent_is_as_its_document_says() {
         api.call("POST /v2/dry-run/incoming", needs);
         api.exchange("POST /v2/drained", NONE, 400);
         api.call("DELETE /v2/drained", NONE);
+        api.call("GET /v2/doctor", NONE);
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
         api.call("POST /v2/incoming-disks", disks);

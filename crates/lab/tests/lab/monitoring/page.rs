@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use decant_api::agent::Report;
 use decant_api::controller::AddHost;
 use decant_api::overview::{Condition, Overview};
-use decant_api::rollout::{Policy, StartRollout};
+use decant_api::rollout::{
+    Checks, DailyWindow, Policy, Schedule, Skipped, StartRollout, Unmovable,
+};
 use decant_api::{Parameters, Vm, VmSpec, VmState};
 use decant_fleet::simulator::{FleetSimulator, Work};
 use decant_fleet::state::{HostIntent, Intent, Order};
@@ -30,6 +32,7 @@ fn the_page_follows_a_move_a_blocked_drain_a_big_night_and_an_outage() {
         browser.await_text("#legend", "2 in-service");
         follow_a_move(testbed, &browser);
         explain_a_blocked_drain(testbed, &browser);
+        show_a_rollouts_terms(testbed, &browser);
         show_400_hosts(&browser);
         assert_eq!(browser.complaints(), json!([]));
 
@@ -82,9 +85,41 @@ fn explain_a_blocked_drain(testbed: &Testbed, browser: &Browser) {
     browser.screenshot("page-small");
 }
 
+const MARKUP: &str = "<img/src=x/onerror=alert(1)>";
+
+/// The rollout's window opens in about six hours.
+fn show_a_rollouts_terms(testbed: &Testbed, browser: &Browser) {
+    let hour = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12;
+    let [start_time, end_time] = [hour, hour + 2].map(|it| format!("{:02}:00", it % 24));
+    let windows = vec![DailyWindow { start_time: start_time.clone(), end_time }];
+    let schedule =
+        Schedule { windows, time_zone: "Asia/Kathmandu".into(), days: Vec::new(), patch_ms: None };
+    let checks = Checks { kernel: Some(MARKUP.into()), canaries: 1, ..Checks::default() };
+    let policy = Policy {
+        checks,
+        schedule: Some(schedule),
+        unmovable: Unmovable::Skip,
+        ..Policy::default()
+    };
+    let request = StartRollout { hosts: Vec::new(), policy };
+    testbed.insist(async |api| api.start_rollout(&request).await).unwrap();
+    browser.await_text("#rollout", "no host is taken out until the next window");
+    browser.await_text("#rollout", &format!("{start_time} GMT+5:45 to "));
+    browser.await_text(
+        "#rollout",
+        &format!("must run kernel {MARKUP}. Canaries: 1, each healthy for 10 min."),
+    );
+    browser.await_text("#rollout", "VMs that cannot move: skip.");
+    assert_eq!(browser.evaluate("$$('img').length"), 0);
+    browser.screenshot("page-window");
+}
+
 /// The page gets its overview from a simulated night, and the rest from the controller.
 fn show_400_hosts(browser: &Browser) {
-    let night = simulated_night();
+    let mut night = simulated_night();
+    let skipped =
+        [Some(MARKUP.into()), None].map(|blocked_by| Skipped { name: MARKUP.into(), blocked_by });
+    night.rollout.as_mut().unwrap().skipped = skipped.into();
     let count = |condition| night.hosts.iter().filter(|it| it.condition == condition).count();
     let stand_in = "(real, night) => (path, options) =>
         path == 'v2/overview' ? Promise.resolve(Response.json(night)) : real(path, options)";
@@ -93,6 +128,10 @@ fn show_400_hosts(browser: &Browser) {
     browser.await_text("#rollout", "1 h 40 min of 5 h");
     browser.await_text("#trouble", "the patch hook ended with exit status: 1");
     browser.await_text("#rollout", " more: patch and reboot it");
+    browser.await_text("#rollout", " more, until ");
+    browser.await_text("#rollout", "1 host had the patch already.");
+    browser.await_text("#rollout table", &format!("host {MARKUP}"));
+    assert_eq!(browser.evaluate("$$('img').length"), 0);
     browser.screenshot("page-400");
     let patching = browser.evaluate("$$('#grid .patching').length");
     assert_eq!(patching, count(Condition::Patching));

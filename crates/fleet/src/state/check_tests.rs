@@ -1,0 +1,232 @@
+//! A patched host has VMs again only after its checks, and is patched only after its install.
+
+use decant_api::VmState::Running;
+use decant_api::rollout::{Checks, Member, Policy, Skipped, Stage, StartRollout, State, Turn};
+use decant_api::{Failure, FailureKind};
+
+use super::rollout_tests::{handovers, unanswered};
+use super::script::Script;
+use super::*;
+
+const MINUTE_MS: u64 = 60_000;
+const INSTALLS: Hooks = Hooks { installs: true, patches: false, checks: false };
+
+fn start(script: &mut Script, checks: Checks) -> Result<(), Error> {
+    let policy = Policy { max_failures: Some(9), checks, ..Policy::default() };
+    script.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, script.now_ms)
+}
+
+fn one_canary() -> Checks {
+    Checks { canaries: 1, min_ready_ms: 60 * MINUTE_MS, ..Checks::default() }
+}
+
+fn boots(script: &mut Script, boot_id: &str, kernel: &str) {
+    let (boot_id, kernel) = (boot_id.into(), Some(kernel.into()));
+    script.fleet.handle_report(Report { boot_id, kernel, ..script.report("b", None, None) });
+}
+
+/// `b` is back from its patch, a minute after its handover.
+fn back(checks: Checks) -> Script {
+    let mut script = Script::new();
+    script.fleet.use_hooks(Hooks { checks: true, ..Hooks::default() });
+    boots(&mut script, "first", "old");
+    start(&mut script, checks).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    script.now_ms = MINUTE_MS;
+    boots(&mut script, "second", "new");
+    script.step();
+    script.fleet.patch_done("b").unwrap();
+    script
+}
+
+/// The only order must be `b`'s checks: `a` has nowhere else to send its VM.
+fn expect_check(script: &mut Script) -> Order {
+    let mut orders = unanswered(script);
+    assert!(matches!(orders[..], [Order::Check { doctor: true, hook: true, .. }]), "{orders:?}");
+    orders.remove(0)
+}
+
+fn check_after(script: &mut Script, minutes: u64, failure: Option<&str>) -> Stage {
+    script.now_ms += minutes * MINUTE_MS;
+    let (kind, vm_outcome, order) = (FailureKind::Host, VmOutcome::Stayed, expect_check(script));
+    script
+        .fleet
+        .finished(&order, failure.map(|it| Failure { kind, vm_outcome, message: it.into() }));
+    script.fleet.step(script.now_ms);
+    b(script).stage
+}
+
+fn b(script: &Script) -> Member {
+    script.fleet.rollout().unwrap().hosts.remove(1)
+}
+
+fn change_leader(script: Script, boot_id: &str) -> Script {
+    let mut script = script.with_a_new_controller();
+    script.says("a", Some((Running, 1)), None);
+    boots(&mut script, boot_id, "new");
+    script
+}
+
+fn assert_failed(script: &Script, cause: &str) {
+    let stage = b(script).stage;
+    assert!(matches!(&stage, Stage::Failed { reason } if reason.ends_with(cause)), "{stage:?}");
+    assert!(script.fleet.host("b").unwrap().cordoned);
+}
+
+fn is_paused(script: &Script) -> bool {
+    matches!(script.fleet.rollout_state(), Some(State::Paused { .. }))
+}
+
+#[test]
+fn a_host_returns_once_a_repeated_check_passes_and_its_times_are_kept() {
+    let mut script = back(Checks { kernel: Some("new".into()), ..Checks::default() });
+    assert_eq!(check_after(&mut script, 0, Some("no\nbridge")), Stage::Returning);
+    assert!(b(&script).waits_for.unwrap().ends_with("no bridge"));
+    assert_eq!(unanswered(&mut script), [], "a check is not repeated at once");
+    assert_eq!(check_after(&mut script, 1, None), Stage::Patched);
+    let turn = Turn {
+        out_ms: Some(0),
+        drained_ms: Some(0),
+        handed_over_ms: Some(0),
+        patched_ms: Some(MINUTE_MS),
+        back_ms: Some(2 * MINUTE_MS),
+        kernel_before: Some("old".into()),
+        kernel_after: Some("new".into()),
+        ..Turn::default()
+    };
+    assert_eq!(b(&change_leader(script, "second")).turn, turn);
+}
+
+#[test]
+fn a_host_fails_if_a_check_or_its_kernel_is_still_wrong_at_the_timeout() {
+    for (kernel, failure, cause) in
+        [("new", Some("no bridge"), "no bridge"), ("newer", None, "kernel new, not newer")]
+    {
+        let mut script = back(Checks { kernel: Some(kernel.into()), ..Checks::default() });
+        assert_eq!(check_after(&mut script, 0, failure), Stage::Returning);
+        script.fleet.patch_done("b").unwrap();
+        check_after(&mut script, 5, failure);
+        assert_failed(&script, cause);
+        assert_eq!(script.fleet.rollout().unwrap().failures, 1);
+    }
+}
+
+#[test]
+fn a_check_from_before_a_reboot_does_not_open_the_host() {
+    let mut script = back(Checks::default());
+    let order = expect_check(&mut script);
+    boots(&mut script, "third", "new");
+    script.fleet.finished(&order, None);
+    assert_eq!((unanswered(&mut script), b(&script).stage), (vec![], Stage::Returning));
+    assert_eq!(check_after(&mut script, 1, None), Stage::Patched);
+}
+
+/// The next leader has no hook of its own, and must still ask for one.
+#[test]
+fn a_new_leader_checks_a_canary_for_its_whole_time_again() {
+    let mut script = back(one_canary());
+    for minutes in [0, 59] {
+        assert_eq!(check_after(&mut script, minutes, None), Stage::Returning);
+    }
+    let mut script = change_leader(script, "second");
+    for minutes in [1, 59] {
+        assert_eq!(check_after(&mut script, minutes, None), Stage::Returning);
+    }
+    assert_eq!(check_after(&mut script, 1, None), Stage::Patched);
+}
+
+#[test]
+fn a_canary_that_does_not_stay_healthy_pauses_the_rollout_whatever_it_tolerates() {
+    type Event = fn(&mut Script);
+    let events: [(Event, &str); 3] = [
+        (|it| _ = check_after(it, 1, Some("no bridge")), "no bridge"),
+        (|it| it.fleet.handle_unreachable("b", "cut off"), "does not answer"),
+        (
+            |it| {
+                boots(it, "third", "new");
+                check_after(it, 1, None);
+            },
+            "rebooted again",
+        ),
+    ];
+    for (happens, cause) in events {
+        let mut script = back(one_canary());
+        check_after(&mut script, 0, None);
+        happens(&mut script);
+        assert_eq!(unanswered(&mut script), []);
+        assert_failed(&script, cause);
+        assert!(is_paused(&script));
+    }
+}
+
+#[test]
+fn hosts_that_run_the_kernel_already_are_skipped() {
+    let mut script = Script::new();
+    boots(&mut script, "first", "new");
+    let checks = Checks { skip_patched: true, ..Checks::default() };
+    for kernel in [None, Some("new\n".into()), Some(String::new())] {
+        assert!(start(&mut script, Checks { kernel, ..checks.clone() }).is_err());
+    }
+    start(&mut script, Checks { kernel: Some("new".into()), ..checks }).unwrap();
+    let skipped = script.fleet.rollout().unwrap().skipped;
+    assert_eq!(skipped, [Skipped { name: "b".into(), blocked_by: None }]);
+    assert_eq!(script.expect_move().destination, "b");
+}
+
+/// The next orders must be one install, of which this gives the run.
+fn expect_install(script: &mut Script) -> HookRun {
+    let step = |_| {
+        script.fleet.handle_saved(script.fleet.changes_made());
+        script.step()
+    };
+    let orders = Vec::from_iter((0..5).flat_map(step));
+    let [run] = &script.fleet.take_due_hooks()[..] else { panic!("{orders:?}") };
+    assert_eq!(orders, [Order::Install { host: run.host.clone(), run: run.id }]);
+    run.clone()
+}
+
+#[test]
+fn a_canary_installs_once_it_is_out_and_a_failure_there_reaches_no_other_host() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(INSTALLS);
+    start(&mut script, one_canary()).unwrap();
+    let run = expect_install(&mut script);
+    assert_eq!((&*run.host, b(&script).stage), ("b", Stage::Draining));
+    script.fleet.handle_hook_end(&run, HookEnd::Exited(100));
+    assert_eq!(unanswered(&mut script), []);
+    assert_failed(&script, "exit status: 100");
+    assert!(is_paused(&script));
+}
+
+#[test]
+fn a_canary_that_has_begun_its_install_stays_closed_after_an_abort() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(INSTALLS);
+    start(&mut script, one_canary()).unwrap();
+    expect_install(&mut script);
+    script.fleet.abort_rollout(0).unwrap();
+    assert_failed(&script, "before its checks");
+    assert_eq!(start(&mut script, one_canary()), Err(Error::RolloutAtWork));
+}
+
+#[test]
+fn an_install_whose_end_was_lost_is_run_again_only_once_it_must_be_over() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(INSTALLS);
+    start(&mut script, Checks::default()).unwrap();
+    assert_eq!([script.step(), script.step()], [[], []], "the store does not have it yet");
+    let first = expect_install(&mut script);
+    let mut script = change_leader(script, "first");
+    for minutes in [0, 30] {
+        script.now_ms += minutes * MINUTE_MS;
+        assert_eq!(unanswered(&mut script), []);
+        assert_eq!(script.fleet.rollout().unwrap().state, State::Running);
+    }
+    script.now_ms += MINUTE_MS;
+    let second = expect_install(&mut script);
+    assert_eq!(second.host, first.host);
+    script.fleet.handle_hook_end(&first, HookEnd::Exited(0));
+    assert_eq!(unanswered(&mut script), []);
+    script.fleet.handle_hook_end(&second, HookEnd::Exited(0));
+    assert_eq!(script.expect_move().source, first.host);
+}

@@ -1,0 +1,109 @@
+//! The checks that a patched host must pass before it has VMs again.
+//!
+//! No result is stored. The host stays handed over until one leader has seen it pass, so a leader
+//! that dies in a check leaves the next to begin again.
+
+use decant_api::agent::boot_of;
+
+use super::host::Probation;
+use super::{Fleet, HostRecord, Order, RolloutStep, make_printable};
+
+/// The longest time between two runs of a host's checks.
+const INTERVAL_MS: u64 = 10_000;
+
+impl Fleet {
+    /// How many more hosts must return before the rest may be taken out.
+    pub(super) fn canaries_left(&self) -> usize {
+        let wanted = self.policy().checks.canaries;
+        let is_patched = |it: &&HostRecord| it.intent.rollout_step == Some(RolloutStep::Patched);
+        wanted - self.hosts.values().filter(is_patched).take(wanted).count()
+    }
+
+    /// For a host that is back from its patch: orders its checks, or acts on their result.
+    pub(super) fn advance_checks(&mut self, name: &str) -> Option<Order> {
+        let (now_ms, checks) = (self.now_ms, self.policy().checks.clone());
+        let hook = self.hooks.checks || self.rollout.as_ref()?.has_check_hook;
+        let host = self.host_mut(name);
+        let boot = boot_of(host.boot_id()?).to_owned();
+        let wrong_kernel = checks.kernel.as_ref().and_then(|it| wrong_kernel(host.kernel(), it));
+        let soak_ms = if host.intent.turn.is_canary { checks.min_ready_ms } else { 0 };
+        let probation = &mut host.probation;
+        let since_ms = *probation.since_ms.get_or_insert(now_ms);
+        let Some((checked_boot, failure)) = probation.result.take() else {
+            let is_due = now_ms >= probation.next_ms && !probation.is_checking;
+            probation.is_checking |= is_due;
+            return is_due.then(|| Order::Check {
+                host: name.into(),
+                boot,
+                doctor: checks.doctor,
+                hook,
+            });
+        };
+        let has_rebooted = checked_boot != boot
+            || probation.ready.as_ref().is_some_and(|(ready_boot, _)| *ready_boot != boot);
+        let reboot = has_rebooted.then(|| "it has rebooted again".to_owned());
+        probation.failure = wrong_kernel.or(reboot).or(failure);
+        match probation.failure.clone() {
+            Some(why) if probation.ready.is_some() => self.fail_canary(name, &why),
+            Some(why) if now_ms.saturating_sub(since_ms) >= checks.timeout_ms => {
+                self.fail_checks(name, format!("it failed its checks: {why}"));
+            }
+            Some(_) => probation.next_ms = now_ms + INTERVAL_MS.min(checks.timeout_ms / 4),
+            None => {
+                let (_, ready_ms) = *probation.ready.get_or_insert((boot, now_ms));
+                probation.next_ms = now_ms + INTERVAL_MS.min(soak_ms / 4);
+                if now_ms.saturating_sub(ready_ms) >= soak_ms {
+                    self.return_to_service(name);
+                }
+            }
+        }
+        None
+    }
+
+    pub(super) fn note_check(&mut self, name: &str, boot: &str, mut failure: Option<String>) {
+        failure.iter_mut().for_each(make_printable);
+        if let Some(HostRecord { probation, .. }) = self.hosts.get_mut(name)
+            && std::mem::take(&mut probation.is_checking)
+        {
+            probation.result = Some((boot.into(), failure));
+        }
+    }
+
+    pub(super) fn fail_canary(&mut self, name: &str, why: &str) {
+        self.fail_checks(name, format!("it passed its checks, and did not stay healthy: {why}"));
+    }
+
+    fn fail_checks(&mut self, name: &str, reason: String) {
+        self.patch_failed(name, reason);
+        let kernel = self.hosts[name].kernel().map(String::from);
+        self.amend(name, |it| it.turn.kernel_after = kernel);
+    }
+
+    fn return_to_service(&mut self, name: &str) {
+        let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
+        self.amend(name, |it| {
+            it.set_cordon(it.cordoned && !it.cordoned_by_failure);
+            (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);
+            (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);
+        });
+    }
+}
+
+fn wrong_kernel(kernel: Option<&str>, expected: &str) -> Option<String> {
+    match kernel {
+        Some(kernel) if kernel == expected => None,
+        Some(kernel) => Some(format!("it runs kernel {kernel}, not {expected}")),
+        None => Some("its agent does not report its kernel; upgrade decant there".into()),
+    }
+}
+
+impl Probation {
+    /// What the host waits for.
+    pub(super) fn explanation(&self) -> String {
+        match (&self.failure, &self.ready) {
+            (Some(why), _) => format!("its checks are repeated, since {why}"),
+            (None, Some(_)) => "it has passed its checks, and as a canary must stay healthy".into(),
+            (None, None) => "it is being checked".into(),
+        }
+    }
+}
