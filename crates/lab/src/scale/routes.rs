@@ -81,6 +81,7 @@ fn router(as_released: bool) -> Router<Arc<Zone>> {
     Router::new()
         .on(route::DELTAS, follow)
         .on(route::WATERMARK, watermark)
+        .on(route::DOCTOR, async |_: Addressee| Json(json!([])))
         .on(route::REVOCATIONS, async || Json(RevocationList::default()))
         .on(route::REFUSE_STARTS, async move |at| lock(at, true))
         .on(route::ALLOW_STARTS, async move |at| lock(at, false))
