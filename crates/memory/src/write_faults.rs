@@ -5,10 +5,11 @@
 //! is protected.** So any process may lift any protection at any time, and at worst a page is sent
 //! again. That lets another process stand in for an agent that is frozen or dead.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use decant_sabotage::Sabotage;
@@ -114,15 +115,19 @@ impl WriteFaults {
         if self.userfault.lift_protection(around(PAGE_BYTES)) == Err(Errno::INVAL) {
             _ = self.userfault.lift_protection(around(HUGE_PAGE_BYTES));
         }
-        if Sabotage::VhostWritesIgnored.is_on()
-            && std::fs::read(format!("/proc/{}/comm", fault.thread))
-                .is_ok_and(|name| name.starts_with(b"vhost-"))
-        {
+        if Sabotage::VhostWritesIgnored.is_on() && is_vhosts_first_there(fault) {
             // Long enough for the write to land.
             std::thread::sleep(Duration::from_millis(2));
             _ = self.userfault.write_protect(around(PAGE_BYTES));
         }
     }
+}
+
+/// For a deliberate bug, which so loses packets, and spares the rings that the card would hang without.
+fn is_vhosts_first_there(fault: Fault) -> bool {
+    static WRITTEN: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+    let name = std::fs::read(format!("/proc/{}/comm", fault.thread)).unwrap_or_default();
+    name.starts_with(b"vhost-") && WRITTEN.lock().is_ok_and(|mut it| it.insert(fault.address))
 }
 
 impl Drop for WriteFaultServer {

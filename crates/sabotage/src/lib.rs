@@ -44,7 +44,7 @@ pub enum Sabotage {
     MirrorEndsEarly,
     /// Without `PAGEMAP_SCAN`: a whole range is protected after its scan, and not only what that found.
     ProtectedBeyondScan,
-    /// Without `WP_ASYNC`: a page is protected again once vhost's worker has written it.
+    /// Without `WP_ASYNC`: a page is protected again after its first write by vhost's worker.
     VhostWritesIgnored,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
