@@ -4,6 +4,7 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use decant_api::Milestone::Resumed;
 use decant_api::VmOutcome::Stayed;
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationEngine, Parameters, Phase, Postcopy};
@@ -162,6 +163,8 @@ fn move_and_kill_on_a(rig: &Rig, name: &str, to: &str, in_postcopy: bool) -> Res
     if in_postcopy {
         rig.testbed.insist(async |api| api.postcopy(id).await)?;
         reach("a fetch", |it| it.stats.remote_faults > 0)?;
+        // Loading the devices fetches pages too, before the commit.
+        reach("the resume", |it| it.timeline.iter().any(|it| it.milestone == Resumed))?;
     }
     let killed = rig.testbed.host("a").kill_agent()?;
     if in_postcopy {
