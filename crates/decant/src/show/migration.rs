@@ -204,6 +204,10 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);
     let again = format!("`decant vm migrate {name}`");
     Some(match (vm.state, kind) {
+        (VmState::Failed, _) if vm.spec.domain().is_some() && vm.host == *destination => format!(
+            "`decant vm destroy {name} --if-failed`, and start it on {destination} if you can: local disks and a TPM's state \
+             that are left on {source} lack what it wrote there"
+        ),
         (VmState::Failed, _) => {
             format!("`decant vm destroy {name} --if-failed`, and boot it afresh")
         }
@@ -244,13 +248,28 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_postcopy_that_gets_no_page_names_the_mtu() {
+    fn unstarted() -> Migration {
         let (ticket, source, destination, parameters, timed_by_controller) = Default::default();
         let (id, vm, epoch) = (MigrationId(1), VmSpec::new("vm", 1, "vmm"), 1);
         let attempt =
             Attempt { id, ticket, vm, epoch, source, destination, parameters, timed_by_controller };
-        let mut migration = attempt.unstarted(Default::default());
+        attempt.unstarted(Default::default())
+    }
+
+    #[test]
+    fn a_domain_that_was_lost_on_its_destination_is_to_be_started_there() {
+        let (kind, vm_outcome) = (FailureKind::GuestExited, decant_api::VmOutcome::Lost);
+        let failure = Some(decant_api::Failure { kind, vm_outcome, message: String::new() });
+        let migration = Migration { destination: "b".into(), failure, ..unstarted() };
+        let domain = decant_api::DomainSettings { uuid: String::new(), engine: None, why: None };
+        let spec = domain.into_spec("vm", 1);
+        let vm = Vm { spec, host: "b".into(), epoch: 1, state: VmState::Failed, reason: None };
+        assert!(advice(&migration, Some(&vm)).unwrap().contains("start it on b"));
+    }
+
+    #[test]
+    fn a_postcopy_that_gets_no_page_names_the_mtu() {
+        let mut migration = unstarted();
         (migration.phase, migration.stalled_s) = (Phase::PostcopyPaused, Some(5));
         assert!(headline(&migration).contains("MTU"), "{}", headline(&migration));
     }
