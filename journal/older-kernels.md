@@ -36,3 +36,17 @@ From the prototype, on Linux 7.3: a guest of 2 GiB that writes 500 MB/s, at 10 G
 | Synchronous | 1.89 s | 0.45 s | 14 to 34 µs |
 
 One thread answers all of a guest's faults, a page at a time, which bounds its first writes at a few hundred MB/s. Lifting 64 KiB at once would raise that, and send more. It was not tried.
+
+## What was run
+
+The two tests of `make paging`, on each series that Debian 12 and later have. The machine had 32 cores and a load of 30 to 135. No run showed a wrong page.
+
+| Linux | huge pages | small pages |
+| --- | --- | --- |
+| 6.1 | Passed | Its first move timed out, and the guest stayed. Passed at a lower load. |
+| 6.12 | Passed, by the methods of 6.8 | Passed |
+| 7.2 | Passed | Failed: its second move was refused, since the VM had not settled. |
+| 7.3 | Failed: its first move had not ended after 400 s. | Failed: its seventh move timed out, and the guest stayed. |
+
+We suspect the load, but have no run of 7.2 or 7.3 on a quiet machine to show it. On 6.1 the engine's 15 tests of the nested machine passed too, with hugetlbfs, balloons and poisoned pages.
+Debian has no 6.8. No kernel that must be refused was run.
