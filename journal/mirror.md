@@ -20,7 +20,7 @@ a writing guest, failing jobs, others' commands and deaths. It also finds five p
 | An overlay | Always flatten; always need the base | The source offers a proof of the base, and the destination says what it has opened below its new file. Anything but the same chain means a whole copy. The chain is left out of the live XML, or the next host would need that base too. |
 | Bitmaps | Leave such a domain to QEMU's stream; read them through an NBD export; write them into the copy's file | Read from the source's image, where QEMU stores them as it gives up its disks, and put in the devices' stream as QEMU's `dirty-bitmap` section. The first was built first: it blocked the drain of any host with incremental backups, and a bitmap that showed in no XML needed a way to doubt the survey. An export is one more thing to clear up after a death. The copy's file is open in the destination's QEMU. The destination cannot ask its QEMU for the node's name, since libvirt keeps the monitor until Finish; it goes by the `index` in the XML. A backing file's bitmaps would have to be merged, and still need the stream. |
 | Which files a source may name | All of `local_directories` | Only the places that it has claimed, in their formats, and read-only the files whose hashes it has given. |
-| The default | No local directory | libvirt's default pool. If that is in truth shared, a copy would zero its own source, so the source leaves a marker, and a destination that sees it refuses. |
+| The default | No local directory | libvirt's default pool. If that is in truth shared, a copy would zero its own source, so the source sends its disk's proof, and a destination that matches any of it refuses. |
 
 ## A socket by path, not by descriptor
 
@@ -55,3 +55,18 @@ By `block/mirror.c`, a full copy does so if it may not punch holes in its target
 
 A destination that lost power between Finish and the definition kept a file with data, which barred every later move there. Removing it could lose the guest's newest writes, and renaming it at boot would hide
 the very file that an operator needs. So a record that outlasts the reboot names the file, and it is set aside only when the same domain wants the place.
+
+## What a fresh tester found
+
+A fresh tester found and reproduced each of these.
+
+| what happened | cause | now |
+| --- | --- | --- |
+| A shared block device in `local_directories`, of a domain that both hosts define, was all zeros after a move that said `completed`. | Only a marker told a place from its source, and none fits beside a device, a file that is mounted by itself, or in a read-only directory. A mirror first zeroes its target. | The source sends its whole proof, and any match refuses. An existing place is also refused if the proof is missing. A probe that writes would catch unnamed devices too, but would itself harm a shared one. |
+| A VM was lost in postcopy, started on its source and moved again. Its flushed writes on the destination were overwritten. | A definition counted as an operator's word, but decant writes one itself for a lost VM. | A vouched file with data is set aside. A record of who wrote the definition would have missed a source that kept its own through a power cut. |
+| A move left a disk's internal snapshots in the old file, which `doctor` says to remove. | The advice for libvirt's refusal was `virsh snapshot-delete --metadata`, and nothing looked at the image. | The source reads the header, and refuses. |
+| A destination's QEMU that stood still froze the guest for 40 s: at the first connection, as a second disk's job started, or in a `virsh suspend`. | The source's QEMU waits with its main lock held. The stall timeouts count its reports, and none came. The agents still heard each other. | The mirror's calls have 10 s. |
+| A bad sector on the source was blamed on the destination. | A job's error does not say which side it came from. | The message names both. |
+
+What held: a guest that writes, discards, zeroes and checks four disks without a break read nothing wrong in five moves on each of QEMU 7.2, 10.0 and 11.1. Its disks were raw, and overlays of version 2, of version 3 and with subclusters.
+A crash of QEMU 7.2 in that test looked like the survey's fault. It comes with no agent too, from `copy_on_read` under that guest.

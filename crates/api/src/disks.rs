@@ -100,9 +100,10 @@ pub enum Expected {
         /// Whether its image is encrypted, so that only someone with the key can make the place.
         #[serde(default)]
         is_encrypted: bool,
-        /// The number of a marker beside the source's file. A destination that sees it has that very file.
+        /// How to know the source's own file or device, which a copy onto itself would erase.
         #[serde(default, skip_serializing_if = "Option::is_none")]
-        marker: Option<u32>,
+        #[schema(no_recursion)]
+        original: Option<Box<Expected>>,
         /// The disk's backing files, which the copy may leave out if the destination has them too.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         base: Option<Base>,

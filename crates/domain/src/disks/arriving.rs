@@ -466,7 +466,7 @@ fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
 
 /// Set if the image is to be copied to `path`.
 fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
-    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted, marker, .. } =
+    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted, original, .. } =
         image.expected.clone()
     else {
         return None;
@@ -479,7 +479,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         bytes,
         space: thin_bytes.unwrap_or(bytes),
         is_encrypted,
-        marker,
+        original,
         backing: None,
     })
 }

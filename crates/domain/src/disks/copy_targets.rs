@@ -1,16 +1,17 @@
 //! The local files and devices into which a migration may copy a disk.
 //!
 //! libvirt overwrites whatever is at the disk's path, and nobody has chosen the destination. So a
-//! target must be no other domain's, and be new, blank, or vouched for by an operator.
+//! target must be no other domain's, and be new, blank, or vouched for by an operator. Even a vouched
+//! file may hold the only copy of a guest's last writes, so it is set aside wherever a new one can be made.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use decant_api::disks::marker_path;
+use decant_api::disks::Expected;
 use decant_libvirt::{Connection, Domain};
-use decant_vmm::disks::find_image;
+use decant_vmm::disks::{find_image, may_be_original};
 use decant_vmm::storage::{Stat, Storage};
 
 use crate::Libvirt;
@@ -34,8 +35,8 @@ pub(crate) struct Wanted {
     /// The space that the copy will take.
     pub space: u64,
     pub is_encrypted: bool,
-    /// The number of a marker beside the source's file.
-    pub marker: Option<u32>,
+    /// How to know the source's own file or device.
+    pub original: Option<Box<Expected>>,
     /// The proven backing file for a new overlay, and its format.
     pub backing: Option<(PathBuf, String)>,
 }
@@ -54,8 +55,9 @@ pub(crate) enum Place {
 /// A file at a target's path that gives way to a new one.
 #[derive(Clone, Copy, Debug)]
 enum Obstacle {
-    /// A copy of this domain's disk that a power cut has left. It is set aside.
-    StrandedCopy,
+    /// A copy of this domain's disk that a power cut has left, or that its definition here names. It
+    /// is set aside.
+    OldCopy,
     /// A blank overlay, whose backing file may not be the one that is wanted. It is removed.
     BlankOverlay,
 }
@@ -100,9 +102,17 @@ impl Target {
             let place = if is_ordered { Place::Given } else { Place::Missing };
             return Ok(Self::vacant(wanted, real, place, None));
         };
-        if wanted.marker.is_some_and(|it| storage.find(&marker_path(&real, it)).is_ok()) {
+        // A controller of 39a7c91 drops it.
+        let Some(original) = &wanted.original else {
             return refuse(
-                "it is the source's own file, so its storage is shared; list that in `directories`"
+                "it exists, and nothing tells it from the source's own; upgrade the controller"
+                    .into(),
+            );
+        };
+        if may_be_original(storage, (file, &stat), original)? {
+            return refuse(
+                "it seems to be the source's own file or device, which a copy would erase; list \
+                 shared storage in `directories`, and not in `local_directories`"
                     .into(),
             );
         }
@@ -111,22 +121,33 @@ impl Target {
         // A definition of this very domain that names the place is an operator's word for it.
         let is_vouched = is_ordered || !users.is_empty();
         if !is_vouched && wanted.can_be_made() && is_stranded(domain, &real, &stat)? {
-            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::StrandedCopy)));
+            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
+        let image = Alone::new(path, format, stat.is_device());
         if !is_vouched {
-            check_blank(&Alone::new(path, format, stat.is_device()), &header)?;
+            check_blank(&image, &header)?;
         }
         let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         // A file that is mounted by itself cannot be renamed.
         let directory = storage.cached_stat(storage.find(real.parent().unwrap_or(&real))?)?;
-        let is_ours = !is_vouched && !stat.is_device() && directory.mount == stat.mount;
-        let place = if is_ours && wanted.can_be_made() { Place::BlankFile } else { Place::Given };
+        let is_replaceable = !is_ordered
+            && !stat.is_device()
+            && directory.mount == stat.mount
+            && wanted.can_be_made();
+        if is_vouched
+            && is_replaceable
+            && !header.has_data_file()
+            && (image.has_data()? || header.has_snapshots())
+        {
+            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
+        }
+        let place = if is_replaceable && !is_vouched { Place::BlankFile } else { Place::Given };
         if place == Place::BlankFile && header.has_backing_file() {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::BlankOverlay)));
         }
         let is_empty_overlay = header.has_backing_file()
             && !header.has_data_file()
-            && Alone::new(path, format, stat.is_device()).is_empty().unwrap_or(false);
+            && image.is_empty().unwrap_or(false);
         Ok(Self {
             wanted,
             real,
@@ -165,9 +186,9 @@ impl Target {
     pub fn claim(&mut self, storage: &Storage, libvirt: &mut Connection) -> io::Result<()> {
         let Wanted { path, pool, format, bytes, backing, .. } = &self.wanted;
         match self.obstacle {
-            Some(Obstacle::StrandedCopy) => {
+            Some(Obstacle::OldCopy) => {
                 let name = OwnFiles::of_host().set_aside(&self.real)?;
-                tracing::warn!(path = ?name, "set aside the copy of a disk that a power cut had left");
+                tracing::warn!(path = ?name, "set aside an earlier copy of an arriving disk");
             }
             Some(Obstacle::BlankOverlay) => fs::remove_file(&self.real)?,
             None => {}

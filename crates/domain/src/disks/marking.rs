@@ -19,6 +19,8 @@ use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::open_images::check_not_swapped;
 use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
+use crate::disks::qcow2::Header;
+use crate::disks::real_paths::read_header;
 use crate::disks::users::chain_below;
 use crate::disks::{qemu_img, text};
 use crate::{Libvirt, find_qemu};
@@ -69,6 +71,7 @@ impl Libvirt {
         plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
         let (marks, mut marked) = self.mark(&mut libvirt, domain, (&plan, carrier))?;
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
+        marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         if purpose == Purpose::Move {
             let originals = marked.iter().filter_map(|it| original(&marks, it).transpose());
             note_departure(domain, &originals.collect::<io::Result<Vec<_>>>().map_err(text)?);
@@ -103,10 +106,7 @@ impl Libvirt {
                     thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only, carrier)
                         .map_err(text)?,
                     is_encrypted: disk.is_encrypted,
-                    marker: match marks.add(&path) {
-                        Ok(Expected::Marked { marker, .. }) => Some(marker),
-                        _ => None,
-                    },
+                    original: mark_original(&marks, &path)?.map(Box::new),
                     base: None,
                 },
             };
@@ -209,6 +209,28 @@ pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
     match purpose {
         Purpose::Move => keep_claims(pid).and_then(|()| check_locks(pid)),
         Purpose::DryRun => check_locks_unclaimed(pid),
+    }
+}
+
+/// A disk is copied from QEMU's descriptor, so its path may since have come to mean another file, or none.
+fn mark_original(marks: &Marks, path: &Path) -> Result<Option<Expected>, String> {
+    marks.add(path).map(Some).or_else(|why| marks.add_unopened(path, false).map_err(|_| why))
+}
+
+/// A copy has only what the guest sees, and the old file is one that operators are told to remove.
+fn check_no_snapshot(marks: &Marks, Marked { path, handling, .. }: &Marked) -> io::Result<()> {
+    if !matches!(handling, Handling::Copied { disk, .. } if disk.format == "qcow2") {
+        return Ok(());
+    }
+    let header = read_header(&marks.storage, find_image(&marks.storage, path)?.0)?;
+    match Header(&header).has_snapshots() {
+        false => Ok(()),
+        true => Err(io::Error::other(format!(
+            "`{}` has internal snapshots, which no copy takes along; list them with \
+             `qemu-img snapshot -U -l`, and if nobody needs them, delete each with \
+             `virsh qemu-monitor-command NAME --hmp delvm TAG`",
+            path.display()
+        ))),
     }
 }
 

@@ -46,8 +46,16 @@ impl Alone {
 
     /// Whether a guest would read all of it from its backing file. Zeros of its own would hide that.
     pub fn is_empty(&self) -> io::Result<bool> {
-        let map: Vec<Value> = serde_json::from_slice(&ask(&["map", "--output=json", &self.0])?)?;
-        Ok(map.iter().all(|extent| extent["present"] == false))
+        Ok(self.extents()?.iter().all(|extent| extent["present"] == false))
+    }
+
+    /// Whether anything has been written to it. Unlike [`Self::contents`], it reads only metadata.
+    pub fn has_data(&self) -> io::Result<bool> {
+        Ok(self.extents()?.iter().any(|extent| extent["data"] == true && extent["zero"] == false))
+    }
+
+    fn extents(&self) -> io::Result<Vec<Value>> {
+        Ok(serde_json::from_slice(&ask(&["map", "--output=json", &self.0])?)?)
     }
 
     pub fn remove_bitmaps(&self) -> io::Result<()> {

@@ -6,11 +6,13 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::controller::MigrateVm;
+use decant_api::disks::{Expected, Image};
 use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Phase};
-use decant_domain::set_aside_files;
+use decant_domain::{Libvirt, set_aside_files};
 use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
+use decant_libvirt::{Domain, Uuid};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -49,14 +51,24 @@ impl Hosts {
 
     /// Starts a domain on `a`. `metadata` and `os` are added to those elements.
     fn boot_with(&self, name: &str, disk: &str, metadata: &str, os: &str) -> Result<()> {
+        let disk = format!("<driver type='qcow2'/><source file='{disk}'/>");
+        self.boot_from(name, ("file", &disk), metadata, os)
+    }
+
+    /// The same, with a disk's type, and the XML of its driver and source.
+    fn boot_from(
+        &self,
+        name: &str,
+        (kind, disk): (&str, &str),
+        metadata: &str,
+        os: &str,
+    ) -> Result<()> {
         let xml = format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory>
                <metadata>{metadata}</metadata>
                <os><type machine='pc-q35-10.0'>hvm</type>{os}</os><features><acpi/></features>
                <devices>
-                 <disk type='file'>
-                   <driver type='qcow2'/><source file='{disk}'/><target dev='vda' bus='virtio'/>
-                 </disk>
+                 <disk type='{kind}'>{disk}<target dev='vda' bus='virtio'/></disk>
                </devices>
              </domain>"
         );
@@ -69,6 +81,12 @@ impl Hosts {
     fn boot(&self, name: &str, data_mib: u64) -> Result<()> {
         self.make_disk(name, data_mib)?;
         self.boot_with(name, &format!("{LOCAL}/{name}"), "", "")
+    }
+
+    fn define_on_b_too(&self, name: &str) -> Result<()> {
+        let file = Libvirtd::shared_directory().join(name).with_extension("xml");
+        fs::write(&file, self.0.virsh("a", &format!("dumpxml --inactive {name}"))?)?;
+        self.0.virsh("b", &format!("define {}", file.display())).map(drop)
     }
 
     fn start_agents(&self, names: &[&str]) -> Result<()> {
@@ -221,6 +239,115 @@ fn goes_and_comes_back(metadata: &str) {
         hosts.assert_same_image(("a", &disk), &original)?;
         rig.virsh("a", "destroy web")?;
         rig.virsh("a", "start web").map(drop)
+    });
+}
+
+/// So it is once a VM has been lost after it ran on `b`, and is then started on `a`.
+#[test]
+fn a_file_that_the_destinations_definition_names_is_set_aside_with_its_data() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, disk) = (&hosts.0, format!("{LOCAL}/web"));
+        hosts.boot("web", 1)?;
+        hosts.define_on_b_too("web")?;
+        let original = Libvirtd::shared_directory().join("original").display().to_string();
+        rig.run("a", &format!("qemu-img convert -U -O qcow2 {disk} {original}"))?;
+        rig.run("b", &format!("qemu-img create -f qcow2 {disk} 1G"))?;
+        rig.script("b", &format!("qemu-io -c 'write -P 7 0 2M' {disk}"))?;
+        hosts.start_agents(&["web"])?;
+        hosts.migrate("web", "b")?;
+        hosts.assert_same_image(("b", &disk), &original)?;
+        rig.script("b", &format!("qemu-io -c 'read -P 7 0 2M' {disk}.decant-old-*")).map(drop)
+    });
+}
+
+/// No marker fits beside a device, or beside a file that is mounted by itself.
+#[test]
+fn a_shared_disk_that_takes_no_marker_is_not_copied_onto_itself() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, shared) = (&hosts.0, Libvirtd::shared_directory().display().to_string());
+        let script = |host, text: &str| rig.script(host, &format!("cd {shared}; {text}"));
+        // The device goes with its last user.
+        script(
+            "a",
+            "head -c 4M /dev/urandom >data; cp data file; cp data block
+             device=$(losetup --find --show block); exec 8<$device; losetup -d $device
+             stat -c '0x%t 0x%T' $device >numbers; sleep infinity >/dev/null 2>&1 &",
+        )?;
+        for host in rig.hosts() {
+            script(host, &format!("mknod {LOCAL}/block b $(cat numbers)"))?;
+            script(host, &format!("touch {LOCAL}/file; mount -n --bind file {LOCAL}/file"))?;
+        }
+        for (kind, key) in [("block", "dev"), ("file", "file")] {
+            let disk = format!("<driver type='raw'/><source {key}='{LOCAL}/{kind}'/>");
+            hosts.boot_from(kind, (kind, &disk), "", "")?;
+            hosts.define_on_b_too(kind)?;
+        }
+        hosts.start_agents(&["block", "file"])?;
+        ["block", "file"].into_iter().try_for_each(|name| {
+            let refusal = hosts.send(name, "b", None).unwrap_err().to_string();
+            assert!(refusal.contains("the source's own file or device"), "{refusal}");
+            script("a", &format!("cmp data {name}")).map(drop)
+        })
+    });
+}
+
+#[test]
+fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exists() {
+    in_sandbox(|options| {
+        let (hosts, path) = (Hosts::start(options)?, format!("{LOCAL}/web"));
+        let expected = Expected::Vacant {
+            format: "raw".into(),
+            bytes: MIB,
+            thin_bytes: None,
+            is_encrypted: false,
+            original: None,
+            base: None,
+        };
+        let images = [Image { path: (&path).into(), volume: None, only_defined: false, expected }];
+        hosts.0.testbed.host("b").enter(|| {
+            let host = Libvirt { local_directories: vec![LOCAL.into()], ..Libvirt::default() };
+            let web = Domain { name: "web".into(), uuid: Uuid([1; 16]) };
+            host.rehearse_disks(&web, &images, &[])?;
+            fs::File::create(&path)?.set_len(MIB)?;
+            let refusal = host.rehearse_disks(&web, &images, &[]).unwrap_err().to_string();
+            assert!(refusal.contains("upgrade the controller"), "{refusal}");
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_sector_that_the_source_cannot_read_fails_the_move_and_is_among_the_causes_given() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let script = |text: String| hosts.0.script("a", &text);
+        script(format!("mkfs.ext4 -q /var/disk 64M; mount -n -o loop /var/disk {LOCAL}"))?;
+        script(format!("dd if=/dev/urandom of={LOCAL}/web bs=1M count=16 conv=fsync"))?;
+        let disk = format!("<driver type='raw' cache='none'/><source file='{LOCAL}/web'/>");
+        hosts.boot_from("web", ("file", &disk), "", "")?;
+        hosts.start_agents(&["web"])?;
+        script(format!("truncate -s 12M /var/disk; losetup -c $(findmnt -no SOURCE {LOCAL})"))?;
+        let failure = hosts.expect_failure(hosts.send("web", "b", None)?, &[])?.failure.unwrap();
+        assert!(failure.message.contains("the source's disk"), "{failure:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_is_not_parted_from_its_internal_snapshots() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        hosts.boot("web", 1)?;
+        hosts.0.virsh("a", "snapshot-create-as web monday --no-metadata")?;
+        hosts.start_agents(&["web"])?;
+        let plan = hosts.0.testbed.insist(async |api| api.drain_plan("a").await)?;
+        assert!(plan.moves.is_empty(), "{plan:?}");
+        let refusal = hosts.send("web", "b", None).unwrap_err().to_string();
+        assert!(refusal.contains("internal snapshots"), "{refusal}");
+        hosts.0.virsh("a", "qemu-monitor-command web --hmp delvm monday")?;
+        hosts.migrate("web", "b")
     });
 }
 

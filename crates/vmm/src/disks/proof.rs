@@ -222,6 +222,29 @@ pub fn verify(
     explain(path, difference).map(|()| image.1)
 }
 
+/// On the destination: whether anything says that `image` is the source's. [`verify`] takes a doubt for a
+/// difference, and this for a match, since the image is about to be overwritten.
+pub fn may_be_original(
+    storage: &Storage,
+    (file, image): (Handle, &Stat),
+    original: &Expected,
+) -> io::Result<bool> {
+    Ok(match original {
+        Expected::Device { id, .. } => image.is_device() && device::id(image.rdev)?.0 == *id,
+        Expected::Marked { marker, lock, .. } => {
+            match storage.find(&marker_path(&storage.real_path(file)?, *marker)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => sees(storage, file, *lock),
+                found => found.map(|_| true)?,
+            }
+        }
+        Expected::Unmarked { lock, inode, .. } => {
+            sees(storage, file, *lock)
+                || inode.is_some() && network_inode(storage, image)? == *inode
+        }
+        Expected::Served(_) | Expected::Identical { .. } | Expected::Vacant { .. } => false,
+    })
+}
+
 /// On a domain's destination, once [`verify`] has passed: whether the VM writes to
 /// a qcow2 file whose locks do not reach this host.
 ///

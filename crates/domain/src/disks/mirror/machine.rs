@@ -64,7 +64,10 @@ pub enum Command {
 /// Why the copies will not be whole. The guest stays on its source.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Failure {
-    #[error("a copy failed: {0}; check the link, and the destination's storage and its space")]
+    #[error(
+        "a copy failed: {0}; check the link, the source's disk, and the destination's storage and \
+         its space"
+    )]
     Job(String),
     #[error("a copy was ended before the guest had been handed over")]
     Interrupted,

@@ -42,6 +42,10 @@ const MAX_NODE_NAME_BYTES: usize = 31;
 /// A longer gap between two reports means that this host was frozen, which is not the copy's fault.
 const MAX_GAP: Duration = Duration::from_secs(1);
 
+/// QEMU stands still, and its guest with it, while it connects to an export or drains a job's requests.
+/// No job's report then comes, so only this ends a move whose destination's QEMU does not answer.
+const MONITOR_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The first and the longest interval between two looks at the jobs in the pause.
 const COMPLETION_POLL: (Duration, Duration) =
     (Duration::from_micros(200), Duration::from_millis(20));
@@ -109,6 +113,7 @@ impl Mirror {
             return Err(ended());
         }
         let mut monitor = copy.connect(ACTION)?;
+        monitor.set_timeout(Some(MONITOR_TIMEOUT)).map_err(|it| failed(&it))?;
         let mut images = Vec::new();
         for disk in self.disks.iter().filter(|it| it.format == "qcow2") {
             if let (Some(node), Some(image)) = (&awaited[&disk.target].node, &disk.image)
@@ -142,7 +147,7 @@ impl Mirror {
             }
             Ok::<_, decant_libvirt::Error>(())
         };
-        start().map_err(|it| failed(&it))?;
+        start().map_err(|it| failed(&explain(&it)))?;
         let running = Running { monitor, machine: Machine::default(), asked_at: Instant::now() };
         *state = State::Running(running.into());
         Ok(())
@@ -211,7 +216,7 @@ impl Running {
         let failed = |error: &dyn ToString| copy.blame(ACTION, error.to_string());
         copy.process()?;
         let mut jobs = Jobs(&mut self.monitor, &copy.domain);
-        let report = jobs.query(count).map_err(|it| failed(&it))?;
+        let report = jobs.query(count).map_err(|it| failed(&explain(&it)))?;
         let gap = std::mem::replace(&mut self.asked_at, Instant::now()).elapsed().min(MAX_GAP);
         if let Some(command) =
             self.machine.on_jobs(&report, gap, limits).map_err(|it| failed(&it))?
@@ -224,7 +229,7 @@ impl Running {
                     tracing::warn!(why, "the guest outpaces its disks' copies, and is not slowed");
                     self.machine.on_unblockable();
                 }
-                (_, outcome) => outcome.map_err(|it| failed(&it))?,
+                (_, outcome) => outcome.map_err(|it| failed(&explain(&it)))?,
             }
         }
         let remaining = report.iter().flatten().map(|it| it.backlog).sum();
@@ -253,6 +258,18 @@ pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
 
 /// See [`chain_of`].
 pub(crate) type Chain = Vec<(PathBuf, String)>;
+
+fn explain(error: &decant_libvirt::Error) -> String {
+    match error {
+        decant_libvirt::Error::Disconnected(cause) if cause.kind() == io::ErrorKind::TimedOut => {
+            format!(
+                "its QEMU did not answer for {MONITOR_TIMEOUT:?}, as when it waits for a copy; check \
+                 the destination's QEMU, the link and both hosts' storage"
+            )
+        }
+        _ => error.to_string(),
+    }
+}
 
 fn ended() -> Error {
     Error::failed(ACTION, "its move has ended")

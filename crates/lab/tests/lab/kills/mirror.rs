@@ -328,6 +328,23 @@ fn a_disk_is_not_copied_onto_itself() {
     });
 }
 
+/// Its QEMU waits for the export's greeting, with the guest frozen.
+#[test]
+fn a_destinations_qemu_that_stands_still_holds_the_guest_only_for_the_mirrors_timeout() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        table.at(&guest, ("a", Before(Qmp("query-block-jobs"))), |release| {
+            let qemu = Pid::from_raw(rig.pid("b", "web")?.try_into()?).context("it has no QEMU")?;
+            kill_process(qemu, Signal::STOP)?;
+            Ok(release.send(true)?)
+        })?;
+        let reason = table.expect_stayed(&guest)?;
+        assert!(reason.contains("did not answer for 10s"), "{reason}");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_link_that_is_cut_or_reset_with_writes_on_their_way_leaves_the_guest_running() {
     in_sandbox(|options| {
