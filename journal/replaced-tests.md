@@ -58,7 +58,7 @@ These check less, since the product now does something else:
 - K27's test waits 60 s, not 1 s, for the thread to run. The agent stays frozen throughout, so it cannot pass by waiting.
 - `a_domain_keeps_its_networks_when_libvirt_is_to_carry_it` went because networks are no longer in the settings that this rewrites.
 
-Stricter, or as strict: the lab's judge of a late kill, `end-told-twice.py`, the tests of C19 and C23, `after_a_move::`, and the scripts that now name their carrier. `started-on-drained.sh` has two assertions reversed, which had demanded the bug E15.
+Stricter, or as strict: the lab's judge of a late kill, `end-told-twice.py`, the tests of C19 and C23, `after_a_move::`, vhost-net's kills, which must now fall in the phase that they name, and the scripts that now name their carrier. `started-on-drained.sh` has two assertions reversed, which had demanded the bug E15.
 
 ### The cases that left the known issues
 
