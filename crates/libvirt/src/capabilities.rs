@@ -1,6 +1,7 @@
 //! What a host's QEMU can run, and what a domain asks of it: CPU features and machine types.
 
 use std::collections::BTreeSet;
+use std::env::consts::ARCH;
 
 use roxmltree::Node;
 
@@ -69,7 +70,10 @@ impl Connection {
     /// Every feature of a `<cpu>` that can be migrated, with those that its model implies.
     pub fn cpu_features(&mut self, cpu: &str) -> Result<BTreeSet<String>, Error> {
         const EXPANDED_AND_MIGRATABLE: u32 = 1 | 2;
-        let arguments = Encoder::default().u32(1).bytes(cpu).u32(EXPANDED_AND_MIGRATABLE);
+        // This call reads a host's `<cpu>`, which must name its architecture and has no policies.
+        let of_host = cpu.replacen("<cpu>", &format!("<cpu><arch>{ARCH}</arch>"), 1);
+        let arguments =
+            Encoder::default().u32(1).bytes(of_host.as_str()).u32(EXPANDED_AND_MIGRATABLE);
         let expanded = Decoder::new(&self.call(BASELINE_CPU, arguments)?).string()?;
         Ok(&features_in(&expanded, "require")? - &features_in(cpu, "disable")?)
     }

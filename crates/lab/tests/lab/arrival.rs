@@ -206,6 +206,18 @@ fn assert_refused_before_precopy(suite: &str, spoil: impl FnOnce(&Rig) -> Result
     });
 }
 
+#[test]
+fn libvirt_expands_a_cpu_to_the_features_that_its_destination_needs() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        let mut libvirt = rig.testbed.host("a").enter(|| Ok(Libvirt::default().connect()?))?;
+        let cpu = "<cpu><model>Haswell</model><feature policy='disable' name='rtm'/></cpu>";
+        let features = libvirt.cpu_features(cpu)?;
+        assert!(features.contains("avx2") && !features.contains("rtm"), "{features:?}");
+        Ok(())
+    });
+}
+
 fn replace_bios(rig: &Rig) -> Result<()> {
     let bios = rig.run("b", "readlink -e /usr/share/seabios/bios-256k.bin")?;
     rig.run("b", "truncate -s 512K /var/bios")?;
