@@ -27,6 +27,9 @@ pub const CONNECTION: Duration = Duration::from_secs(3);
 /// The idle timeout before the commit, unless the postcopy timeout is shorter.
 pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 
+/// How long a destination waits for the first word of a source that may be slow to take its order.
+pub const SLOW_START: Duration = Duration::from_secs(120);
+
 /// When a silence ends, a live peer is heard within this: a stuck handshake times out, and another is
 /// dialled. So a silence is waited out for this much past the postcopy timeout.
 pub const TIME_TO_BE_HEARD: Duration = Duration::from_secs(5);

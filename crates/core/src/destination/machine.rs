@@ -45,6 +45,8 @@ pub struct Destination {
     is_acknowledged: bool,
     idle: IdleTimer,
     was_heard: bool,
+    /// Whether the source may still be taking its order.
+    awaits_slow_start: bool,
     /// See [`Attempt::timed_by_controller`](decant_api::agent::Attempt::timed_by_controller).
     is_timed_by_controller: bool,
     /// How many pages were missing after the last frame.
@@ -74,6 +76,7 @@ impl Destination {
             is_acknowledged: false,
             idle: IdleTimer::new(now),
             was_heard: false,
+            awaits_slow_start: false,
             is_timed_by_controller: false,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
@@ -107,6 +110,12 @@ impl Destination {
     /// If so, silence ends a running guest only through [`on_source_lost`](Self::on_source_lost).
     pub fn timed_by_controller(self, is_timed_by_controller: bool) -> Self {
         Self { is_timed_by_controller, ..self }
+    }
+
+    /// If so, the source has [`SLOW_START`](timeout::SLOW_START) for its first word. Whoever orders it
+    /// should cancel this end if the source fails.
+    pub fn awaiting_slow_start(self, awaits_slow_start: bool) -> Self {
+        Self { awaits_slow_start, ..self }
     }
 
     /// The controller holds the source to be lost. That ends a guest that waits for its pages, unless this
@@ -300,6 +309,7 @@ impl Destination {
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
+            self.awaits_slow_start = false;
         }
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
@@ -310,6 +320,7 @@ impl Destination {
             Step::Running => {
                 !self.is_timed_by_controller && self.idle.has_outlasted(&self.parameters)
             }
+            _ if self.awaits_slow_start => idle > timeout::SLOW_START,
             _ => idle > timeout::before_commit(&self.parameters),
         };
         if is_overdue {

@@ -49,7 +49,9 @@ pub fn start(
     guest: Guest,
 ) -> Result<Move, Error> {
     let threads = Threads::reserve()?;
+    // A domain's source has libvirt's Begin and its QEMU to wait for, and is ordered only after this.
     let destination = Destination::new(attempt.parameters, Instant::now())
+        .awaiting_slow_start(attempt.timed_by_controller && attempt.vm.domain().is_some())
         .timed_by_controller(attempt.timed_by_controller);
     let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
     let (stage, record) = match guest.carrier() {

@@ -69,6 +69,24 @@ fn with_no_controller_a_silent_source_has_the_whole_timeout_and_then_time_to_be_
 }
 
 #[test]
+fn a_slow_start_is_waited_for_only_until_the_sources_first_word() {
+    let rig = |is_slow| {
+        let rig = Rig::new(30);
+        let destination = Destination::new(Parameters::default(), rig.now);
+        Rig { destination: destination.awaiting_slow_start(is_slow), ..rig }
+    };
+    assert_eq!([false, true].map(|it| rig(it).lifetime(|_| {}).round()), [10.0, 120.0]);
+    let rig = rig(true);
+    let dials_at = rig.now + Duration::from_secs(30);
+    let dial_once = |rig: &mut Rig| {
+        if rig.now == dials_at {
+            rig.destination.on_hello(1, Lane::Control).unwrap();
+        }
+    };
+    assert_eq!(rig.lifetime(dial_once).round(), 40.0);
+}
+
+#[test]
 fn a_source_that_is_heard_is_waited_for_though_no_page_comes() {
     assert_eq!(Rig::new(2).lifetime(Rig::ping), f64::INFINITY);
 }
