@@ -16,7 +16,7 @@ One stamp is left, for another purpose. The destination notes its own definition
 
 - **libvirt may refuse the definition,** when it is too late to give the guest back. `Completed` then carries a reason, on which the source keeps its own. A source of 39a7c91 ignores that reason, and a source that hears the outcome from the controller never sees it.
   So the destination also syncs the XML to a file of its own before it completes. If it cannot, it does not complete, and the source keeps everything.
-- **libvirt must not fail to write it.** If it cannot save a running domain's first definition, libvirt 11.3 forgets the domain, and leaves its QEMU running (seen, with a directory in the draft's place). So the agent first writes a larger file there itself, before Prepare and again
+- **libvirt must not fail to write it.** If it cannot save a running domain's first definition, libvirt 11.3 forgets the domain, and leaves its QEMU running (seen, with a directory in the draft's place). So the agent first [has libvirtd write a larger one](bug-l42-libvirt-forgets-an-arrived-guest.md), before Prepare and again
   just before the define, and takes a failure for a refusal. A disk that fills between that write and libvirt's still orphans the guest until libvirtd restarts, as it does at any `virsh define` of a transient domain.
 - **A guest that shuts down on the destination completes its move.** It needs no more pages, and its newest UEFI variables, TPM state and copied disks are there. libvirt forgets a transient domain at once, so the shutdown is told by libvirt's event, or after a restart by a defined domain's state.
 - **A guest that is lost after it has run** is defined on both hosts, without autostart, as before. Neither host can know that the other still has its definition.

@@ -38,4 +38,4 @@ So each host that enforces labels refuses such a move before Prepare, for either
 
 ## In the nested machine
 
-A command's first TLS handshake took 4 s of emulated CPU, and timed out, so the tests use no TLS. In six attempts the destination gave up after 10 s of silence. In the three whose logs were read, the source was still taking its order.
+A command's first TLS handshake took 4 s of emulated CPU, and timed out, so the tests use no TLS. The runs there found [L42](bug-l42-libvirt-forgets-an-arrived-guest.md) and [L43](bug-l43-slow-source-taken-for-silent.md).

@@ -1,5 +1,6 @@
 //! Guests that the inventory does not list. A reboot would stop them, so a host that has one is not empty.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -21,6 +22,9 @@ const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A libvirtd that is silent for longer than this is not merely being restarted.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// libvirt may leave out a domain whose QEMU is ending, but not for this long.
+const FORGOTTEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Looking at every process takes too long to be done for each report.
 const PROCESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -53,6 +57,8 @@ pub struct Strangers {
     vms_dir: PathBuf,
     /// When the last question was put that libvirtd has answered.
     answered: Mutex<Instant>,
+    /// Since when libvirtd's answers have left out each domain that has a QEMU.
+    forgotten: Mutex<BTreeMap<String, Instant>>,
     processes: Mutex<Processes>,
 }
 
@@ -104,6 +110,7 @@ impl Strangers {
             is_confined,
             vms_dir,
             answered,
+            forgotten: Mutex::default(),
             processes,
         };
         // The first report must not miss a guest.
@@ -122,10 +129,27 @@ impl Strangers {
         // Unlike a survey, this call waits for no QEMU.
         let open = connection.take().filter(|it| !it.is_closed());
         if let Ok(mut open) = open.map_or_else(|| libvirt.connect(), Ok)
-            && open.active_domains().is_ok()
+            && let Ok(active) = open.active_domains()
         {
-            (*self.answered.lock(), *connection) = (asked, Some(open));
+            self.on_answer(|name| active.iter().any(|it| it.name == name), asked);
+            *connection = Some(open);
         }
+    }
+
+    fn on_answer(&self, is_active: impl Fn(&str) -> bool, asked: Instant) {
+        let names = self.domains().into_iter().map(|(name, _)| name);
+        let left_out: Vec<_> = names.filter(|name| !is_active(name)).collect();
+        *self.answered.lock() = asked;
+        let mut forgotten = self.forgotten.lock();
+        forgotten.retain(|name, _| left_out.contains(name));
+        for name in left_out {
+            forgotten.entry(name).or_insert(asked);
+        }
+    }
+
+    fn is_forgotten(&self, name: &str) -> bool {
+        let answered = *self.answered.lock();
+        self.forgotten.lock().get(name).is_some_and(|since| answered - *since > FORGOTTEN_TIMEOUT)
     }
 
     /// `is_listed` says whether the inventory has a live domain of some name.
@@ -133,6 +157,8 @@ impl Strangers {
         let domains = self.domains().into_iter().map(|(name, _)| name);
         let domains: Vec<_> =
             domains.filter(|name| !is_listed(name) && !self.ignored.contains(name)).collect();
+        let forgotten: Vec<_> =
+            domains.iter().filter(|it| self.is_forgotten(it)).cloned().collect();
         let processes = self.processes.lock().names.clone();
         let silence = self.libvirt.as_ref().map(|_| now - *self.answered.lock());
         match silence {
@@ -144,6 +170,10 @@ impl Strangers {
                 "libvirt runs {} there, which its agent does not see; add a `[vmm.libvirt]` table, \
                  or name under `ignored_guests` what a reboot may stop",
                 quoted(&domains)
+            ))),
+            _ if !forgotten.is_empty() => Some(Doubt::Lasting(format!(
+                "libvirt has forgotten {}, whose QEMU still runs; restart libvirtd, which then finds it",
+                quoted(&forgotten)
             ))),
             _ if !processes.is_empty() => Some(Doubt::Lasting(format!(
                 "decant cannot move the guest of the process {}; stop it, or name it under \

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use decant_vmm::Error;
 
-const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
+pub(crate) const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 /// Has a link to the definition of each domain that starts when the host boots.
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
@@ -59,10 +59,10 @@ pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
 }
 
 /// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
+/// Only libvirtd may make the directory: SELinux would label ours so that libvirtd could not write there.
 pub(crate) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
     let path = xml_file(DEFINITION_DIR, domain);
     let draft = Path::new(DEFINITION_DIR).join(format!("{}.decant", domain.uuid));
-    fs::create_dir_all(DEFINITION_DIR)?;
     // One that an agent left as it died may be linked already.
     unless_missing(fs::remove_file(&draft))?;
     let mut file = File::create_new(&draft)?;
@@ -72,6 +72,16 @@ pub(crate) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
         linked => linked,
     };
     fs::remove_file(draft).and(linked)
+}
+
+/// A definition with no devices, and with these elements as its `notes`. Its kernel is no file, so it
+/// cannot be started and pass for a copy of a guest.
+pub(crate) fn unstartable(Domain { name, uuid }: &Domain, notes: &str) -> String {
+    let name = name.replace('&', "&amp;").replace('<', "&lt;");
+    format!(
+        "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>{notes}\
+         <memory>1024</memory><os><type>hvm</type><kernel>/dev/null/placeholder</kernel></os></domain>"
+    )
 }
 
 /// Undoes [`create_file`], if the file's text `is_it`.
@@ -146,7 +156,7 @@ pub fn unlock_all(is_moving: impl Fn(&str) -> bool) {
     }
 }
 
-fn draft_of(domain: &Domain) -> PathBuf {
+pub(crate) fn draft_of(domain: &Domain) -> PathBuf {
     xml_file(DEFINITION_DIR, domain).with_added_extension("new")
 }
 
@@ -293,22 +303,6 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
         )),
         false => Ok(()),
     }
-}
-
-/// Fails if libvirt could not write a definition of this length, as on a full disk.
-///
-/// libvirt must not be left to find that out. If it cannot write a domain's first definition, it forgets
-/// the domain, though its guest runs on.
-pub(crate) fn check_room(domain: &Domain, xml: &str) -> Result<(), String> {
-    // libvirt fills in its defaults, and writes it afresh.
-    let filler = vec![b'\n'; 2 * xml.len() + (64 << 10)];
-    let probe = Path::new(DEFINITION_DIR).join(format!("{}.room", domain.uuid));
-    let written = match draft_of(domain).is_dir() {
-        true => Err(io::Error::other(format!("{} is in the way", draft_of(domain).display()))),
-        false => fs::create_dir_all(DEFINITION_DIR).and_then(|()| fs::write(&probe, filler)),
-    };
-    _ = fs::remove_file(probe);
-    written.map_err(|error| format!("no definition can be written in {DEFINITION_DIR}: {error}"))
 }
 
 /// Keeps a definition that libvirt has refused, for an operator to mend. Says where.

@@ -145,6 +145,7 @@ impl Survey {
     /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
     pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
         KeptOwners::check_all();
+        crate::workarounds::definition_probe::remove_leftover(&mut self.connection);
         OwnersBeforePrepare::settle_all(&mut self.connection, &is_moving);
         crate::workarounds::tpm_placeholder::finish_all(&mut self.connection, is_moving);
     }

@@ -31,7 +31,7 @@ use crate::disks::activation;
 use crate::disks::arriving::ArrivingDisks;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
-use crate::workarounds::{interrupts, taps, tpm_placeholder};
+use crate::workarounds::{definition_probe, interrupts, taps, tpm_placeholder};
 use crate::{DomainQemu, End, Libvirt, Mover};
 
 /// How long a guest that has never run here waits for libvirt to let it.
@@ -184,7 +184,8 @@ impl Arrival {
         // Without that state the source must keep its definition, and so its TPM's.
         let synced = self.copy.record().proven.map_or(Ok(()), |it| it.state.sync());
         if synced.is_err() || [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?) {
-            let ready = synced.and_then(|()| definition::check_room(domain, xml));
+            let unwritable = definition_probe::why_unwritable(connection, domain, xml);
+            let ready = synced.and(unwritable.map_err(|it| failed(&it))?.map_or(Ok(()), Err));
             let refusal = match ready.map(|()| connection.define(xml)) {
                 Ok(Ok(())) => None,
                 Ok(Err(refusal @ decant_libvirt::Error::Refused { .. }))

@@ -16,7 +16,6 @@ use crate::carrier::preload::RamFiles;
 use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, layout, qemu};
 use crate::copy::DomainCopy;
-use crate::definition;
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports;
@@ -25,7 +24,7 @@ use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
 use crate::record::{Record, Side};
-use crate::workarounds::tpm_placeholder;
+use crate::workarounds::{definition_probe, tpm_placeholder};
 use crate::{Libvirt, check_for_bitmaps, find_qemu};
 
 /// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
@@ -70,7 +69,8 @@ impl Arrival {
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
         let defined = defined.map_err(failed)?;
         if let Some(xml) = &offer.definition {
-            definition::check_room(domain, xml).map_err(failed)?;
+            let mut connection = libvirt.connect().map_err(failed)?;
+            definition_probe::check(&mut connection, domain, xml).map_err(failed)?;
         }
         disks.before_prepare(&xml, offer.definition.as_deref()).map_err(failed)?;
 

@@ -16,6 +16,7 @@ use decant_libvirt::{Connection, Domain, State, XmlView};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::definition_probe;
 use crate::definition::{self, Stamp};
 use crate::{DiskOwner, DomainQemu};
 
@@ -50,6 +51,7 @@ pub fn prepare(
         record(domain, disk_owners);
     }
     if needs_placeholder {
+        definition_probe::check(connection, domain, &placeholder(domain))?;
         connection.define(&placeholder(domain))?;
     }
     Ok(())
@@ -59,6 +61,10 @@ pub fn prepare(
 pub fn expect_tpm(connection: &mut Connection, domain: &Domain) -> Result<(), Trouble> {
     let _lock = LOCK.lock();
     if Stamp::of(domain)? == Stamp::Absent && !connection.is_persistent(domain)? {
+        // This has libvirtd make the directory.
+        if !Path::new(definition::DEFINITION_DIR).exists() {
+            definition_probe::check(connection, domain, &placeholder(domain))?;
+        }
         record(domain, Vec::new());
         definition::create_file(domain, &placeholder(domain))?;
     }
@@ -92,13 +98,8 @@ pub fn withdraw(connection: &mut Connection, domain: &Domain) -> Result<(), Trou
     Ok(())
 }
 
-/// Its kernel is no file, so it cannot be started and pass for a copy of the guest.
-fn placeholder(Domain { name, uuid }: &Domain) -> String {
-    let name = name.replace('&', "&amp;").replace('<', "&lt;");
-    format!(
-        "<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid>{PLACEHOLDER}\
-         <memory>1024</memory><os><type>hvm</type><kernel>/dev/null/placeholder</kernel></os></domain>"
-    )
+fn placeholder(domain: &Domain) -> String {
+    definition::unstartable(domain, PLACEHOLDER)
 }
 
 fn record(domain: &Domain, disk_owners: Vec<DiskOwner>) {
