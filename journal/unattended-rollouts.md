@@ -17,6 +17,7 @@ The command is in the controller's configuration, not in the request, or any ope
 so a leader that lacks it fails the host rather than opening it.
 
 The doctor is on by default. It runs in a child of the agent, since it may hang on the storage that it looks at. It would not have caught the trial's bug: only the site knows what a bridge should reach.
+An agent of 39a7c91 says `not-found`, and is let through. Any other error fails the check, which stalled `decant-lab scale` until its stand-ins had the route.
 
 There is no new stage or state. A client of 39a7c91 cannot read a word that it does not know, so a host in its checks is `returning`, a rollout between windows is `running`, and skipped hosts are a list of their own.
 
@@ -42,3 +43,16 @@ With an install of 10 on all of them first, and a reboot of 5, they take 59, the
 
 The first design installed on the canaries while they were in service, like any host. That gives an untried patch to a host with VMs, and has to choose the canaries before the planner has said that they can be emptied.
 So a canary is drained first.
+
+## VMs that cannot move
+
+A host is skipped only when nothing else is left, so it has had the whole night to become free.
+
+| how the planner sees a domain that may be shut down | |
+| --- | --- |
+| Not at all | Another VM of its anti-affinity group could be sent beside it. |
+| As leaving | The planner would count on its room, and on its taking one of the host's moves. |
+| **As `Stopping`** | It keeps its room and its group, needs no destination, and blocks nothing. |
+
+A VM that only lacks room is never shut down: a full fleet would then stop guests by the hundred. Nor is a guest destroyed after its grace period, as a pod is, since that can lose its data.
+A request to shut down cannot be taken back. So after an abort or an uncordon the domain stays in the store for another grace period, and is started if it obeys late.

@@ -4,6 +4,7 @@
 
 mod disks;
 mod domains;
+mod power;
 mod proxied;
 mod rehearsal;
 mod resolve;
@@ -200,6 +201,7 @@ impl Agent {
             cloud: self.cloud.lock().clone(),
             traits: Some(facts.traits),
             needs: facts.needs,
+            definitions: facts.definitions,
             qemu_version: facts.qemu_version,
             free_disk: facts.free_disk,
             vmms: self.config.vmm.names(),

@@ -41,6 +41,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::CONSOLE, console)
         .on(route::REFUSE_STARTS, refuse_starts)
         .on(route::ALLOW_STARTS, allow_starts)
+        .on(route::SHUT_DOWN_DOMAIN, shut_down_domain)
+        .on(route::START_DOMAIN, start_domain)
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
@@ -192,6 +194,20 @@ async fn refuse_starts(access: CommandAccess) -> Result<(), ErrorResponse> {
 
 async fn allow_starts(CommandAccess(agent): CommandAccess) {
     agent.start_lock.release();
+}
+
+async fn shut_down_domain(
+    access: CommandAccess,
+    Path(uuid): Path<String>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.shut_down_domain(&uuid)).await.map(drop)
+}
+
+async fn start_domain(
+    access: CommandAccess,
+    Path(uuid): Path<String>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.start_domain(&uuid)).await.map(drop)
 }
 
 async fn mark_disks(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {

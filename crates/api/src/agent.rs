@@ -89,6 +89,9 @@ pub struct Report {
     /// What the host's domains need. Absent in the same cases, and until the agent has scanned them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub needs: Option<DomainNeeds>,
+    /// Which of libvirt's domains are shut off or transient. Absent in the same cases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub definitions: Option<Definitions>,
     /// The major, minor and micro version of the QEMU that libvirt would start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub qemu_version: Option<[u16; 3]>,
@@ -118,6 +121,15 @@ pub struct Report {
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
+}
+
+/// The names, sorted, of a host's domains that either run or are defined, but not both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Definitions {
+    /// Those that are defined, and do not run.
+    pub shut_off: Vec<String>,
+    /// Those that run, and would be gone after a shutdown.
+    pub transient: Vec<String>,
 }
 
 /// One of the doctor's checks that a host has failed.
@@ -179,6 +191,11 @@ impl Delta {
             cloud: new.cloud.clone(),
             traits: new.traits.as_ref().filter(|_| new.traits != old.traits).cloned(),
             needs: new.needs.as_ref().filter(|_| new.needs != old.needs).cloned(),
+            definitions: new
+                .definitions
+                .as_ref()
+                .filter(|_| new.definitions != old.definitions)
+                .cloned(),
             free_disk: new.free_disk.clone(),
             vmms: new.vmms.clone(),
             vms,

@@ -54,6 +54,12 @@ pub struct Host {
     pub vms: usize,
     /// The host's drain, from the request until the host is uncordoned.
     pub drain: Option<Drain>,
+    /// The domains that are shut off, and that this drain leaves defined on the host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shut_off: Vec<String>,
+    /// The domains that a drain has shut down. They start when the host is back in service.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub to_restart: Vec<String>,
 }
 
 /// How far a drain has come.
@@ -79,6 +85,32 @@ pub struct StartDrain {
     /// Replaces each leaving VM's own goal for its brownout; 0 is no limit.
     // For 0, which is off by default, see `Parameters` in crates/api/src/migration.rs.
     pub max_brownout_ms: Option<u64>,
+    /// What to do about VMs that cannot move: `block` or `shut-down`. Each request replaces the last one's.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unmovable: Unmovable,
+}
+
+/// What to do about VMs that cannot move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Unmovable {
+    /// Wait until they can.
+    #[default]
+    Block,
+    /// Leave their hosts in service and unpatched, once no other host is left to do.
+    // Lets a night finish with nobody there. Off because those hosts then lack the patch. Use it if
+    // they are patched another way. See journal/unattended-rollouts.md.
+    Skip,
+    /// Shut down the domains that are pinned, or that nothing can move, once their host's other VMs
+    /// have left. Start them again when the host is back in service.
+    // Gets a host with such a domain patched. Off because that guest is down for the whole patch. Use
+    // it if its owner has agreed. See journal/unattended-rollouts.md.
+    ShutDown,
+}
+
+/// A controller of 39a7c91 refuses keys that it does not know, so defaults are left out.
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// What a drain would do if it were asked for now.
@@ -92,6 +124,9 @@ pub struct DrainPlan {
     /// The moves that their hosts would refuse, and that the plan avoids.
     #[serde(default)]
     pub refusals: Vec<Refusal>,
+    /// The domains that are shut off, and would stay defined on the host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shut_off: Vec<String>,
 }
 
 /// Gathers the spare memory that is scattered over the hosts onto a few, by emptying those.

@@ -41,6 +41,12 @@ pub struct HostSummary {
     pub used_mib: u64,
     /// The limit on that memory.
     pub capacity_mib: u64,
+    /// The domains that are shut off, and that the host's drain leaves there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shut_off: Vec<String>,
+    /// The domains that a drain has shut down. They start when the host is back in service.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub to_restart: Vec<String>,
 }
 
 /// A host's cordon, drain, turn in a rollout and health, in one word.

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::controller::Blocker;
+pub use crate::controller::Unmovable;
+use crate::controller::{Blocker, is_default};
 
 /// Starts a rollout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -65,11 +66,6 @@ pub struct Policy {
     /// What to do about VMs that cannot move.
     #[serde(skip_serializing_if = "is_default")]
     pub unmovable: Unmovable,
-}
-
-/// A controller of 39a7c91 refuses keys that it does not know, so defaults are left out.
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 /// What a patched host must pass before it returns to service, besides the controller's `check_hook`.
@@ -143,19 +139,6 @@ pub struct Window {
     pub start_ms: u64,
     /// When it closes.
     pub end_ms: u64,
-}
-
-/// What to do about VMs that cannot move.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Unmovable {
-    /// Wait until they can.
-    #[default]
-    Block,
-    /// Leave their hosts in service and unpatched, once no other host is left to do.
-    // Lets a night finish with nobody there. Off because those hosts then lack the patch. Use it if
-    // they are patched another way. See journal/unattended-rollouts.md.
-    Skip,
 }
 
 /// A host's turn in a rollout, as far as it has come. Times are in milliseconds since 1970.

@@ -15,8 +15,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::agent::Attempt;
+use crate::controller::{Unmovable, is_default};
 use crate::migration::{is_default_brownout, is_default_throttle};
-use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn, Unmovable, is_default};
+use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn};
 use crate::rules::{Labels, VmRules};
 use crate::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
@@ -587,6 +588,7 @@ struct StoredDailyWindow {
 enum StoredUnmovable {
     Block,
     Skip,
+    ShutDown,
 }
 
 #[derive(Serialize, Deserialize)]

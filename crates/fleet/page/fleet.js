@@ -27,8 +27,9 @@ export function showFleet({ hosts, unhealthy_vms }) {
   showTrouble(hosts, unhealthy_vms);
 }
 
-function describe({ host, condition, vms, used_mib, capacity_mib }) {
-  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}`;
+function describe({ host, condition, vms, used_mib, capacity_mib, shut_off }) {
+  const left = shut_off ? `; shut off, and left there: ${shut_off.join(", ")}` : "";
+  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${left}`;
 }
 
 function showLegend(hosts) {
@@ -61,6 +62,9 @@ function showTrouble(hosts, vms) {
   const why = ({ vm, reason }) => make("div", {}, vm ? `${vm} cannot leave: ${reason}` : reason);
   const rows = [
     ...vms.map((it) => [it.state === "unknown" ? `VM ${it.vm}` : `VM ${it.vm} on ${it.host}`, word(it.state), it.reason ?? ""]),
+    ...hosts.flatMap(({ host, to_restart = [] }) =>
+      to_restart.map((vm) => [`VM ${vm} on ${host}`, word("cordoned", "shut down"), "it cannot move, and starts when its host is back in service"]),
+    ),
     ...hosts
       .filter((it) => it.blockers.length)
       .map((it) => [`host ${it.host}`, word(it.condition), make("div", {}, ...it.blockers.map(why))]),

@@ -8,6 +8,7 @@ use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder, Malformed};
 use crate::{Connection, Domain, Error, JobStats, Parameter, State};
 
+const CREATE: Procedure = Procedure::remote(9);
 const DEFINE_XML: Procedure = Procedure::remote(11);
 const DESTROY: Procedure = Procedure::remote(12);
 const GET_XML_DESC: Procedure = Procedure::remote(14);
@@ -15,6 +16,7 @@ const GET_AUTOSTART: Procedure = Procedure::remote(15);
 const GET_MAX_MEMORY: Procedure = Procedure::remote(17);
 const RESUME: Procedure = Procedure::remote(28);
 const SET_AUTOSTART: Procedure = Procedure::remote(29);
+const SHUTDOWN: Procedure = Procedure::remote(33);
 const SUSPEND: Procedure = Procedure::remote(34);
 const GET_SECURITY_MODEL: Procedure = Procedure::remote(122);
 const IS_PERSISTENT: Procedure = Procedure::remote(151);
@@ -60,7 +62,23 @@ impl Connection {
     /// The domains that have a QEMU.
     pub fn active_domains(&mut self) -> Result<Vec<Domain>, Error> {
         const ACTIVE: u32 = 1;
-        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(ACTIVE))?;
+        self.list_domains(ACTIVE)
+    }
+
+    /// The domains that are shut off.
+    pub fn inactive_domains(&mut self) -> Result<Vec<Domain>, Error> {
+        const INACTIVE: u32 = 2;
+        self.list_domains(INACTIVE)
+    }
+
+    /// The domains that have no definition.
+    pub fn transient_domains(&mut self) -> Result<Vec<Domain>, Error> {
+        const TRANSIENT: u32 = 8;
+        self.list_domains(TRANSIENT)
+    }
+
+    fn list_domains(&mut self, flags: u32) -> Result<Vec<Domain>, Error> {
+        let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(flags))?;
         Ok(Decoder::new(&reply).array(Domain::decode)?)
     }
 
@@ -219,6 +237,16 @@ impl Connection {
     /// Ends the domain's QEMU.
     pub fn destroy(&mut self, domain: &Domain) -> Result<(), Error> {
         self.call(DESTROY, domain.encode()).map(drop)
+    }
+
+    /// Asks a guest to shut down, and does not wait for it.
+    pub fn shut_down(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(SHUTDOWN, domain.encode()).map(drop)
+    }
+
+    /// Starts a domain that is shut off.
+    pub fn start(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.call(CREATE, domain.encode()).map(drop)
     }
 
     /// Passes a command to QEMU's monitor. It waits while an incoming migration is open.

@@ -350,7 +350,7 @@ pub(super) fn unlock_definitions(config: &Config, inventory: &Inventory) {
 }
 
 /// Whether a move or a held copy has yet to see to the domain's definition.
-fn is_in_hand(inventory: &Inventory, name: &str) -> bool {
+pub(super) fn is_in_hand(inventory: &Inventory, name: &str) -> bool {
     inventory.entries.get(name).is_some_and(|it| it.state != CopyState::Running && !it.has_failed())
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain};
 use decant_api::lists::HostState;
+use decant_api::rollout::Unmovable;
 use decant_api::{Migration, MigrationId};
 
 use crate::session::{Session, Wait};
@@ -14,6 +15,9 @@ use crate::{Error, units};
 
 /// How often a drain's bars are redrawn.
 const REDRAW: Duration = Duration::from_millis(100);
+
+const LEFT: &str = "shut off, and left on the host";
+const TO_RESTART: &str = "shut down, until the host is back in service";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,6 +73,10 @@ pub enum Command {
         // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
         #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
         max_brownout: Option<u64>,
+        /// What to do about domains that cannot move: `block`, or `shut-down` until the host is uncordoned
+        // `shut-down` is off by default: see `Unmovable` in crates/api/src/rollout.rs.
+        #[arg(long, value_name = "POLICY", default_value = "block", value_parser = super::rollout::parse_unmovable, conflicts_with = "dry_run")]
+        unmovable: Unmovable,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
         // Finds what would block the drain before any VM moves; the gain was not measured. Off
         // because it drains nothing. Use it ahead of the maintenance window. See
@@ -114,11 +122,13 @@ impl Command {
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return dry_run(session, &name).await,
-            Self::Drain { name, max_brownout, wait, .. } if wait.no_wait => {
-                controller.drain_with(&name, &StartDrain { max_brownout_ms: max_brownout }).await?
+            Self::Drain { name, max_brownout, unmovable, wait, .. } if wait.no_wait => {
+                controller
+                    .drain_with(&name, &StartDrain { max_brownout_ms: max_brownout, unmovable })
+                    .await?
             }
-            Self::Drain { name, max_brownout, wait_blocked, wait, .. } => {
-                let request = StartDrain { max_brownout_ms: max_brownout };
+            Self::Drain { name, max_brownout, unmovable, wait_blocked, wait, .. } => {
+                let request = StartDrain { max_brownout_ms: max_brownout, unmovable };
                 return drain(session, &name, request, wait_blocked, wait).await;
             }
         };
@@ -129,8 +139,8 @@ impl Command {
 
 async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
-    session.output.result(&plan, |DrainPlan { moves, blockers, refusals }| {
-        let moves = show::planned(moves) + &show::refusals(refusals);
+    session.output.result(&plan, |DrainPlan { moves, blockers, refusals, shut_off }| {
+        let moves = show::planned(moves) + &show::refusals(refusals) + &domains(LEFT, shut_off);
         format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
     });
     match plan.blockers[..] {
@@ -156,6 +166,8 @@ async fn drain(
     session.output.result(&host, |host| match &host.drain {
         Some(Drain::Drained) => {
             format!("host {name} drained in {}; it may be rebooted", units::time(started.elapsed()))
+                + &domains(LEFT, &host.shut_off)
+                + &domains(TO_RESTART, &host.to_restart)
         }
         Some(Drain::Blocked { blockers }) => show::blockers(blockers, "\n"),
         _ => format!("host {name}: {}", state(host)),
@@ -221,7 +233,7 @@ fn list(hosts: &[Host]) -> String {
             show::labels(&host.labels),
             (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
                 .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
-                .unwrap_or_default(),
+                .unwrap_or_else(|| domains(TO_RESTART, &host.to_restart).trim_start().into()),
         ]
     };
     let head = [
@@ -229,6 +241,11 @@ fn list(hosts: &[Host]) -> String {
         "NOTE",
     ];
     table(head, hosts.iter().map(row))
+}
+
+/// A line that names the domains, if there are any.
+fn domains(what: &str, names: &[String]) -> String {
+    if names.is_empty() { String::new() } else { format!("\n{what}: {}", names.join(", ")) }
 }
 
 fn state(host: &Host) -> String {

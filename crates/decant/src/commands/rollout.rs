@@ -117,9 +117,10 @@ pub struct Start {
     /// Hosts that the controller's `install_hook` runs for at once; by default a tenth
     #[arg(long, value_name = "N")]
     max_installing: Option<usize>,
-    /// What to do about VMs that cannot move
-    #[arg(long, value_name = "POLICY", default_value = "block")]
-    unmovable: UnmovableArg,
+    /// What to do about VMs that cannot move: `block`, `skip` their hosts, or `shut-down` and start them again
+    // The others are off by default: see `Unmovable` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "POLICY", default_value = "block", value_parser = parse_unmovable)]
+    unmovable: Unmovable,
     /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
     // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
     #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
@@ -144,12 +145,8 @@ pub struct Start {
     wait: Wait,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum UnmovableArg {
-    /// Wait until they can
-    Block,
-    /// Leave their hosts unpatched
-    Skip,
+pub fn parse_unmovable(text: &str) -> Result<Unmovable, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "give `block`, `skip` or `shut-down`")
 }
 
 impl Command {
@@ -241,10 +238,7 @@ impl Start {
             },
             schedule,
             max_installing: self.max_installing,
-            unmovable: match self.unmovable {
-                UnmovableArg::Block => Unmovable::Block,
-                UnmovableArg::Skip => Unmovable::Skip,
-            },
+            unmovable: self.unmovable,
         })
     }
 }

@@ -11,10 +11,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use decant_api::agent::Definitions;
 use decant_api::traits::{DomainNeeds, FreeDisk, Names, TraitKind, Traits};
 use decant_libvirt::capabilities::{Emulator, GuestCpu};
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Connection, DomainXml};
+use decant_libvirt::{Connection, Domain, DomainXml};
 
 use self::storage::{Gauge, LocalDisk};
 use crate::Libvirt;
@@ -29,6 +30,8 @@ pub struct HostFacts {
     pub traits: Traits,
     /// What its domains need, once they have been scanned.
     pub needs: Option<DomainNeeds>,
+    /// Which of them are shut off or transient, if libvirt has said.
+    pub definitions: Option<Definitions>,
     /// The version of its QEMU.
     pub qemu_version: Option<[u16; 3]>,
     /// The space for disks that are copied to it.
@@ -164,8 +167,22 @@ impl FactFinder {
         }
         self.last_needs = needs.clone();
         let traits = traits_of_host(settings, capabilities);
-        HostFacts { traits, needs: Some(needs), qemu_version: capabilities.qemu_version, free_disk }
+        HostFacts {
+            traits,
+            needs: Some(needs),
+            definitions: definitions(libvirt),
+            qemu_version: capabilities.qemu_version,
+            free_disk,
+        }
     }
+}
+
+fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
+    let names = |domains: Vec<Domain>| {
+        Vec::from_iter(BTreeSet::from_iter(domains.into_iter().map(|it| it.name)))
+    };
+    let shut_off = names(libvirt.inactive_domains().ok()?);
+    Some(Definitions { shut_off, transient: names(libvirt.transient_domains().ok()?) })
 }
 
 fn traits_of_host(settings: &Libvirt, capabilities: &Capabilities) -> Traits {

@@ -39,6 +39,8 @@ impl Leader {
                     Repair::Tidy(id, tidy) => agent.tidy(*id, tidy).await,
                     Repair::RefuseStarts(true) => agent.refuse_starts().await,
                     Repair::RefuseStarts(false) => agent.allow_starts().await,
+                    Repair::ShutDown(uuid) => agent.shut_down_domain(uuid).await,
+                    Repair::Start(uuid) => agent.start_domain(uuid).await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::StopWaiting(id) => agent.stop_waiting(*id).await.map(drop),
                     Repair::SourceLost(id, evidence) => agent

@@ -145,7 +145,9 @@ impl<'a> CapacityTable<'a> {
         let classes = 0..self.classes.len();
         let room_mib = Vec::from_iter(classes.map(|class| admission.room_mib(self, class, cost)));
         let lacks_room = |table: &Self, host: usize, room_mib: i64| {
-            hosts[host].occupancy.used_mib - table.capacity(host).vacating_mib > room_mib
+            let occupancy = &hosts[host].occupancy;
+            occupancy.used_mib - occupancy.stopping.mib - table.capacity(host).vacating_mib
+                > room_mib
         };
         let mut queue: BinaryHeap<_> = (admission.ready.iter())
             .filter(|&&host| !lacks_room(self, host, room_mib[self.capacity(host).class]))

@@ -46,12 +46,13 @@ impl<'a> CapacityTable<'a> {
             Mobility::Movable => {
                 snapshot.failed_moves(vm).iter().any(soon) || being_cleared.contains(&vm.name)
             }
+            Mobility::Stopping => false,
             mobility => !mobility.is_stuck(),
         };
         let stalled = |index: &&usize| {
             let host = &snapshot.hosts[**index];
             let is_progressing = served.contains(index)
-                || host.vms().is_empty() && host.hindrance.is_none()
+                || host.occupancy.needs_no_move() && host.hindrance.is_none()
                 || host.vms().iter().any(may_progress);
             !(host.reachable && is_progressing)
         };
@@ -116,7 +117,7 @@ impl<'a> CapacityTable<'a> {
         let silent = format!("host `{}` does not answer; bring its agent back", host.name);
         if !host.reachable && host.vms().is_empty() {
             return vec![Blocker { vm: None, reason: silent }];
-        } else if let Some(reason) = host.hindrance.filter(|_| host.vms().is_empty()) {
+        } else if let Some(reason) = host.hindrance.filter(|_| host.occupancy.needs_no_move()) {
             return vec![Blocker { vm: None, reason: reason.into() }];
         }
         let reason = |vm: &'a Vm| match vm.mobility {
@@ -136,7 +137,8 @@ impl<'a> CapacityTable<'a> {
             _ => self.why_no_host(VmToPlace::on(index, vm)),
         };
         let blocker = |vm: &'a Vm| Blocker { vm: Some(vm.name.clone()), reason: reason(vm) };
-        host.vms().iter().filter(|vm| stuck(vm)).map(blocker).collect()
+        let stays = |vm: &&Vm| vm.mobility != Mobility::Stopping || !host.reachable;
+        host.vms().iter().filter(stays).filter(|vm| stuck(vm)).map(blocker).collect()
     }
 
     /// The failure whose backoff keeps a VM from moving to any host just now.

@@ -117,6 +117,12 @@ pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> D
         moves: assignments.map(|it| table.propose(it)).collect(),
         blockers: table.blockers(host, stuck),
         refusals: Vec::new(),
+        shut_off: snapshot.hosts[host]
+            .report
+            .definitions
+            .iter()
+            .flat_map(|it| it.shut_off.clone())
+            .collect(),
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Mobility {
     Refused,
     /// An operator has pinned the VM to its host.
     Pinned,
+    /// It cannot move, and will be shut down once its host has no other VMs.
+    Stopping,
 }
 
 impl Mobility {
@@ -133,6 +135,7 @@ pub struct Occupancy {
     pub(super) bulk: i128,
     pub(super) leaving: Tally,
     pub(super) arriving: Tally,
+    pub(super) stopping: Tally,
     /// Each set of CPU features that a VM needs, once. `None` stands for the VMs that need none.
     pub(super) cpus: Vec<Option<Names>>,
 }
@@ -153,6 +156,7 @@ impl Occupancy {
             let tally = match vm.mobility {
                 Mobility::Leaving => &mut this.leaving,
                 Mobility::Arriving => &mut this.arriving,
+                Mobility::Stopping => &mut this.stopping,
                 _ => continue,
             };
             *tally = Tally { count: tally.count + 1, mib: tally.mib + vm.mib() };
@@ -178,6 +182,11 @@ impl Occupancy {
     /// Whether a VM cannot be moved until something outside the plan changes.
     pub fn has_stuck(&self) -> bool {
         self.has_stuck
+    }
+
+    /// Whether every VM, if there is any, is to be shut down.
+    pub(super) fn needs_no_move(&self) -> bool {
+        self.stopping.count == self.vms.len()
     }
 
     /// Whether a VM is booting, arriving or leaving.

@@ -14,6 +14,8 @@ mod network_tests;
 #[cfg(test)]
 mod placement_tests;
 #[cfg(test)]
+mod shutdown_tests;
+#[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod unattended_tests;
@@ -39,6 +41,10 @@ const IDLE_STEP_TICKS: u64 = 25;
 
 const SILENCE: &str = "it is off, or cut off";
 
+fn has_uuid(copy: &Vm, uuid: &str) -> bool {
+    copy.spec.domain().is_some_and(|it| it.uuid == uuid)
+}
+
 /// A controller and its simulated hosts.
 pub struct FleetSimulator<'a> {
     /// The controller. Its store never fails, and takes no time.
@@ -47,6 +53,8 @@ pub struct FleetSimulator<'a> {
     /// What the controller has saved. A dry run, which loses no leader, keeps none.
     store: Option<Intent>,
     has_leader: bool,
+    /// The domains that the controller has shut down.
+    shut_down: Vec<Vm>,
     refused_moves: usize,
     now_ms: u64,
     stepped_ms: u64,
@@ -67,6 +75,7 @@ impl<'a> FleetSimulator<'a> {
             fleet: Fleet::new(Intent::default(), StdRng::seed_from_u64(0)),
             store: Some(intent),
             has_leader: false,
+            shut_down: Vec::new(),
             refused_moves: 0,
             now_ms: 0,
             stepped_ms: 0,
@@ -93,6 +102,14 @@ impl<'a> FleetSimulator<'a> {
                     self.hosts.cancel(*id);
                     None
                 }
+                Order::Repair { repair: Repair::ShutDown(uuid), .. } => {
+                    self.shut_down_domain(uuid);
+                    None
+                }
+                Order::Repair { repair: Repair::Start(uuid), .. } => {
+                    self.start_domain(uuid);
+                    None
+                }
                 _ => None,
             });
         }
@@ -110,6 +127,23 @@ impl<'a> FleetSimulator<'a> {
             }
         }
         orders
+    }
+
+    fn shut_down_domain(&mut self, uuid: &str) {
+        let Some(copy) = self.copies().find(|it| has_uuid(it, uuid)).cloned() else { return };
+        self.hosts.agent(&copy.host).remove(&copy.spec.name);
+        self.shut_down.push(copy);
+    }
+
+    fn start_domain(&mut self, uuid: &str) {
+        for copy in self.shut_down.extract_if(.., |it| has_uuid(it, uuid)) {
+            let host = copy.host.clone();
+            self.hosts.agent(&host).add(
+                Vm { epoch: self.now_ms, ..copy },
+                None,
+                &DomainNeeds::default(),
+            );
+        }
     }
 
     /// Plans at most once. A handover needs no plan, only saves and fresh reports. Those take no

@@ -2,6 +2,7 @@
 
 use decant_api::Phase;
 use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
+use decant_api::rollout::Unmovable;
 
 use super::moves::MoveRecord;
 use super::{Error, Fleet, HostRecord};
@@ -24,6 +25,7 @@ impl Fleet {
         self.end_consolidation(name);
         self.amend(name, |intent| {
             intent.set_cordon(false);
+            intent.may_shut_down = false;
             // The operator thus vouches that it is not about to reboot, whatever the store has missed.
             (intent.drain, intent.max_brownout_ms, intent.outdated) = (false, None, false)
         });
@@ -42,10 +44,16 @@ impl Fleet {
 
     /// Like [`Self::drain`]. A goal in `request` applies to the drain's moves that start from now on.
     pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
+        if request.unmovable == Unmovable::Skip {
+            return Err(Error::Invalid(
+                "only a rollout can skip a host; give `block` or `shut-down`".into(),
+            ));
+        }
         self.known(name)?;
         self.amend(name, |intent| {
             intent.set_cordon(true);
             (intent.drain, intent.is_consolidating) = (true, false);
+            intent.may_shut_down = request.unmovable == Unmovable::ShutDown;
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {

@@ -34,6 +34,7 @@ pub(super) struct HostRecord {
     /// Since when this controller has known that [`HostIntent::may_reboot_again`].
     pub hook_ended_ms: Option<u64>,
     pub probation: Probation,
+    pub power: PowerOrders,
     /// The host's install is recorded, and is ordered once the store has that.
     pub install_order_pending: bool,
     /// Since when this controller has waited for that install.
@@ -104,6 +105,23 @@ pub(super) struct Probation {
     pub ready: Option<(String, u64)>,
 }
 
+/// What this controller has done to [shut down](super::shutdowns) a host's domains, or to start them.
+#[derive(Debug, Default)]
+pub(super) struct PowerOrders {
+    /// Whether they are wanted on, and since when.
+    pub wanted: Option<(bool, u64)>,
+    /// Since when one of them has not been as it is wanted.
+    pub pending_ms: u64,
+    /// When they are next asked.
+    pub next_ms: u64,
+    /// The UUIDs of those that it has seen shut off.
+    pub seen_off: BTreeSet<String>,
+    /// Why the agent last refused.
+    pub refusal: Option<String>,
+    /// Set once it has all taken too long.
+    pub overdue: Option<String>,
+}
+
 impl HostRecord {
     pub fn new(intent: HostIntent) -> Self {
         let (report, listed, expected, unconfirmed, departing) = Default::default();
@@ -117,6 +135,7 @@ impl HostRecord {
             patching_ms: None,
             hook_ended_ms: None,
             probation: Probation::default(),
+            power: PowerOrders::default(),
             install_order_pending: false,
             installing_ms: None,
             left_over_ms: None,
@@ -169,6 +188,9 @@ impl HostRecord {
                  hangs; that agent's log says why",
             ));
         }
+        if let Some(overdue) = &self.power.overdue {
+            return Some(overdue);
+        }
         let has_failing_vm =
             || self.is_in_motion() || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
         let holds = |it: &&Setback| now_ms < it.until_ms && (it.was_empty || has_failing_vm());
@@ -183,6 +205,7 @@ impl HostRecord {
         let has_changed = !report.vms.is_empty()
             || !gone.is_empty()
             || report.needs.is_some()
+            || report.definitions.is_some()
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
             || report.can_fall_back != last.can_fall_back
@@ -199,6 +222,7 @@ impl HostRecord {
         }
         (report.traits, report.needs) =
             (report.traits.or(last.traits), report.needs.or(last.needs));
+        report.definitions = report.definitions.or(last.definitions);
         let changed = std::mem::take(&mut report.vms);
         if !(changed.is_empty() && gone.is_empty()) {
             let copies = Arc::make_mut(&mut self.copies);
@@ -286,6 +310,8 @@ impl HostRecord {
             | HostIntent { is_consolidating: true, .. }
             | HostIntent { rollout_step: Some(RolloutStep::Draining), .. } => Service::Draining,
             _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
+            // Its room is kept for the domains that it must start.
+            _ if self.unstarted().next().is_some() => Service::Cordoned,
             _ => Service::Open,
         }
     }
@@ -308,6 +334,29 @@ impl HostRecord {
             false => (may_reboot && self.is_empty()).then_some(true),
             true => (!may_reboot || self.occupants().next().is_some()).then_some(false),
         }
+    }
+
+    /// Whether a VM cannot move, and could be shut down and started again. A cloud would start its own.
+    pub fn can_shut_down(&self, vm: &planner::Vm) -> bool {
+        let report = self.report.as_ref().filter(|it| it.cloud.is_none());
+        matches!(vm.mobility, Mobility::Pinned | Mobility::Refused)
+            && (self.live_copy(&vm.name))
+                .is_some_and(|it| it.state == VmState::Running && it.spec.domain().is_some())
+            && (report.and_then(|it| it.definitions.as_ref()))
+                .is_some_and(|it| !it.transient.contains(&vm.name))
+    }
+
+    /// The UUIDs and names of the domains that a drain has shut down, and that do not run again yet.
+    pub fn unstarted(&self) -> impl Iterator<Item = (&String, &String)> {
+        let is_up =
+            |name: &str| self.live_copy(name).is_some_and(|it| it.state != VmState::Starting);
+        self.intent.to_restart.iter().filter(move |(_, name)| !is_up(name))
+    }
+
+    /// The domains that are shut off, but for those.
+    pub fn shut_off(&self) -> impl Iterator<Item = &String> {
+        let all = self.report.iter().flat_map(|it| &it.definitions).flat_map(|it| &it.shut_off);
+        all.filter(|name| !self.intent.to_restart.values().any(|it| it == *name))
     }
 
     pub fn is_installing(&self) -> bool {

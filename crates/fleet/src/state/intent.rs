@@ -265,6 +265,12 @@ pub struct HostIntent {
     /// The [`HookRun::id`](super::HookRun::id) of an install hook that has not been heard to end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub install_run: Option<u64>,
+    /// The host's drain may shut down the domains that cannot move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_shut_down: bool,
+    /// The names, by UUID, of the domains that may have been asked to shut down, and must run again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub to_restart: BTreeMap<String, String>,
     /// The host's times and kernels in the latest rollout.
     #[serde(
         rename = "times",
@@ -301,6 +307,8 @@ impl HostIntent {
             is_handover_unchecked: false,
             cordoned_by_failure: false,
             install_run: None,
+            may_shut_down: false,
+            to_restart: BTreeMap::new(),
             turn: Turn::default(),
         }
     }

@@ -51,6 +51,7 @@ mod rollout_tests;
 mod rules;
 #[cfg(test)]
 mod script;
+mod shutdowns;
 mod snapshot;
 #[cfg(test)]
 mod status_tests;
@@ -202,7 +203,7 @@ impl Fleet {
         if delta.report.traits.is_none() {
             // The agent may have been rolled back to a release that reports none.
             delta.report.needs.get_or_insert_default();
-            host.report.iter_mut().for_each(|last| last.traits = None);
+            host.report.iter_mut().for_each(|last| (last.traits, last.definitions) = (None, None));
         }
         self.needs_step = true;
         self.unheard.remove(&name);
@@ -339,6 +340,7 @@ impl Fleet {
         self.learn_from_outcomes(now_ms);
         self.advance_consolidation();
         let handovers = self.advance_rollout(now_ms);
+        let shutdowns = self.advance_shutdowns();
         // The plan below covers every change so far. Changes that the plan itself makes set the
         // flag again.
         self.needs_step = false;
@@ -347,7 +349,7 @@ impl Fleet {
         let is_any_blocked = !(self.plan.blocked.is_empty() && self.plan.held_back.is_empty());
         self.room_advice = is_any_blocked.then(|| self.unbelieved_room()).flatten();
         self.follow_plan(now_ms);
-        orders.extend(handovers);
+        orders.extend(handovers.into_iter().chain(shutdowns));
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
             if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {

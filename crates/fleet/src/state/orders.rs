@@ -94,7 +94,10 @@ impl Fleet {
                 self.settle_outcomes(source);
                 self.retire_if_unlisted(*id);
             }
-            Order::Repair { .. } => self.repairing.retain(|other| other != order),
+            Order::Repair { host, repair } => {
+                self.repairing.retain(|other| other != order);
+                self.note_power_answer(host, repair, refusal.map(|it| it.message));
+            }
             Order::Refresh { host, change } => {
                 if let Some(host) = self.hosts.get_mut(host) {
                     (host.is_refreshing, host.refreshed) = (false, Some(*change));

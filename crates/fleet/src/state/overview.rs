@@ -58,6 +58,9 @@ impl Fleet {
             _ if host.unlisted().is_some() => {
                 (Condition::Blocked, because(host.unlisted().unwrap_or_default().into()))
             }
+            _ if host.power.overdue.is_some() => {
+                (Condition::Blocked, because(host.power.overdue.clone().unwrap_or_default()))
+            }
             _ if view.cordoned => (Condition::Cordoned, vec![]),
             (Stage::Patched, _) => (Condition::Patched, vec![]),
             _ => (Condition::InService, vec![]),
@@ -70,6 +73,8 @@ impl Fleet {
             vms: view.vms,
             used_mib: view.used_mib,
             capacity_mib: view.capacity_mib,
+            shut_off: view.shut_off,
+            to_restart: view.to_restart,
         }
     }
 

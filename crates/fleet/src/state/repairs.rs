@@ -27,6 +27,10 @@ pub enum Repair {
     Tidy(MigrationId, Tidy),
     /// Have libvirt refuse to start domains on a host that may be rebooted, or allow it again.
     RefuseStarts(bool),
+    /// Ask the guest of the domain with this UUID to shut down.
+    ShutDown(String),
+    /// Start that domain again.
+    Start(String),
 }
 
 impl Fleet {

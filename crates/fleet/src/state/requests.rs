@@ -242,7 +242,7 @@ impl Fleet {
                 vm: vm.into(),
                 reason: spec.why_not_decant().unwrap_or_default(),
             }),
-            Mobility::Movable | Mobility::Pinned => {
+            Mobility::Movable | Mobility::Pinned | Mobility::Stopping => {
                 let mut vms = self.hosts[source].occupancy.vms().iter();
                 let found = vms.find(|it| it.name == vm).expect("it is an occupant");
                 if found.mobility == Mobility::Pinned {

@@ -331,6 +331,9 @@ impl Fleet {
     fn member(&self, name: &str, host: &HostRecord) -> Member {
         let stage = self.stage(name, host);
         let waits_for = match stage {
+            Stage::Draining if host.power.wanted.is_some() => {
+                Some("the domains that cannot move are shutting down".into())
+            }
             _ if host.is_installing() => Some("its patch is being installed".into()),
             Stage::Patching | Stage::Returning => Some(match self.wait_of(host) {
                 Some(wait) => wait.to_string(),
@@ -555,7 +558,15 @@ impl Fleet {
     }
 
     fn finish_if_done(&mut self, now_ms: u64) {
-        if self.patch_statuses().all(|(.., patch)| patch == Patch::Done) {
+        let is_restarting = |host: &HostRecord| {
+            host.intent.rollout_step == Some(RolloutStep::Patched)
+                && host.unstarted().next().is_some()
+                && self.may_restart(host)
+        };
+        if self
+            .patch_statuses()
+            .all(|(_, host, patch)| patch == Patch::Done && !is_restarting(host))
+        {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
         }

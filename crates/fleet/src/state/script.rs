@@ -107,6 +107,7 @@ impl Script {
             cloud: None,
             traits: None,
             needs: None,
+            definitions: None,
             qemu_version: None,
             free_disk: Vec::new(),
             engine_refusals: Vec::new(),

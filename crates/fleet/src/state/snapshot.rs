@@ -92,7 +92,8 @@ impl Fleet {
     }
 
     /// A host's VMs. Those that will go with no move count as leaving: the ones that are being
-    /// destroyed, and the held copies that a destination is fetching from.
+    /// destroyed, and the held copies that a destination is fetching from. Those that may be shut
+    /// down count as stopping.
     fn with_departures<'a>(&self, name: &str, host: &'a HostRecord) -> Cow<'a, Occupancy> {
         let occupancy = &host.occupancy;
         let is_leaving = |vm: &planner::Vm| match vm.mobility {
@@ -107,12 +108,15 @@ impl Fleet {
                 .is_some_and(|it| self.is_reachable(&it.host)),
             _ => false,
         };
+        let is_stopping =
+            |vm: &planner::Vm| host.can_shut_down(vm) && self.may_shut_down(name, host);
         let may_have_any = occupancy.has_stuck() || !self.destroying.is_empty();
-        if !(may_have_any && occupancy.vms().iter().any(is_leaving)) {
+        if !(may_have_any && occupancy.vms().iter().any(|vm| is_leaving(vm) || is_stopping(vm))) {
             return Cow::Borrowed(occupancy);
         }
         let mut vms = occupancy.vms().to_vec();
         vms.iter_mut().filter(|vm| is_leaving(vm)).for_each(|vm| vm.mobility = Mobility::Leaving);
+        vms.iter_mut().filter(|vm| is_stopping(vm)).for_each(|vm| vm.mobility = Mobility::Stopping);
         Cow::Owned(Occupancy::new(vms))
     }
 }

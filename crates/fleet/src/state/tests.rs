@@ -118,7 +118,10 @@ fn a_drains_brownout_goal_comes_before_a_rollouts() {
         let mut rollout = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
         rollout.policy.max_brownout_ms = of_rollout;
         script.fleet.start_rollout(rollout, 0).unwrap();
-        script.fleet.drain_with("a", StartDrain { max_brownout_ms: of_drain }).unwrap();
+        script
+            .fleet
+            .drain_with("a", StartDrain { max_brownout_ms: of_drain, ..StartDrain::default() })
+            .unwrap();
         // Asking again without a goal keeps the first.
         script.drain("a");
         script.expect_move()

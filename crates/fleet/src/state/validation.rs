@@ -82,6 +82,7 @@ pub(super) fn validate(
         cloud,
         traits,
         needs,
+        definitions,
         free_disk,
         untidy,
         engine_refusals,
@@ -95,6 +96,10 @@ pub(super) fn validate(
     unlisted.iter_mut().chain(cloud).for_each(make_printable);
     traits.iter_mut().for_each(bound_traits);
     needs.iter_mut().for_each(bound_needs);
+    for names in definitions.iter_mut().flat_map(|it| [&mut it.shut_off, &mut it.transient]) {
+        names.truncate(MAX_VMS);
+        names.iter_mut().for_each(make_printable);
+    }
     if free_disk.len() > MAX_ITEMS || !are_bounded(free_disk.iter().flat_map(|it| &it.directories))
     {
         free_disk.clear();

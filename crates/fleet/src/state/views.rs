@@ -167,6 +167,12 @@ impl Fleet {
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib: host.used_mib(),
             vms: host.live.0,
+            shut_off: host
+                .shut_off()
+                .take_while(|_| host.has_drain() || host.is_patching())
+                .cloned()
+                .collect(),
+            to_restart: host.unstarted().map(|(_, name)| name.clone()).collect(),
             drain: host.has_drain().then(|| self.drain_progress(name, host)),
         }
     }

@@ -69,6 +69,11 @@ routes! {
     REFUSE_STARTS = POST "/v2/drained", fn refuse_starts() gives_nothing;
     /// Let it start them again
     ALLOW_STARTS = DELETE "/v2/drained", fn allow_starts() gives_nothing;
+    /// Ask the guest of a persistent domain to shut down, as `virsh shutdown` does
+    SHUT_DOWN_DOMAIN = POST "/v2/domains/{uuid}/shutdown",
+        fn shut_down_domain(uuid: &str) gives_nothing;
+    /// Start a domain, unless it runs
+    START_DOMAIN = POST "/v2/domains/{uuid}/start", fn start_domain(uuid: &str) gives_nothing;
 
     /// Mark a VM's disks, for its destination to verify
     MARK_DISKS = POST "/v2/disks", fn mark_disks(; takes Attempt) lists Image;

@@ -208,3 +208,41 @@ fn an_install_runs_once_and_holds_its_host_in_service_even_if_its_leader_dies() 
         Ok(())
     });
 }
+
+/// The domains have no guest, so the test switches one off when QEMU says that its button was pressed.
+#[test]
+fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down() {
+    in_sandbox(|options| {
+        let rig = Rig::start(1, 5.0, Options { store: Store::Etcd, ..options })?;
+        let testbed = &*rig.testbed;
+        rig.script("a", "for name in old gone kept; do
+                echo \"<domain type='qemu'><name>$name</name><memory>65536</memory>
+                    <os><type>hvm</type></os><features><acpi/></features></domain>\" >/run/domain.xml
+                virsh define /run/domain.xml
+                [ $name = old ] || virsh start $name
+            done")?;
+        testbed.start_agents()?;
+        for name in ["gone", "kept"] {
+            rig.retry("it to be found", || decant(testbed, &format!("vm pin {name}")))?;
+        }
+        let plan = decant(testbed, "host drain a --dry-run").unwrap_err().to_string();
+        assert!(plan.contains("shut off, and left on the host: old"), "{plan}");
+        assert!(decant(testbed, "host drain a").unwrap_err().to_string().contains("it is pinned"));
+
+        decant(testbed, "host drain a --unmovable shut-down --no-wait")?;
+        for name in ["gone", "kept"] {
+            rig.virsh("a", &format!("qemu-monitor-event --domain {name} --event POWERDOWN"))?;
+            rig.virsh("a", &format!("destroy {name}"))?;
+        }
+        let drained = decant(testbed, "host drain a --unmovable shut-down")?;
+        assert!(drained.contains("left on the host: old\n") && drained.contains("in service: "));
+        rig.virsh("a", "undefine gone")?;
+        kill_leader(testbed)?;
+        testbed.insist(async |api| api.uncordon("a").await)?;
+        eventually("the host to open", || {
+            !testbed.insist(async |api| api.host("a").await).unwrap().cordoned
+        });
+        assert_eq!(rig.virsh("a", "list --name")?, "kept");
+        Ok(())
+    });
+}

@@ -119,6 +119,8 @@ fn show_400_hosts(browser: &Browser) {
     let mut night = simulated_night();
     let skipped =
         [Some(MARKUP.into()), None].map(|blocked_by| Skipped { name: MARKUP.into(), blocked_by });
+    (night.hosts[0].shut_off, night.hosts[0].to_restart) =
+        (vec![MARKUP.into()], vec![MARKUP.into()]);
     night.rollout.as_mut().unwrap().skipped = skipped.into();
     let count = |condition| night.hosts.iter().filter(|it| it.condition == condition).count();
     let stand_in = "(real, night) => (path, options) =>
@@ -130,6 +132,9 @@ fn show_400_hosts(browser: &Browser) {
     browser.await_text("#rollout", " more: patch and reboot it");
     browser.await_text("#rollout", " more, until ");
     browser.await_text("#rollout", "1 host had the patch already.");
+    browser.await_text("#trouble", &format!("VM {MARKUP} on h0"));
+    browser.evaluate("$$('[data-host=h0]')[0].focus()");
+    browser.await_text("#host", &format!("shut off, and left there: {MARKUP}"));
     browser.await_text("#rollout table", &format!("host {MARKUP}"));
     assert_eq!(browser.evaluate("$$('img').length"), 0);
     browser.screenshot("page-400");

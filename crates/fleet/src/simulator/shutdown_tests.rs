@@ -1,0 +1,169 @@
+//! Domains that cannot move are shut down only if that was asked for, and always run again.
+
+use decant_api::DomainSettings;
+use decant_api::agent::Definitions;
+use decant_api::controller::{Drain, StartDrain};
+use decant_api::overview::Condition;
+use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State, Unmovable};
+
+use super::tests::{at_rest, fleet, start};
+use super::*;
+
+/// `a` has a VM that moves, and the domain `gpu`, which nothing can move and no other host has room for.
+fn site(edit: fn(&mut Report)) -> (Intent, Vec<Report>) {
+    let (intent, mut reports) = fleet(&[(9, &[2, 6]), (4, &[1])]);
+    let settings =
+        DomainSettings { uuid: "1".into(), engine: None, why: Some("it has a GPU".into()) };
+    reports[0].vms[1].spec = settings.into_spec("gpu", 6);
+    reports[0].definitions = Some(Definitions { shut_off: vec!["old".into()], transient: vec![] });
+    edit(&mut reports[0]);
+    (intent, reports)
+}
+
+fn policy() -> Policy {
+    Policy { unmovable: Unmovable::ShutDown, ..Policy::default() }
+}
+
+fn drain(simulator: &mut FleetSimulator, unmovable: Unmovable) {
+    simulator.fleet.drain_with("a", StartDrain { unmovable, ..StartDrain::default() }).unwrap();
+}
+
+fn gpu(simulator: &FleetSimulator) -> Vec<Vm> {
+    simulator.copies().filter(|it| it.spec.name == "gpu").cloned().collect()
+}
+
+/// Lets time pass, in which every command to shut down or start is answered so, and has no effect.
+fn in_vain(simulator: &mut FleetSimulator, minutes: u64, refusal: Option<&str>) {
+    let (kind, vm_outcome) = (decant_api::FailureKind::Host, decant_api::VmOutcome::Stayed);
+    let refusal = refusal.map(|it| decant_api::Failure { kind, vm_outcome, message: it.into() });
+    for _ in 0..minutes * 6 {
+        simulator.now_ms += 10_000;
+        simulator.fleet.handle_saved(simulator.fleet.changes_made());
+        for order in simulator.fleet.step(simulator.now_ms) {
+            let is_repair = matches!(order, Order::Repair { .. });
+            simulator.fleet.finished(&order, refusal.clone().filter(|_| is_repair));
+        }
+    }
+}
+
+/// A rollout of `a` alone, which has only `gpu`.
+fn lone_turn() -> FleetSimulator<'static> {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    simulator
+        .fleet
+        .start_rollout(StartRollout { hosts: vec!["a".into()], policy: policy() }, 0)
+        .unwrap();
+    simulator
+}
+
+#[test]
+fn a_rollout_shuts_the_domain_down_last_and_finishes_only_once_it_runs_again() {
+    let (mut simulator, mut was_off) = (start(site(|_| ()), policy()), false);
+    simulator.play(|it| {
+        was_off |= gpu(it).is_empty();
+        assert!(!gpu(it).is_empty() || it.copies().all(|copy| copy.host != "a"));
+    });
+    assert_eq!((simulator.state(), was_off, gpu(&simulator).len()), (State::Finished, true, 1));
+    simulator.shut_off("a", "gpu");
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), [], "its owner's own shutdown was undone");
+
+    let ((intent, reports), rollout) =
+        (site(|_| ()), StartRollout { hosts: vec![], policy: policy() });
+    let request = DryRun { rollout, link_rate: 1 << 20, patch_ms: 1000 };
+    assert_eq!(forecast(intent, reports, request).unwrap().blocked, []);
+}
+
+#[test]
+fn nothing_is_shut_down_by_default_nor_what_would_be_lost_nor_for_a_blocked_drain() {
+    type Edit = fn(&mut Report);
+    let cases: [(Unmovable, Edit); 5] = [
+        (Unmovable::default(), |_| ()),
+        (Unmovable::ShutDown, |it| it.definitions.as_mut().unwrap().transient.push("gpu".into())),
+        (Unmovable::ShutDown, |it| it.definitions = None),
+        (Unmovable::ShutDown, |it| it.cloud = Some("Nova".into())),
+        (Unmovable::ShutDown, |it| (it.capacity_mib, it.vms[0].spec.memory_mib) = (20, 5)),
+    ];
+    for (unmovable, edit) in cases {
+        let mut simulator = at_rest(site(edit));
+        drain(&mut simulator, unmovable);
+        simulator.handovers(60);
+        assert!(matches!(simulator.fleet.host("a").unwrap().drain, Some(Drain::Blocked { .. })));
+        assert_eq!(gpu(&simulator).len(), 1);
+    }
+}
+
+#[test]
+fn the_next_leader_starts_the_domain_at_the_uncordon_unless_it_runs_elsewhere() {
+    for home in ["a", "b"] {
+        let mut simulator = at_rest(site(|_| ()));
+        let mut copy = Vm { host: "b".into(), epoch: 9, ..gpu(&simulator).remove(0) };
+        copy.spec.memory_mib = 1;
+        drain(&mut simulator, Unmovable::ShutDown);
+        simulator.handovers(60);
+        let host = simulator.fleet.host("a").unwrap();
+        assert_eq!(host.drain, Some(Drain::Drained));
+        assert_eq!([host.shut_off, host.to_restart], [["old"], ["gpu"]]);
+        if home == "b" {
+            simulator.hosts.agent("b").add(copy, None, &DomainNeeds::default());
+        }
+        simulator.elect_leader();
+        simulator.fleet.uncordon("a").unwrap();
+        simulator.handovers(60);
+        assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), [home]);
+        assert_eq!(simulator.cordoned(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_guest_is_asked_only_once_the_store_knows() {
+    let mut simulator = lone_turn();
+    assert_eq!([0, 1, 2].map(|ms| simulator.fleet.step(ms)), [[], [], []]);
+    simulator.fleet.handle_saved(simulator.fleet.changes_made());
+    let order = Order::Repair { host: "a".into(), repair: Repair::ShutDown("1".into()) };
+    assert_eq!(simulator.fleet.step(3), [order]);
+}
+
+#[test]
+fn a_guest_that_ignores_the_request_fails_its_host_and_is_started_if_it_obeys_late() {
+    let mut simulator = lone_turn();
+    in_vain(&mut simulator, 15, None);
+    assert!(
+        matches!(simulator.stage("a"), Stage::Failed { reason } if reason.contains("`gpu` was asked"))
+    );
+    simulator.shut_down_domain("1");
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+}
+
+#[test]
+fn a_domain_that_does_not_start_again_fails_its_host_until_that_is_uncordoned() {
+    let mut simulator = lone_turn();
+    assert_eq!(simulator.handovers(30), ["a"]);
+    simulator.power_off("a");
+    simulator.set_reachable("a", true);
+    simulator.fleet.patch_done("a").unwrap();
+    in_vain(&mut simulator, 5, Some("no such device"));
+    assert!(
+        matches!(simulator.stage("a"), Stage::Failed { reason } if reason.contains("no such device"))
+    );
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), []);
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.handovers(30);
+    assert_eq!((gpu(&simulator).len(), simulator.cordoned()), (1, vec![]));
+}
+
+#[test]
+fn a_host_is_blocked_by_a_domain_that_does_not_start_until_that_is_undefined() {
+    let mut simulator = at_rest(site(|_| ()));
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(60);
+    simulator.fleet.uncordon("a").unwrap();
+    for (refusal, condition) in
+        [(Some("no such device"), Condition::Blocked), (None, Condition::InService)]
+    {
+        in_vain(&mut simulator, 5, refusal);
+        assert_eq!(simulator.fleet.overview(0).hosts[0].condition, condition);
+    }
+}

@@ -1,0 +1,174 @@
+//! Shuts down the domains that cannot move, if the operator allows it, and starts them again.
+//!
+//! They go last, so that none is down for a drain that then blocks. Each is in the store before it is
+//! asked, so that any leader starts it again. None is ever destroyed.
+
+use std::collections::BTreeSet;
+
+use decant_api::Vm;
+use decant_api::rollout::{State, Turn, Unmovable};
+
+use super::host::PowerOrders;
+use super::names::{is_alive, uuid};
+use super::{Fleet, HostRecord, Order, Repair, RolloutStep};
+use crate::planner::Patch;
+
+/// How long a guest may take to shut down.
+const GRACE_PERIOD_MS: u64 = 10 * 60_000;
+/// How long a domain's start may keep failing.
+const START_TIMEOUT_MS: u64 = 3 * 60_000;
+/// A guest that is still booting misses the request, so it is repeated.
+const INTERVAL_MS: u64 = 10_000;
+
+impl Fleet {
+    /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy.
+    pub(super) fn may_shut_down(&self, name: &str, host: &HostRecord) -> bool {
+        host.intent.may_shut_down
+            || self.policy().unmovable == Unmovable::ShutDown
+                && self.patch_status(name, host) != Patch::Done
+    }
+
+    fn is_shutdown_due(&self, name: &str, host: &HostRecord) -> bool {
+        let could_hand_over = host.intent.rollout_step == Some(RolloutStep::Draining)
+            && self.rollout_state() == Some(&State::Running);
+        let vms = host.occupancy.vms();
+        (host.intent.may_shut_down || could_hand_over && self.may_shut_down(name, host))
+            && !vms.is_empty()
+            && vms.iter().all(|vm| host.can_shut_down(vm))
+    }
+
+    /// Not on a host that may reboot, or whose patch has failed; nor on the word of an old store.
+    pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
+        let Turn { handed_over_ms, installed_ms, is_canary, .. } = host.intent.turn;
+        let has_bad_patch = match host.intent.rollout_step {
+            Some(RolloutStep::Failed { .. }) => {
+                host.intent.cordoned
+                    && (handed_over_ms.is_some() || is_canary && installed_ms.is_some())
+            }
+            _ => host.intent.cordoned_by_failure,
+        };
+        !(host.has_drain() || host.is_patching() || has_bad_patch) && self.witnesses.is_empty()
+    }
+
+    pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
+        let is_concerned = |(name, host): &(&String, &HostRecord)| {
+            !host.intent.to_restart.is_empty() || self.is_shutdown_due(name, host)
+        };
+        let names = Vec::from_iter(self.hosts.iter().filter(is_concerned).map(|it| it.0.clone()));
+        let mut orders = Vec::new();
+        for name in names {
+            let repairs = self.advance_shutdown(&name).into_iter();
+            orders.extend(repairs.map(|repair| Order::Repair { host: name.clone(), repair }));
+        }
+        orders.retain(|order| !self.repairing.contains(order));
+        self.repairing.extend(orders.iter().cloned());
+        orders
+    }
+
+    fn advance_shutdown(&mut self, name: &str) -> Vec<Repair> {
+        let (host, now_ms) = (&self.hosts[name], self.now_ms);
+        let is_on = self.may_restart(host);
+        let is_wanted = is_on || self.is_shutdown_due(name, host);
+        let last = host.power.wanted.filter(|&(was_on, _)| was_on == is_on);
+        let since_ms = last.map_or(now_ms, |(_, since_ms)| since_ms);
+        // A guest that still runs may yet act on the request.
+        self.forget_restarted(name, is_on && now_ms >= since_ms + GRACE_PERIOD_MS);
+        let host = &self.hosts[name];
+        let domain = |vm: &Vm| Some((uuid(&vm.spec)?.to_owned(), vm.spec.name.clone()));
+        let pending: Vec<(String, String)> = match is_on {
+            _ if !is_wanted => Vec::new(),
+            true => host.unstarted().map(|(uuid, vm)| (uuid.clone(), vm.clone())).collect(),
+            false => host.live_copies().filter_map(domain).collect(),
+        };
+        self.amend(name, |it| it.to_restart.extend(pending.clone()));
+
+        let saved = self.changes.saved;
+        let host = self.host_mut(name);
+        let is_listening = host.reachable
+            && host.report.as_ref().is_some_and(|it| {
+                it.definitions.is_some()
+                    && !(is_on && (it.is_shutdown_scheduled || it.refuses_starts == Some(true)))
+            });
+        let power = &mut host.power;
+        power.wanted =
+            (is_wanted && !host.intent.to_restart.is_empty()).then_some((is_on, since_ms));
+        if last.is_none() || pending.is_empty() {
+            (power.pending_ms, power.next_ms, power.refusal, power.overdue) =
+                (now_ms, now_ms, None, None);
+        }
+        let is_due = is_listening && host.last_change <= saved && now_ms >= power.next_ms;
+        let Some((_, vm)) = pending.first() else { return Vec::new() };
+        if now_ms >= power.pending_ms + if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS } {
+            self.note_overdue(name, vm, is_on);
+        }
+        if !is_due {
+            return Vec::new();
+        }
+        self.host_mut(name).power.next_ms = now_ms + INTERVAL_MS;
+        pending
+            .into_iter()
+            .map(|(uuid, _)| if is_on { Repair::Start(uuid) } else { Repair::ShutDown(uuid) })
+            .collect()
+    }
+
+    pub(super) fn note_power_answer(
+        &mut self,
+        name: &str,
+        repair: &Repair,
+        refusal: Option<String>,
+    ) {
+        let Some(host) = self.hosts.get_mut(name) else { return };
+        match (repair, refusal) {
+            (Repair::ShutDown(_) | Repair::Start(_), Some(why)) => host.power.refusal = Some(why),
+            // Either it runs, or it has been undefined. A report that still has it shut off is behind.
+            (Repair::Start(id), None) => {
+                let definitions = host.report.as_ref().and_then(|it| it.definitions.as_ref());
+                let vm = host.intent.to_restart.get(id);
+                if definitions.zip(vm).is_some_and(|(it, vm)| !it.shut_off.contains(vm)) {
+                    self.amend(name, |it| _ = it.to_restart.remove(id));
+                    if self.hosts[name].intent.to_restart.is_empty() {
+                        self.host_mut(name).power = PowerOrders::default();
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Forgets the domains that run again, here or elsewhere; and if `is_late`, those that never stopped.
+    fn forget_restarted(&mut self, name: &str, is_late: bool) {
+        let host = &self.hosts[name];
+        let off = BTreeSet::from_iter(host.unstarted().map(|(uuid, _)| uuid.clone()));
+        let mut kept = host.intent.to_restart.clone();
+        kept.retain(|id, vm| {
+            let registered = self.entries_of(vm).map(|(_, vm)| vm);
+            let mut copies = self.copies_of(vm).filter(|copy| is_alive(copy)).chain(registered);
+            let runs_elsewhere = copies.any(|it| it.host != name && uuid(&it.spec) == Some(id));
+            !runs_elsewhere && (off.contains(id) || !(is_late || host.power.seen_off.contains(id)))
+        });
+        self.host_mut(name).power.seen_off = off;
+        self.amend(name, |it| it.to_restart = kept);
+    }
+
+    /// A rollout gives up on the host, since another turn would shut its guests down again.
+    fn note_overdue(&mut self, name: &str, vm: &str, is_on: bool) {
+        let host = self.host_mut(name);
+        let cause = host.power.refusal.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
+        let reason = match is_on {
+            true => format!(
+                "`{vm}` was shut down, and has not started again{cause}; mend that, or undefine it"
+            ),
+            false => {
+                format!("`{vm}` was asked to shut down, and has not{cause}; shut it down yourself")
+            }
+        };
+        let step = if is_on { RolloutStep::Patched } else { RolloutStep::Draining };
+        if host.power.overdue.replace(reason.clone()).is_none()
+            && host.intent.rollout_step == Some(step)
+            && self.is_rolling()
+        {
+            self.count_failure();
+            self.amend(name, |it| it.fail(reason));
+        }
+    }
+}
