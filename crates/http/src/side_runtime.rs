@@ -16,7 +16,9 @@ impl SideRuntime {
     pub fn start(name: &str) -> Self {
         let start = || -> Result<_, Box<dyn std::error::Error>> {
             let thread = Reserved::new(name)?;
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            // By default a busy runtime gives only every 31st turn to what other threads hand it.
+            let runtime =
+                Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
             let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
             thread.run(move || _ = runtime.block_on(ended));
             Ok((handle, Arc::new(alive)))

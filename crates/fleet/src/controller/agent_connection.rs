@@ -153,9 +153,9 @@ impl AgentConnection {
                     if crl_sync.is_due() {
                         self.in_time(Box::pin(crl_sync.run())).await??;
                     }
-                    // Yield, since a host that always has another report ready would otherwise keep
-                    // this thread.
-                    tokio::task::yield_now().await;
+                    // A host that always has another report ready must not keep this thread. But a yield
+                    // after each would let a busy host's reports grow old behind idle hosts' I/O.
+                    tokio::task::coop::consume_budget().await;
                 }
             };
             if let Some(Err::<(), _>(cause)) = contact.run_until_cancelled(watching).await
