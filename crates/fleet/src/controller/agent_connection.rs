@@ -145,7 +145,7 @@ impl AgentConnection {
                     self.take_whole_report(term, &contact).await
                 };
                 // On the heap, so that a connection does not keep the memory that its dial took.
-                let mut deltas = self.lane.in_turn(Box::pin(dial)).await?;
+                let mut deltas = self.lane.in_turn(&self.lane.dials, Box::pin(dial)).await?;
                 loop {
                     (backoff, heard) = (MIN_BACKOFF, Some(self.lane.now()));
                     let delta = self.in_time(deltas.next()).await??;

@@ -24,8 +24,10 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 const LOCK_WAIT: Duration = Duration::from_millis(1);
 /// With thousands of handshakes at once, none would end in time.
 const MAX_DIALS: usize = 64;
-/// A dial that takes longer than this waits for its host, and no longer counts as one of those.
-const DIAL_TURN: Duration = Duration::from_millis(200);
+/// With thousands of moves being started at once, their fencing tokens would expire in the queue.
+const MAX_STARTS: usize = 16;
+/// A dial or a start that takes longer than this waits for its host, and no longer counts as one of those.
+const TURN: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(super) struct Lane {
@@ -35,7 +37,8 @@ pub(super) struct Lane {
     waiter: tokio::sync::Mutex<()>,
     /// Wakes the other tasks when that one has stopped waiting.
     wait_ended: Notify,
-    dials: Semaphore,
+    pub dials: Semaphore,
+    pub starts: Semaphore,
 }
 
 #[derive(Debug)]
@@ -61,7 +64,8 @@ impl Lane {
     pub fn new(runtime: SideRuntime) -> Self {
         let clock = Clock { reading: Duration::ZERO, ticked: Instant::now(), stalled: None }.into();
         let (waiter, wait_ended) = Default::default();
-        Self { runtime, clock, waiter, wait_ended, dials: Semaphore::new(MAX_DIALS) }
+        let [dials, starts] = [MAX_DIALS, MAX_STARTS].map(Semaphore::new);
+        Self { runtime, clock, waiter, wait_ended, dials, starts }
     }
 
     /// Waits for a lock. The tasks that wait are woken all at once: if each woke the next, it would
@@ -121,14 +125,14 @@ impl Lane {
         Err(Elapsed)
     }
 
-    /// Runs a dial once it is its turn.
-    pub async fn in_turn<T>(&self, dial: impl Future<Output = T>) -> T {
-        let (turn, mut dial) = (self.dials.acquire().await, pin!(dial));
-        let quick = self.timeout(DIAL_TURN, &mut dial).await;
+    /// Runs a task once it has one of the `turns`.
+    pub async fn in_turn<T>(&self, turns: &Semaphore, task: impl Future<Output = T>) -> T {
+        let (turn, mut task) = (turns.acquire().await, pin!(task));
+        let quick = self.timeout(TURN, &mut task).await;
         drop(turn);
         match quick {
             Ok(result) => result,
-            Err(Elapsed) => dial.await,
+            Err(Elapsed) => task.await,
         }
     }
 }
@@ -138,7 +142,27 @@ mod tests {
     use std::future::pending;
     use std::sync::Arc;
 
+    use futures_util::{FutureExt, future::join_all};
+    use tokio::sync::watch;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_starts_goes_in_turns_and_slow_ones_give_theirs_up() {
+        let (lane, begun) = (Lane::new(SideRuntime::default()), watch::Sender::new(0));
+        let start = async || {
+            begun.send_modify(|count| *count += 1);
+            pending::<()>().await
+        };
+        let starts = (0..=MAX_STARTS).map(|_| lane.in_turn(&lane.starts, start()));
+        let (mut burst, mut count) = (pin!(join_all(starts)), begun.subscribe());
+        assert!(burst.as_mut().now_or_never().is_none());
+        assert_eq!(*begun.borrow(), MAX_STARTS);
+        tokio::select! {
+            _ = timeout(Duration::from_secs(60), burst) => panic!("the last never had its turn"),
+            _ = count.wait_for(|&count| count > MAX_STARTS) => {}
+        }
+    }
 
     #[tokio::test]
     #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]

@@ -125,6 +125,15 @@ impl Leader {
         };
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
+        let telling = Box::pin(self.tell_hosts(outgoing));
+        match self.connection(&attempt.source) {
+            Some(source) => source.lane.in_turn(&source.lane.starts, telling).await,
+            None => telling.await,
+        }
+    }
+
+    async fn tell_hosts(&self, outgoing: &Outgoing) -> Result<(), (Error, VmOutcome)> {
+        let attempt = &outgoing.attempt;
         let prepared = self.prepare_destination(attempt).await;
         prepared.map_err(|error| (error, VmOutcome::Stayed))?;
         let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
