@@ -9,6 +9,7 @@ use decant_api::agent::{Delta, FencingToken, Pace, counter_limit};
 use decant_http::{AgentClient, Watch};
 use decant_trust::Identity;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -144,6 +145,9 @@ impl AgentConnection {
                     }
                     self.take_whole_report(term, &contact).await
                 };
+                if self.lane.dials.available_permits() == 0 {
+                    self.check_machine().await?;
+                }
                 // On the heap, so that a connection does not keep the memory that its dial took.
                 let mut deltas = self.lane.in_turn(&self.lane.dials, Box::pin(dial)).await?;
                 loop {
@@ -166,6 +170,12 @@ impl AgentConnection {
             sleep(backoff).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
+    }
+
+    /// Fails if not even the host's kernel answers. That needs no handshake, and so no turn: a new
+    /// leader waits out the silent hosts while it dials the others. Any error is the dial's to explain.
+    async fn check_machine(&self) -> Result<(), Unreachable> {
+        self.in_time(TcpStream::connect(self.address)).await.map(drop)
     }
 
     /// Delivers the first of a new stream of reports, and returns the rest.
