@@ -52,6 +52,7 @@ impl Fleet {
                 index.restless.insert(spec.name.clone());
             }
         }
+        index.qualified_keys.extend(self.registry.keys().filter(|it| it.contains('/')).cloned());
         for entry in self.registry.values() {
             *index.entry_counts.entry(entry.host.clone()).or_default() += 1;
             if !copies.iter().any(|it| it.host == entry.host && is_entry_of(entry, &it.spec)) {

@@ -69,6 +69,7 @@ use std::sync::Arc;
 use decant_api::agent::{Delta, Report, boot_of};
 use decant_api::rules::VmRules;
 use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
+use indexmap::IndexMap;
 use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Refusals};
@@ -102,7 +103,7 @@ pub struct Fleet {
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
     /// See [`Intent::vms`].
-    registry: BTreeMap<String, Vm>,
+    registry: IndexMap<String, Vm>,
     index: VmIndex,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
@@ -155,7 +156,7 @@ impl Fleet {
                 .map(|(name, host)| (name, HostRecord::new(host)))
                 .collect(),
             index: VmIndex::of(&intent.vms),
-            registry: intent.vms,
+            registry: intent.vms.into_iter().collect(),
             destroying: Vec::new(),
             rules: intent.rules.into(),
             trait_sets: TraitSets::default(),

@@ -49,9 +49,9 @@ impl Fleet {
         let reason = copy.reason.as_deref().unwrap_or_default();
         self.charge(&copy.host, 1, &[&key, vmm, uuid.unwrap_or_default(), reason]);
         self.changes.record(Change::Vm(key.clone(), Some(entry.clone().into())));
-        self.index.count_in(&entry);
+        self.registry.get(&key).inspect(|earlier| self.index.count_out(&key, earlier));
+        self.index.count_in(&key, &entry);
         if let Some(earlier) = self.registry.insert(key, entry) {
-            self.index.count_out(&earlier);
             self.reindex_name(&earlier.spec.name);
         }
         self.reindex_name(name);
@@ -60,8 +60,9 @@ impl Fleet {
     /// The entries of every VM that has this name, with their keys.
     pub(super) fn entries_of(&self, name: &str) -> impl Iterator<Item = (&String, &Vm)> {
         let prefix = [name, "/"].concat();
-        let later = self.registry.range::<String, _>(&prefix..);
-        let later = later.take_while(move |(key, _)| key.starts_with(&prefix));
+        let later = self.index.qualified_keys.range::<String, _>(&prefix..);
+        let later = later.take_while(move |key| key.starts_with(&prefix));
+        let later = later.filter_map(|key| self.registry.get_key_value(key));
         let entries = self.registry.get_key_value(name).into_iter().chain(later);
         entries.filter(move |(_, vm)| vm.spec.name == name)
     }
@@ -119,8 +120,8 @@ impl Fleet {
     }
 
     fn remove_entry(&mut self, key: String) {
-        if let Some(entry) = self.registry.remove(&key) {
-            self.index.count_out(&entry);
+        if let Some(entry) = self.registry.swap_remove(&key) {
+            self.index.count_out(&key, &entry);
             self.reindex_name(&entry.spec.name);
             self.changes.record(Change::Vm(key, None));
         }

@@ -62,7 +62,7 @@ impl Script {
         }
         let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
         let (vms, rollout, outcomes) =
-            (self.fleet.registry, self.fleet.rollout, self.outcomes.clone());
+            (self.fleet.registry.into_iter().collect(), self.fleet.rollout, self.outcomes.clone());
         let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
         let told_ends = self.told_ends.clone();
         let intent = Intent {

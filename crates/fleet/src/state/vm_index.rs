@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use decant_api::{Vm, VmState};
+use indexmap::IndexSet;
 
 use super::registry::is_entry_of;
 use super::{Fleet, HostRecord};
@@ -14,7 +15,9 @@ pub(super) struct VmIndex {
     pub holders: HashMap<String, Vec<String>>,
     /// The names that are not at rest. A name is at rest if it has one copy, which runs, and the
     /// registry knows of no other.
-    pub restless: BTreeSet<String>,
+    pub restless: IndexSet<String>,
+    /// The registry's keys that may be more than a name, as those of namesakes are.
+    pub qualified_keys: BTreeSet<String>,
     /// How many of the registry's entries name each host.
     pub entry_counts: HashMap<String, usize>,
 }
@@ -25,17 +28,19 @@ impl VmIndex {
         let mut index = Self {
             holders: HashMap::with_capacity(registry.len()),
             restless: registry.values().map(|vm| vm.spec.name.clone()).collect(),
-            entry_counts: HashMap::new(),
+            ..Self::default()
         };
-        registry.values().for_each(|entry| index.count_in(entry));
+        registry.iter().for_each(|(key, entry)| index.count_in(key, entry));
         index
     }
 
-    pub fn count_in(&mut self, entry: &Vm) {
+    pub fn count_in(&mut self, key: &str, entry: &Vm) {
+        self.qualified_keys.extend(key.contains('/').then(|| key.into()));
         *self.entry_counts.entry(entry.host.clone()).or_default() += 1;
     }
 
-    pub fn count_out(&mut self, entry: &Vm) {
+    pub fn count_out(&mut self, key: &str, entry: &Vm) {
+        self.qualified_keys.remove(key);
         match self.entry_counts.get_mut(&entry.host).expect("it was counted in") {
             1 => drop(self.entry_counts.remove(&entry.host)),
             count => *count -= 1,
@@ -74,7 +79,7 @@ impl Fleet {
         };
         match is_restless {
             true => self.index.restless.insert(name.into()),
-            false => self.index.restless.remove(name),
+            false => self.index.restless.swap_remove(name),
         };
     }
 
