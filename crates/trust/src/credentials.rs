@@ -1,7 +1,8 @@
 //! What a certificate directory holds at one moment, as settings for mutual TLS.
 
+use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
@@ -28,6 +29,8 @@ pub struct Credentials {
     pub lenient_server: Arc<ServerConfig>,
     pub lenient_client: Arc<ClientConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
+    /// From when `certificate` was first found valid until it expires.
+    pub validity: OnceLock<Range<SystemTime>>,
 }
 
 impl Credentials {
@@ -104,6 +107,7 @@ impl Credentials {
             lenient_server,
             lenient_client,
             verifier,
+            validity: OnceLock::new(),
         })
     }
 

@@ -233,7 +233,14 @@ impl Directory {
     }
 
     fn verify(&self, credentials: &Credentials) -> Result<SystemTime, Error> {
-        let result = credentials.verify(&credentials.certificate);
+        // Each dial asks, and checking the signature again would cost as much as checking the peer's.
+        let (Credentials { certificate, validity, .. }, now) = (credentials, SystemTime::now());
+        if let Some(known) = validity.get().filter(|it| it.contains(&now))
+            && !self.revocations.is_revoked(certificate)
+        {
+            return Ok(known.end);
+        }
+        let result = credentials.verify(certificate).inspect(|&end| _ = validity.set(now..end));
         result.map_err(|cause| Error::Invalid { dir: self.path.clone(), cause })
     }
 }
