@@ -133,6 +133,10 @@ impl AgentConnection {
         loop {
             let contact = self.contact.lock().clone();
             let watching = async {
+                // Before the dial's future is made: held across a wait, it would be part of this one for ever.
+                if self.lane.dials.available_permits() == 0 {
+                    self.check_machine().await?;
+                }
                 let mut crl_sync = CrlSync::new(&self.host, &self.client, self.identity.as_ref());
                 let dial = async {
                     heard.get_or_insert(self.lane.now());
@@ -145,9 +149,6 @@ impl AgentConnection {
                     }
                     self.take_whole_report(term, &contact).await
                 };
-                if self.lane.dials.available_permits() == 0 {
-                    self.check_machine().await?;
-                }
                 // On the heap, so that a connection does not keep the memory that its dial took.
                 let mut deltas = self.lane.in_turn(&self.lane.dials, Box::pin(dial)).await?;
                 loop {
