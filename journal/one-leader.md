@@ -27,7 +27,7 @@ Figures marked † are single runs of 39a7c91 or of a prototype, on a machine at
 ## What went wrong
 
 - **A busy machine cannot run `scale`.** At a load of 80 to 120 on 32 cores, the stand-ins waited three times as long as they ran. Half of their time went to copying lists that had not changed, which they no longer do.
-- **A whole run mostly waits for drains,** hence `--brief`. `--whole` is for what a night's history costs, and `--dry-run` for the forecast. Neither is in these figures.
+- **A whole run mostly waits for drains,** hence `--brief`. `--whole` is for what a night's history costs, and `--dry-run` for the forecast.
 
 ## At 10,000 hosts
 
@@ -39,8 +39,26 @@ They are now woken together, and a refresh waits while earlier reports keep comi
 | 4,000 | 0, 0 | 0, 0 | 1.7, 5.3 s | 12.0, 12.0 s | 1.44, 1.83 |
 | 10,000 | 0, 0 | 7,249, 7,872 | 7, 25 s | 20.6, 20.1 s | 3.56, 3.61 |
 
-A third pair had not ended after 200 s, and was stopped. The guess that more lanes would shorten a takeover was wrong, so there are four again; that combination has not been timed.
-Waking them together did not end the late commands either. The suspect is the fleet's lock, under which the planner, the overview and each poll for events still pass over every host.
+A third pair had not ended after 200 s, and was stopped. The guess that more lanes would shorten a takeover was wrong, so there are four again.
+Waking them together did not end the late commands either. The suspect was the fleet's lock, under which the planner, the overview and each poll for events still pass over every host.
 A takeover cannot take less than 7 s while a rack is silent, 4 for the lease and 3 for the rack: 200 hosts take 7.3 to 7.7.
+
+## Queues, and the silent rack
+
+With four lanes, three brief runs at 4,000 hosts had takeovers of 8.8, 10.1 and 11.0 s. Five changes followed, from reading the code and from a profile of 1,000 hosts. They were timed only together, and not in turn with the old version. The last column is what the logs and the profile show of each.
+
+| change | cause | what is known of it by itself |
+| --- | --- | --- |
+| A host that must wait for its dial gets a bare TCP connection at once | The silent rack's 3 s began with its turn, after the handshakes before it. | The rack is called unreachable 3.5 s after the lead is won at 4,000 hosts, and 6.0 s at 10,000. The floor is 3. |
+| Moves start 16 at a time on a lane | The first step at 10,000 hosts orders 4,068 moves of six calls each. All went abreast, and each token was made before its call queued. | Not timed alone. With the next, late commands fell from over 7,000 to none. |
+| A lane gives every second turn to commands, and takes in a host's ready reports together | Tokio gave other threads' tasks one turn in 31. A host got one report for each pass over the lane, and a token is dated from the last report taken in. | Not timed alone. |
+| The registry and the restless names are hashed | Each VM of a first report searched trees of all VMs five times, under the lock. That would explain why eight lanes gained nothing. | Not timed alone. From the lead to the first order takes 3.6 s at 4,000 hosts, and 9.6 s at 10,000. |
+| Our own certificate's signature is checked once | Each dial checked it again. P-384 headed the lanes' profile. | One of a dial's two checks of the authority's signature. |
+
+Together, in one brief run of each size alone: a takeover of 7.8 s and a slot's p99 of 0.73 s at 4,000 hosts; 15.0 s and 3.9 s at 10,000. So the fleet's lock was a wrong guess for the late commands: the passes over every host are still there. They are the likely cause of the waits that remain at 10,000.
+
+Two options were not built. A turn for each call, instead of each move, would still have all moves go abreast, and the first would start last. Dating a token from the best of many reports would make fencing rest on two clocks' drift over a longer time.
+
+Those two runs peaked at 2,288 and 5,499 MiB. The new wait came between making the dial's future and boxing it, so that future became part of each connection's task, several times over: 230 KB a host. The wait now comes first.
 
 Raising a host's write quota to pay for [stored events](events-from-outcomes.md) let a lying host write more than its test allows, and was taken back.
