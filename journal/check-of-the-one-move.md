@@ -70,3 +70,28 @@ The checker wrote the fixes of L37 and L38, so those two have had no check by an
 
 Thirty more minutes held, on fresh seeds: the domains' soak on Debian 13 (45186, 957617) and on testing (494815, 960509), the proxy's by the engine (914772) and by QEMU's stream (862801),
 and the outsider's `hosts` (30462) and `narrow` (915298).
+
+## With network disks, the mirror and the relay
+
+The builds were `dev`, and the seeds fresh. **The machine was overloaded throughout:** each run's mean load was 61 to 116, on 32 cores. So the runs made fewer moves than usual, and say nothing of times.
+Every soak of domains had `WRITES=1`, and guests with RBD, local disks and a TPM. An odd seed uses virtlockd. Moves include those that stayed.
+
+| commit | check | seeds | seconds each | moves | result |
+| --- | --- | --- | --- | --- | --- |
+| 88a5968c | Domains, Debian 13; 12 | 760866; 558713 | 300 | 224; 195 | held |
+| acae5ee2 | Debian 13: plain; power cuts; long faults and other storage; power cuts, engine only; power cuts and long faults | 627412, 49221; 380572; 881430; 657678; 263401 | 300 | 776 | held |
+| acae5ee2 | Debian 12: the same | 158152; 497042; 732800; 590847; 38906 | 300 | 944 | held |
+| acae5ee2 | Debian 12, plain | 486377 | 300 | 67 | **libvirtd hung: L21** |
+| 1532df78 | Debian testing | 821944 | 240 | 231 | held |
+| acae5ee2 | Proxy: the engine; QEMU's stream | 652876; 629767 | 300 | 86; 82 | held |
+| acae5ee2 | Outsider: `narrow`, `crawl`, `silences`, `short`, `hosts` | 272134, 669578, 902329, 96085, 308054 | 180 | 900 | held |
+| 1532df78 | `rollouts`, `disks`, `storm`, `races-faults`, `flows`, `never`, `mixed`, `all`, `calm` | 220875, 938520, 909810, 467719, 894937, 868778, 870389, 497964, 348867 | 60 | 907 | held |
+| 1532df78 | `drains` | 945446 | 60 | 90 | **`vm migrate` hung** |
+
+**[L21](bug-l21-first-starts-hang-libvirtd.md)** struck the only run of Debian 12 that had virtlockd. libvirtd's child waited on a futex for seven minutes, and the host answered again within a second of its being killed.
+The judge called four definitions lost, since `virsh` did not answer, but their files and autostart links were there. Two partial copies were left meanwhile; whether they went afterwards was not seen.
+
+**A deposed leader never answered `vm migrate`.** It was cut off from etcd just after the request, and 4 s later logged that the move had not started. The command was killed after 100 s, though its `--timeout` was 40: that does not cover the first request.
+By reading, `start_move` then waits for both hosts' reports, and nothing ends that wait with the term.
+
+**A VM with a local disk that is lost in postcopy** can be started on its source, without its later writes. So it can under stock libvirt (`lost-with-local-disk.sh`). decant's advice named no host, and now names the destination.

@@ -74,3 +74,7 @@ A case may leave only if stock libvirt does the same harm on the same steps. The
 | K41 | It had none. `no-limits` is new, and stands in for an escape by QEMU's monitor. | Stock's too. |
 | M10 | None can be run, since libvirt has no controller to lie to. The reason given was a login between hosts, which decant does not need. | **A known issue again.** |
 | A network disk whose name or address is taken | `virsh_too_moves_a_guest_onto_…` | Stock's too. |
+
+### Reproductions that chose the stream by a device
+
+The engine now takes those devices, so `idle-ram-after-stream.sh`, `green-but-unmovable.sh`, `stream-figures.sh` and `stream-under-newer-libvirt.sh` mark their domains instead. Each keeps its original's limits, asserts more, and passes.
