@@ -131,10 +131,11 @@ libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions::
 
-# Installs Debian's OpenStack in a directory (1.7 GB), and has it move a server 20 times. See docs/openstack-lab.md.
+# Installs Debian's OpenStack in a directory (1.7 GB), has it move a server 20 times, and drains its hosts. See docs/openstack-lab.md.
 openstack: build corpus-packages
 	$(SUDO) scripts/install-openstack
 	$(SUDO) target/release/decant-lab openstack --moves 20
+	$(SUDO) target/release/decant-lab openstack drains
 
 # Moves guests on Debian's kernel while it migrates, swaps and compacts pages without a break.
 # KERNEL=bookworm, say, boots the kernel of that suite.

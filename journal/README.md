@@ -72,6 +72,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A drop-in under OpenStack and virsh](proxy.md): a proxy on libvirt's socket that tells only the truth.
 - [The proxy's calls that the engine does not serve](passthrough.md): QEMU's stream for most, and one rule for those that are passed on.
 - [A real OpenStack in the lab](openstack-lab.md): how it is installed and judged, and a tap that stayed down.
+- [Drains through Nova](nova-drains.md): the compute service follows the cordon, and Nova's records are the only state.
 - [What 400 real agents broke](four-hundred-agents.md).
 - For operators: [the package](packaging.md), [renewing](renewing-certificates.md) and [revoking](revoking-certificates.md) certificates, [events and metrics](watching-the-fleet.md).
 

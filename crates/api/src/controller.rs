@@ -40,9 +40,12 @@ pub struct Host {
     /// Whether the host is being emptied to gather spare memory. It then opens again by itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub consolidating: bool,
-    /// How it is known that a cloud places VMs on the host. The controller then puts none there.
+    /// How it is known that a cloud places VMs on the host. The controller then puts none of its own there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
+    /// What Nova says of the host, if it is a compute host and the controller has `[openstack]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compute_service: Option<ComputeService>,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// A higher capacity that the host reports. It counts once the host is added again.
@@ -60,6 +63,29 @@ pub struct Host {
     /// The domains that a drain has shut down. They start when the host is back in service.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub to_restart: Vec<String>,
+}
+
+/// A host's compute service in OpenStack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ComputeService {
+    /// Whether Nova may put servers on the host.
+    pub status: ComputeStatus,
+    /// Why it is disabled, or why that is not known.
+    pub reason: Option<String>,
+}
+
+/// Whether Nova may put servers on a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ComputeStatus {
+    /// It may.
+    Enabled,
+    /// decant or someone else has disabled the service.
+    Disabled,
+    /// The service is enabled, and Nova does not hear from it.
+    Down,
+    /// Nova has not said.
+    Unknown,
 }
 
 /// How far a drain has come.
@@ -191,7 +217,7 @@ impl ProposedMove {
             source: source.into(),
             destination: destination.into(),
             engine: vm.engine().unwrap_or_default(),
-            why: vm.why_not_decant(),
+            why: vm.engine().and(vm.why_not_decant()),
             doubt: None,
         }
     }

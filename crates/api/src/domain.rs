@@ -13,6 +13,9 @@ pub const LIBVIRT: &str = "libvirt";
 /// The key in the [`VmSpec::settings`] of a domain that would move paused.
 const PAUSED: &str = "paused";
 
+/// Follows a cloud's name in [`DomainSettings::why`]. Controllers read it, so it must not change.
+const RUNS_IT: &str = " runs it and would lose track of it";
+
 /// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
 pub fn prepare_timeout(memory_mib: u64) -> Duration {
     Duration::from_secs(90 + (memory_mib >> 10))
@@ -41,6 +44,11 @@ pub struct DomainSettings {
 }
 
 impl DomainSettings {
+    /// The [`Self::why`] of a cloud's domain.
+    pub fn why_of_cloud(cloud: &str) -> String {
+        format!("{cloud}{RUNS_IT}; have {cloud} move it")
+    }
+
     /// The domain as a VM.
     pub fn into_spec(self, name: &str, memory_mib: u64) -> VmSpec {
         let settings = serde_json::to_value(self).expect("they are plain data");
@@ -72,6 +80,12 @@ impl VmSpec {
     /// Its settings, if it is a domain.
     pub fn domain(&self) -> Option<DomainSettings> {
         (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
+    }
+
+    /// The cloud that runs it, and that alone may order its moves.
+    pub fn cloud(&self) -> Option<&str> {
+        let why = self.settings["why"].as_str().filter(|_| self.engine().is_none())?;
+        Some(why.split_once(RUNS_IT)?.0)
     }
 
     /// What would move it, if anything can.

@@ -32,6 +32,9 @@ pub struct HostSummary {
     pub rack: Option<String>,
     /// The host's condition.
     pub condition: Condition,
+    /// What Nova says of the host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compute_service: Option<crate::controller::ComputeService>,
     /// Why the host is `blocked`, `failed` or `unreachable`.
     #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,

@@ -264,10 +264,7 @@ impl Survey {
             }
         };
         let (engine, why) = match cloud.filter(|_| !self.is_for_callers) {
-            Some(cloud) => (
-                None,
-                Some(format!("{cloud} runs it and would lose track of it; have {cloud} move it")),
-            ),
+            Some(cloud) => (None, Some(DomainSettings::why_of_cloud(cloud))),
             None if self.libvirt.proxy_socket.is_some() => (None, Some(PROXIED.into())),
             None => self.choose_engine(domain, xml, &activity),
         };

@@ -20,7 +20,7 @@ export function showFleet({ hosts, unhealthy_vms }) {
   hosts.sort((a, b) => naturally(a.rack ?? "", b.rack ?? "") || naturally(a.host, b.host));
   const memory = `${mebibytes(sum(hosts, "used_mib"))} of ${mebibytes(sum(hosts, "capacity_mib"))}`;
   show("totals", `${count(hosts.length, "host")}, ${memory} in use`);
-  descriptions = new Map(hosts.map((host) => [host.host, describe(host)]));
+  descriptions = new Map(hosts.map((host) => [host.host, describe(host) + describeService(host.compute_service)]));
   showLegend(hosts);
   showGrid(hosts);
   showHost();
@@ -30,6 +30,10 @@ export function showFleet({ hosts, unhealthy_vms }) {
 function describe({ host, condition, vms, used_mib, capacity_mib, shut_off }) {
   const left = shut_off ? `; shut off, and left there: ${shut_off.join(", ")}` : "";
   return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${left}`;
+}
+
+function describeService(service) {
+  return service ? `; its compute service is ${service.status}${service.reason ? ` (${service.reason})` : ""}` : "";
 }
 
 function showLegend(hosts) {
@@ -65,6 +69,9 @@ function showTrouble(hosts, vms) {
     ...hosts.flatMap(({ host, to_restart = [] }) =>
       to_restart.map((vm) => [`VM ${vm} on ${host}`, word("cordoned", "shut down"), "it cannot move, and starts when its host is back in service"]),
     ),
+    ...hosts
+      .filter((it) => it.compute_service?.status === "unknown" && !it.blockers.length)
+      .map((it) => [`compute service of ${it.host}`, word("unknown"), it.compute_service.reason]),
     ...hosts
       .filter((it) => it.blockers.length)
       .map((it) => [`host ${it.host}`, word(it.condition), make("div", {}, ...it.blockers.map(why))]),

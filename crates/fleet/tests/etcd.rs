@@ -237,6 +237,7 @@ async fn start_controller(etcd: &Etcd, certs: Option<&Path>) -> SocketAddr {
         check_hook: Vec::new(),
         courier: None,
         hook_dir: Default::default(),
+        openstack: None,
         certs: certs.map(Path::to_path_buf),
         plaintext: certs.is_none(),
     };

@@ -357,6 +357,14 @@ pub enum Libvirt {
 
 #[derive(Subcommand)]
 pub enum Openstack {
+    /// Have decant drain a compute host and roll through both, and kill its controller in each
+    Drains {
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Abort and force moves, and kill agents, the proxy, libvirtd and nova-compute in mid-move
     Faults {
         /// Which parts to run

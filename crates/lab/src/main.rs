@@ -112,6 +112,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = libvirt::to_and_fro(&rig, domains, moves.map_or(0, u64::from));
             print(&report, report.ok, json)
         }
+        Command::Openstack { other: Some(Openstack::Drains { json, testbed }), .. } => {
+            let report = openstack::drains::run(testbed.options()?)?;
+            print(&report, report.ok, json)
+        }
         Command::Openstack { other: None, moves, json, testbed } => {
             let report = openstack::to_and_fro(moves.map_or(0, u64::from), testbed.options()?)?;
             print(&report, report.moves.ok, json)

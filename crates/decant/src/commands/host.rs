@@ -232,6 +232,7 @@ fn list(hosts: &[Host]) -> String {
             host.qemu_version.clone().unwrap_or("-".into()),
             show::labels(&host.labels),
             (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
+                .or(host.compute_service.as_ref().map(compute_service))
                 .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
                 .unwrap_or_else(|| domains(TO_RESTART, &host.to_restart).trim_start().into()),
         ]
@@ -246,6 +247,11 @@ fn list(hosts: &[Host]) -> String {
 /// A line that names the domains, if there are any.
 fn domains(what: &str, names: &[String]) -> String {
     if names.is_empty() { String::new() } else { format!("\n{what}: {}", names.join(", ")) }
+}
+
+fn compute_service(service: &decant_api::controller::ComputeService) -> String {
+    let reason = service.reason.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+    format!("its compute service is {}{reason}", show::word(service.status))
 }
 
 fn state(host: &Host) -> String {

@@ -23,6 +23,11 @@ pub struct Config {
     // an etcd cluster, and migrations outlive a controller anyway. Turn it on if a rollout must go
     // on when the controller's machine is lost. See journal/fencing.md.
     pub etcd: Option<EtcdConfig>,
+    /// The OpenStack whose compute hosts this controller drains.
+    // Lets drains and rollouts empty compute hosts, through Nova. Off because it needs an
+    // administrator's credentials. Set it on every controller of a fleet that has such hosts. See
+    // journal/nova-drains.md.
+    pub openstack: Option<crate::openstack::Config>,
     /// The program, with its arguments, that patches and reboots the host named in `DECANT_HOST`.
     // Lets a rollout run with nobody saying `rollout done`; the time saved was not measured. Off
     // because each site patches in its own way. Set it once a script can patch a host and end with

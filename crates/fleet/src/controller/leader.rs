@@ -76,6 +76,9 @@ impl Leader {
             patches: setup.hook.as_ref().is_some_and(|it| !it.command.is_empty()),
             checks: !setup.check_hook.is_empty(),
         });
+        if setup.nova.is_some() {
+            fleet.use_nova();
+        }
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),
             lanes: setup.lanes.iter().map(|runtime| Lane::new(runtime.clone()).into()).collect(),
@@ -94,6 +97,10 @@ impl Leader {
         leader.spawn(leader.clone().keep_publishing());
         leader.spawn(leader.clone().keep_hearing_hooks());
         leader.spawn(leader.clone().keep_probing());
+        if let Some(nova) = &leader.setup.nova {
+            leader.spawn(leader.clone().keep_following_nova(nova.clone()));
+            leader.spawn(leader.clone().keep_asking_nova(nova.clone()));
+        }
         let reader = leader.clone();
         leader.spawn(async move { reader.pages.keep_expiring().await });
         if leader.term.leadership.is_contested() {

@@ -8,6 +8,7 @@ mod events;
 mod hook;
 mod lane;
 mod leader;
+mod nova;
 mod orders;
 mod pages;
 mod probe;
@@ -27,6 +28,7 @@ use decant_trust::Identity;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::openstack::Nova;
 use crate::store::{self, Store};
 pub use config::Config;
 use events::Events;
@@ -76,6 +78,7 @@ struct Setup {
     check_hook: Vec<String>,
     events: Events,
     lanes: [SideRuntime; LANES],
+    nova: Option<Arc<Nova>>,
 }
 
 /// Holds this controller's [`Leader`] while it leads.
@@ -85,6 +88,8 @@ impl Controller {
     /// Does all that can fail for a mistake in the configuration.
     pub async fn bind(config: Config) -> Result<Self, Error> {
         let identity = config.identity()?;
+        let nova = config.openstack.clone().map(Nova::new).transpose();
+        let nova = nova.map_err(|cause| Error::Config(cause.to_string()))?.map(Arc::new);
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
@@ -96,7 +101,7 @@ impl Controller {
             (hook.courier, hook.install_command) = (etcd.and(courier), install_hook);
         }
         let lanes = [(); LANES].map(|()| SideRuntime::start("lane"));
-        let setup = Setup { identity, hook, check_hook, events: Events::new(), lanes };
+        let setup = Setup { identity, hook, check_hook, events: Events::new(), lanes, nova };
         Ok(Self { listener, setup, store })
     }
 

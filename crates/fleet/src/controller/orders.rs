@@ -254,7 +254,7 @@ impl Leader {
             .ok_or_else(|| refuse(state::Error::Unheard(host.into())))
     }
 
-    async fn refresh(&self, host: &str) {
+    pub(super) async fn refresh(&self, host: &str) {
         if let Some(connection) = self.connection(host) {
             connection.refresh(&self.term).await;
         }

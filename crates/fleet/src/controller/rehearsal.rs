@@ -136,6 +136,9 @@ impl Leader {
 
     async fn rehearse(&self, question: &Question, copies: &Copies) -> Answer {
         let (name, source, destination) = question;
+        if self.read(|fleet| fleet.is_moved_by_nova(name, source)) {
+            return self.rehearse_with_nova(question).await;
+        }
         let sent = self.read(|fleet| fleet.for_rehearsal(name, source, destination));
         let Some((vm, can_fall_back)) = sent else {
             return Answer::Doubt(format!("it is not at rest on host `{source}`"));
@@ -150,6 +153,25 @@ impl Leader {
                 }
             }
             answer => answer,
+        }
+    }
+
+    async fn rehearse_with_nova(&self, (vm, source, destination): &Question) -> Answer {
+        let order = self.read(|fleet| fleet.live_migration(vm, [source, destination]));
+        let Some((nova, order)) = self.setup.nova.as_ref().zip(order) else {
+            return Answer::Doubt("Nova has not listed its hosts".into());
+        };
+        match nova.check(&order).await {
+            Ok(()) => Answer::Doubt(
+                "Nova's record allows it, but Nova has no dry run. Its scheduler may refuse the \
+                 destination, and the proxy chooses the engine only when Nova calls"
+                    .into(),
+            ),
+            Err(state::NotMoved::Server(reason)) => {
+                let vm = vm.clone();
+                Answer::Refusal(Refusal { vm, destination: None, reason, is_of_engine: false })
+            }
+            Err(doubt) => Answer::Doubt(doubt.to_string()),
         }
     }
 

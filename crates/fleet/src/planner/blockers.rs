@@ -132,7 +132,10 @@ impl<'a> CapacityTable<'a> {
                  or `decant vm destroy {}`",
                 vm.name
             ),
-            Mobility::Refused => host.spec_of(vm).why_not_decant().unwrap_or_default(),
+            Mobility::Refused => match &vm.nova_refusal {
+                Some(reason) => reason.to_string(),
+                None => host.spec_of(vm).why_not_decant().unwrap_or_default(),
+            },
             Mobility::Pinned => why_pinned(&vm.name),
             _ => self.why_no_host(VmToPlace::on(index, vm)),
         };

@@ -34,8 +34,8 @@ use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
 pub use occupancy::{Key, Mobility, Occupancy, Vm};
 pub use rates::{PathRates, Reading, rates_differ};
 pub use snapshot::{
-    Compatibility, Engines, FailedMoves, Host, Limits, Patch, Refusals, Service, Snapshot,
-    Transfer, fall_back,
+    Compatibility, Engines, FailedMoves, Host, Limits, NovaHost, Patch, Refusals, Service,
+    Snapshot, Transfer, fall_back,
 };
 use suitability::{Strictness, Unsuitable};
 

@@ -62,6 +62,10 @@ pub struct Vm {
     pub needs: [Option<Names>; TraitKind::ALL.len()],
     /// The space that the copies of its disks need.
     pub disks: Vec<NeededDisk>,
+    /// Whether Nova would be asked for the VM's move.
+    pub is_novas: bool,
+    /// Why Nova cannot be.
+    pub nova_refusal: Option<Box<str>>,
     pub(super) vmm: String,
     /// What would move the VM, if it is a domain.
     pub(super) engine: Option<MigrationEngine>,
@@ -85,6 +89,8 @@ impl Vm {
             mobility: if is_pinned { Mobility::Pinned } else { mobility },
             needs: Default::default(),
             disks: Vec::new(),
+            is_novas: false,
+            nova_refusal: None,
             vmm: spec.vmm.clone(),
             engine: spec.engine().filter(|_| spec.vmm == LIBVIRT),
             group: group.cloned(),

@@ -96,6 +96,8 @@ pub struct Host<'a> {
     pub rack: Option<&'a str>,
     /// The host's labels.
     pub labels: &'a Labels,
+    /// What Nova says of the host, if it is a compute host.
+    pub nova: Option<NovaHost<'a>>,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
     /// The brownout goal of the host's drain or the rollout, in place of each VM's own.
@@ -106,6 +108,15 @@ pub struct Host<'a> {
     pub copies: &'a [decant_api::Vm],
     /// Those that live, and those that are ordered.
     pub occupancy: Cow<'a, Occupancy>,
+}
+
+/// One of OpenStack's compute hosts.
+#[derive(Clone, Copy, Debug)]
+pub struct NovaHost<'a> {
+    /// Its availability zone, which no server is moved out of.
+    pub zone: &'a str,
+    /// Why Nova would put no server there.
+    pub refusal: Option<&'a str>,
 }
 
 /// What it takes to send a VM.

@@ -6,7 +6,7 @@ use decant_api::traits::TraitKind;
 
 use super::capacity::{CapacityTable, Class, Fit, VmToPlace};
 use super::occupancy::Vm;
-use super::snapshot::{Compatibility, Host, Service};
+use super::snapshot::{Compatibility, Host, NovaHost, Service};
 
 /// Whether to consider hosts that have failed this VM before, whose stream features differ from
 /// its source's and are untried, or whose QEMU is older than its source's.
@@ -27,6 +27,10 @@ pub(super) enum Unsuitable<'a> {
     GoingDown,
     #[error("is a cloud's, which would not know of the VM: {0}")]
     Cloud(&'a str),
+    #[error("cannot take Nova's servers: {0}")]
+    NotForNova(&'a str),
+    #[error("is in availability zone `{0}`, and the server in `{1}`")]
+    OtherZone(&'a str, &'a str),
     #[error("has no {0} `{1}`")]
     NoTrait(TraitKind, &'a str),
     #[error("has {free_mib} MiB of disk to spare in `{directory}`, not {mib} MiB")]
@@ -111,7 +115,7 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::Cordoned);
         } else if host.report.is_shutdown_scheduled {
             return Err(Unsuitable::GoingDown);
-        } else if let Some(cloud) = &host.report.cloud {
+        } else if let Some(cloud) = host.report.cloud.as_ref().filter(|_| !vm.is_novas) {
             return Err(Unsuitable::Cloud(cloud));
         } else if !host.report.vmms.contains(&vm.vmm) {
             return Err(Unsuitable::NoVmm(&vm.vmm));
@@ -195,6 +199,16 @@ impl<'a> CapacityTable<'a> {
         host: &Host<'a>,
         strictness: Strictness,
     ) -> Result<(), Unsuitable<'a>> {
+        match source.nova.filter(|_| vm.is_novas).map(|from| (from, host.nova)) {
+            Some((_, None)) => return Err(Unsuitable::NotForNova("it is no compute host")),
+            Some((_, Some(NovaHost { refusal: Some(why), .. }))) => {
+                return Err(Unsuitable::NotForNova(why));
+            }
+            Some((from, Some(to))) if from.zone != to.zone => {
+                return Err(Unsuitable::OtherZone(to.zone, from.zone));
+            }
+            _ => {}
+        }
         let (from, to) = (source.report, host.report);
         let engine = match host.engines().refusal_of(&vm.name, vm.engine) {
             Some(why) if !from.can_fall_back => return Err(Unsuitable::NoEngine(why)),

@@ -63,6 +63,7 @@ impl HostCapacity {
             hindrance: None,
             is_clearing: false,
             awaits_install: false,
+            nova: None,
             name: &machine.name,
             key: Key::of(&machine.name),
             reachable: true,

@@ -27,6 +27,7 @@ impl Fleet {
         let boot = boot_of(host.boot_id()?).to_owned();
         let wrong_kernel = checks.kernel.as_ref().and_then(|it| wrong_kernel(host.kernel(), it));
         let soak_ms = if host.intent.turn.is_canary { checks.min_ready_ms } else { 0 };
+        let by_nova = host.compute.as_ref().and_then(|it| it.why_unhealthy()).map(String::from);
         let probation = &mut host.probation;
         let since_ms = *probation.since_ms.get_or_insert(now_ms);
         let Some((checked_boot, failure)) = probation.result.take() else {
@@ -42,7 +43,7 @@ impl Fleet {
         let has_rebooted = checked_boot != boot
             || probation.ready.as_ref().is_some_and(|(ready_boot, _)| *ready_boot != boot);
         let reboot = has_rebooted.then(|| "it has rebooted again".to_owned());
-        probation.failure = wrong_kernel.or(reboot).or(failure);
+        probation.failure = wrong_kernel.or(reboot).or(failure).or(by_nova);
         match probation.failure.clone() {
             Some(why) if probation.ready.is_some() => self.fail_canary(name, &why),
             Some(why) if now_ms.saturating_sub(since_ms) >= checks.timeout_ms => {

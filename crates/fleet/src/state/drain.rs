@@ -5,7 +5,7 @@ use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
 use decant_api::rollout::Unmovable;
 
 use super::moves::MoveRecord;
-use super::{Error, Fleet, HostRecord};
+use super::{Error, Fleet, HostRecord, nova};
 use crate::planner::{self, Refusals, Snapshot};
 
 impl Fleet {
@@ -86,6 +86,7 @@ impl Fleet {
         let blocker = unlisted.map(|reason| Blocker { vm: None, reason: reason.into() });
         let blocker = blocker.filter(|it| !plan.blockers.contains(it));
         plan.blockers.extend(blocker);
+        plan.blockers.extend(nova::blockers_of_dry_run(&self.hosts[name]));
         Ok(plan)
     }
 
@@ -96,7 +97,10 @@ impl Fleet {
                 let advice = self.room_advice.clone().map(|reason| Blocker { vm: None, reason });
                 Drain::Blocked { blockers: blockers.iter().cloned().chain(advice).collect() }
             }
-            None => Drain::Draining,
+            None => match nova::blockers_of_empty(host) {
+                blockers if blockers.is_empty() => Drain::Draining,
+                blockers => Drain::Blocked { blockers },
+            },
         }
     }
 
@@ -117,6 +121,7 @@ impl Fleet {
         };
         cordon_saved
             && host.is_empty()
+            && self.is_clear_in_nova(host)
             && host.refuses_starts() != Some(false)
             && !self.moves.open_at(name).any(needs_pages)
     }

@@ -8,6 +8,7 @@ use decant_api::traits::TraitKind;
 use decant_api::{MigrationId, Vm, VmSpec, VmState};
 
 use super::backoff::Backoff;
+use super::compute_host::{ComputeHost, is_novas};
 use super::intent::{HostIntent, RolloutStep};
 use super::quota::WriteQuota;
 use crate::planner::{self, Mobility, Occupancy, Service};
@@ -59,6 +60,10 @@ pub(super) struct HostRecord {
     pub unconfirmed: Vec<String>,
     /// VMs that an unfinished order may take away.
     pub departing: Vec<String>,
+    /// What Nova has said, if the controller has `[openstack]` and the host may be a compute host.
+    pub compute: Option<Box<ComputeHost>>,
+    /// Counts the ends of Nova's moves from or to the host. Each outdates a survey that is under way.
+    pub live_migrations_ended: u64,
     /// The [occupants](Self::occupants) as the planner sees them, which
     /// [`Fleet::refresh_occupants`](super::Fleet::refresh_occupants) keeps up to date.
     pub occupancy: Occupancy,
@@ -148,6 +153,8 @@ impl HostRecord {
             expected,
             unconfirmed,
             departing,
+            compute: None,
+            live_migrations_ended: 0,
             occupancy: Occupancy::default(),
             quota: WriteQuota::default(),
             refusal_quota: WriteQuota::default(),
@@ -289,7 +296,12 @@ impl HostRecord {
     fn mobility(&self, vm: &Vm) -> Mobility {
         match vm.state {
             _ if self.expected.iter().any(|spec| spec.name == vm.spec.name) => Mobility::Arriving,
-            _ if vm.can_leave() && vm.spec.engine().is_none() => Mobility::Refused,
+            _ if vm.can_leave() && vm.spec.engine().is_none() => match &self.compute {
+                _ if !is_novas(&vm.spec) => Mobility::Refused,
+                Some(_) if self.departing.contains(&vm.spec.name) => Mobility::Leaving,
+                Some(compute) => compute.mobility(&vm.spec),
+                None => Mobility::Refused,
+            },
             _ if vm.can_leave() && !self.departing.contains(&vm.spec.name) => Mobility::Movable,
             VmState::Paused if !vm.can_leave() => Mobility::Paused,
             VmState::Running | VmState::Paused | VmState::Leaving => Mobility::Leaving,

@@ -11,6 +11,7 @@ mod calendar;
 #[cfg(test)]
 mod check_tests;
 mod checks;
+mod compute_host;
 mod consolidation;
 #[cfg(test)]
 mod domain_tests;
@@ -32,6 +33,9 @@ mod move_records;
 mod moves;
 mod names;
 mod new_vms;
+mod nova;
+#[cfg(test)]
+mod nova_tests;
 mod old_store;
 mod orders;
 mod overview;
@@ -74,6 +78,7 @@ use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Refusals};
 use backoff::Backoff;
+pub use compute_host::{DISABLED_REASON, NovaServer, NovaService};
 use ends::ToldEnds;
 pub use event_recorder::EventRecorder;
 use host::HostRecord;
@@ -84,6 +89,7 @@ pub use intent::{
 use move_records::MoveRecords;
 use moves::MoveRecord;
 pub use names::Target;
+pub use nova::{LiveMigration, NotMoved, Survey, Switch};
 pub(crate) use orders::ordered;
 pub use orders::{Boot, Order};
 use pace::Curfew;
@@ -127,6 +133,8 @@ pub struct Fleet {
     moves: MoveRecords,
     told_ends: ToldEnds,
     backoff: Backoff,
+    /// See [`Self::use_nova`].
+    nova: Option<nova::Nova>,
     /// Empty but in a rollout's dry run.
     pub(crate) refusals: Refusals,
     rates: PathRates,
@@ -171,6 +179,7 @@ impl Fleet {
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             told_ends: ToldEnds::new(intent.told_ends),
             backoff: Backoff::default(),
+            nova: None,
             refusals: Refusals::new(),
             rates: PathRates::default(),
             repairing: Vec::new(),
@@ -336,6 +345,7 @@ impl Fleet {
             self.needs_step = false;
             return Vec::new();
         }
+        self.watch_nova(now_ms);
         self.note_rivals();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
@@ -355,6 +365,12 @@ impl Fleet {
         for start in std::mem::take(&mut self.plan.starts) {
             if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {
                 self.plan.reservations.push(start.reservation);
+                continue;
+            }
+            if self.nova.is_some() && self.is_moved_by_nova(&start.vm, &start.source) {
+                if !self.order_live_migration(&start.vm, [&start.source, &start.destination]) {
+                    self.plan.reservations.push(start.reservation);
+                }
                 continue;
             }
             let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);

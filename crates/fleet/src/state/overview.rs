@@ -69,6 +69,7 @@ impl Fleet {
             host: view.name,
             rack: view.rack,
             condition,
+            compute_service: view.compute_service,
             blockers,
             vms: view.vms,
             used_mib: view.used_mib,

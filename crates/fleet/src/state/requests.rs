@@ -242,6 +242,10 @@ impl Fleet {
                 vm: vm.into(),
                 reason: spec.why_not_decant().unwrap_or_default(),
             }),
+            _ if spec.engine().is_none() => {
+                let reason = spec.why_not_decant().unwrap_or_default();
+                Err(Error::Refused { vm: vm.into(), reason })
+            }
             Mobility::Movable | Mobility::Pinned | Mobility::Stopping => {
                 let mut vms = self.hosts[source].occupancy.vms().iter();
                 let found = vms.find(|it| it.name == vm).expect("it is an occupant");

@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use decant_api::agent::Report;
 use decant_api::traits::{DomainNeeds, Names};
 
+use super::compute_host::is_novas;
 use super::{Fleet, HostRecord, rules};
 use crate::planner::{self, Key, Mobility, Occupancy, Patch, Snapshot};
 
@@ -56,6 +57,7 @@ impl Fleet {
             is_clearing: host.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             rack: host.intent.rack.as_deref(),
             labels: &host.intent.labels,
+            nova: host.compute.as_ref().map(|it| it.for_planner()),
             capacity_mib: host.capacity_mib(),
             max_brownout_ms: self.brownout_goal(host),
             report: host.report.as_ref().unwrap_or(&NO_REPORT),
@@ -85,7 +87,11 @@ impl Fleet {
         let changed = Vec::from_iter(names.iter().filter_map(|name| host.occupant(name)));
         vms.reserve_exact(changed.len());
         for (spec, mobility) in changed {
-            vms.push(planner::Vm::new(spec, mobility, self.rules.get(rules::key_of(spec))));
+            let mut vm = planner::Vm::new(spec, mobility, self.rules.get(rules::key_of(spec)));
+            if let Some(compute) = host.compute.as_ref().filter(|_| is_novas(spec)) {
+                (vm.is_novas, vm.nova_refusal) = (true, compute.refusal(spec).map(Into::into));
+            }
+            vms.push(vm);
         }
         attach_needs(&mut vms, host.report.as_ref().and_then(|report| report.needs.as_ref()));
         host.occupancy = Occupancy::new(vms);

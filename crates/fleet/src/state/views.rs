@@ -122,7 +122,7 @@ impl Fleet {
     /// way completes.
     pub fn at_rest(&self) -> (Intent, Vec<Report>) {
         let hosts = self.hosts.iter().map(|(name, host)| (name.clone(), host.intent.clone()));
-        let intent = Intent {
+        let mut intent = Intent {
             hosts: hosts.collect(),
             rollout: self.rollout.clone(),
             rules: (*self.rules).clone(),
@@ -142,7 +142,9 @@ impl Fleet {
                 ..host.report.clone()?
             })
         });
-        (intent, reports.collect())
+        let mut reports = Vec::from_iter(reports);
+        self.model_nova(&mut intent, &mut reports);
+        (intent, reports)
     }
 
     pub(super) fn describe(&self, name: &str, host: &HostRecord) -> controller::Host {
@@ -163,6 +165,7 @@ impl Fleet {
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),
+            compute_service: host.compute.as_ref().map(|it| it.view()),
             capacity_mib: host.capacity_mib(),
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib: host.used_mib(),

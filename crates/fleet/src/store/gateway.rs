@@ -71,7 +71,7 @@ pub(super) struct Gateway {
 }
 
 /// reqwest's own resolver panics if it cannot start a thread.
-struct Resolver;
+pub(crate) struct Resolver;
 
 impl dns::Resolve for Resolver {
     fn resolve(&self, name: dns::Name) -> dns::Resolving {

@@ -27,6 +27,7 @@ use embedded::Embedded;
 use etcd::Lease;
 pub use gateway::EtcdConfig;
 use gateway::Gateway;
+pub(crate) use gateway::Resolver;
 use lineage::{Gaps, Position};
 use replica::Replica;
 

@@ -5,6 +5,7 @@
 //! moves it made, and for its figures.
 
 mod cloud;
+pub mod drains;
 pub mod faults;
 mod moves;
 mod node;

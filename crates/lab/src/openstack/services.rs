@@ -45,7 +45,8 @@ fn keystone(node: Node<'_>) -> Result<()> {
     side_by_side(ENDPOINTS, |(kind, place)| {
         node.sh(&format!(
             "openstack service create --name {kind} {kind}
-             openstack endpoint create --region lab {kind} public http://controller:{place}"
+             openstack endpoint create --region lab {kind} public http://{}:{place}",
+            super::node::CONTROLLER_ADDRESS
         ))
     })?;
     // These two exit if Placement is not in the catalogue.

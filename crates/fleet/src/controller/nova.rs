@@ -1,0 +1,89 @@
+//! Carries the fleet's requests to Nova, and Nova's answers back.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::leader::Leader;
+use crate::openstack::Nova;
+use crate::state::{Fleet, LiveMigration, NotMoved, Survey, Switch};
+
+/// The least time between two rounds. It is also at least as long as the last round took.
+const BUSY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_BUSY_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between rounds while nothing waits for one.
+const IDLE_INTERVAL: Duration = Duration::from_secs(10);
+const LOOK_PACE: Duration = Duration::from_millis(100);
+const CALLS_AT_ONCE: usize = 8;
+
+impl Leader {
+    pub(super) async fn keep_following_nova(self: Arc<Self>, nova: Arc<Nova>) {
+        let mut last_error = None;
+        loop {
+            let began = Instant::now();
+            let services = nova.services().await.map_err(|it| it.to_string());
+            let error = services.as_ref().err().cloned();
+            if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+                tracing::warn!(error, "cannot list OpenStack's compute services");
+            }
+            // One lock covers both, so that no host is surveyed whose service is about to be enabled.
+            let (switches, mut surveys) =
+                self.update(|fleet| (fleet.handle_services(services), fleet.due_surveys()));
+            surveys.retain(|_| error.is_none());
+            last_error = error;
+            let switches = stream::iter(switches);
+            switches.for_each_concurrent(CALLS_AT_ONCE, |it| self.switch(&nova, it)).await;
+            let surveys = stream::iter(surveys);
+            surveys.for_each_concurrent(CALLS_AT_ONCE, |it| self.survey(&nova, it)).await;
+
+            sleep(began.elapsed().clamp(BUSY_INTERVAL, MAX_BUSY_INTERVAL)).await;
+            let wanted = self.until(LOOK_PACE, |fleet| fleet.awaits_nova().then_some(()));
+            _ = timeout(IDLE_INTERVAL, wanted).await;
+        }
+    }
+
+    async fn switch(&self, nova: &Nova, switch: Switch) {
+        if self.may_command_nova() {
+            let error = nova.switch(&switch).await.err().map(|it| it.to_string());
+            let Switch { host, disables, .. } = &switch;
+            tracing::info!(host, disables, error, "switching a compute service");
+            self.update(|fleet| fleet.handle_switch(&switch, error));
+        }
+    }
+
+    async fn survey(&self, nova: &Nova, survey: Survey) {
+        let servers = nova.servers_at(&survey.nova_host).await.map_err(|it| it.to_string());
+        self.update(|fleet| fleet.handle_survey(&survey, servers));
+    }
+
+    pub(super) async fn keep_asking_nova(self: Arc<Self>, nova: Arc<Nova>) {
+        let is_due = |fleet: &Fleet| fleet.has_due_live_migrations().then_some(());
+        while self.until(LOOK_PACE, is_due).await.is_ok() {
+            for order in self.update(Fleet::take_live_migrations) {
+                self.spawn(self.clone().live_migrate(nova.clone(), order));
+            }
+        }
+    }
+
+    async fn live_migrate(self: Arc<Self>, nova: Arc<Nova>, order: LiveMigration) {
+        let LiveMigration { vm, server, hosts: [source, destination], .. } = &order;
+        tracing::info!(vm = vm.name, server, source, destination, "asking Nova for a move");
+        let outcome = match nova.check(&order).await {
+            Ok(()) if self.may_command_nova() => nova.live_migrate(&order).await,
+            Ok(()) => Err(NotMoved::Transient("the controller is not sure that it leads".into())),
+            refused => refused,
+        };
+        if let Err(cause) = &outcome {
+            tracing::warn!(vm = vm.name, %cause, "Nova has not moved a server");
+        }
+        tokio::join!(self.refresh(source), self.refresh(destination));
+        self.update(|fleet| fleet.finish_live_migration(&order, outcome));
+    }
+
+    /// Nova takes no fencing token, so a leader looks at its own lease.
+    fn may_command_nova(&self) -> bool {
+        !self.term.leadership.certain_for().is_zero()
+    }
+}

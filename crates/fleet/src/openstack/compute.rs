@@ -1,0 +1,213 @@
+//! Nova's calls.
+
+use std::fmt;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::session::{Session, items, text};
+use super::{Config, Error};
+use crate::state::{DISABLED_REASON, LiveMigration, NotMoved, NovaServer, NovaService, Switch};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long one server is polled, before its move is left to the surveys of its host.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(600);
+/// A crash leaves a migration `running` for ever. One that is under way is updated every few seconds.
+const ABANDONED_AFTER: Duration = Duration::from_secs(1800);
+/// The statuses of a migration that will start no domain.
+const ENDED: [&str; 8] =
+    ["completed", "done", "finished", "confirmed", "reverted", "cancelled", "failed", "error"];
+
+/// One region's Nova.
+pub struct Nova(Session);
+
+impl fmt::Debug for Nova {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Nova")
+    }
+}
+
+impl Nova {
+    /// Checks the files, and calls nobody.
+    pub fn new(config: Config) -> Result<Self, Error> {
+        Session::new(config).map(Self)
+    }
+
+    /// Every compute service, but for those of a cell that is down.
+    pub async fn services(&self) -> Result<Vec<NovaService>, Error> {
+        let answer = self.get(&["os-services"], &[("binary", "nova-compute")]).await?;
+        let service = |it: &Value| {
+            let reason = || text(&it["disabled_reason"]).unwrap_or_default();
+            Some(NovaService {
+                id: text(&it["id"])?,
+                host: text(&it["host"])?,
+                zone: text(&it["zone"]).unwrap_or_default(),
+                is_up: it["state"] == "up",
+                disabled: (it["status"] == "disabled").then(reason),
+            })
+        };
+        Ok(list(&answer, "services")?.iter().filter_map(service).collect())
+    }
+
+    /// Disables or enables a service.
+    pub async fn switch(&self, switch: &Switch) -> Result<(), Error> {
+        let body = match switch.disables {
+            true => json!({ "status": "disabled", "disabled_reason": DISABLED_REASON }),
+            false => json!({ "status": "enabled" }),
+        };
+        self.0.call(Method::PUT, &["os-services", &switch.service], &[], Some(body)).await.map(drop)
+    }
+
+    /// The servers that are on a host, or on their way to or from it.
+    pub async fn servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {
+        // Migrations come first, so that a server that arrives meanwhile is in one list or the other.
+        let migrations = self.get(&["os-migrations"], &[("host", host)]).await?;
+        let open = list(&migrations, "migrations")?.iter();
+        let open = open.filter(|it| ENDED.iter().all(|ended| it["status"] != *ended));
+        let mut servers: Vec<NovaServer> = Vec::new();
+        for migration in open {
+            let id = text(&migration["instance_uuid"]).unwrap_or_default();
+            let Some(mut server) = self.server(&id).await? else { continue };
+            // The destination ends the server's task, and the source then has more to do.
+            if migration["source_compute"] == host
+                && server.host != host
+                && !is_abandoned(migration)
+            {
+                server.task.get_or_insert("post-migrating".into());
+            }
+            servers.extend(server.task.is_some().then_some(server));
+        }
+        let mut marker: Option<String> = None;
+        loop {
+            let mut query = vec![("all_tenants", "1"), ("host", host)];
+            query.extend(marker.as_deref().map(|it| ("marker", it)));
+            let answer = self.get(&["servers", "detail"], &query).await?;
+            let page: Result<Vec<_>, _> = list(&answer, "servers")?.iter().map(server).collect();
+            let mut page = page?;
+            let last = page.last().map(|it| it.id.clone());
+            page.retain(|it| it.host == host && servers.iter().all(|known| known.id != it.id));
+            servers.extend(page);
+            if answer["servers_links"].is_null() || last.is_none() || last == marker {
+                return Ok(servers);
+            }
+            marker = last;
+        }
+    }
+
+    /// `None` if Nova has no such server.
+    pub async fn server(&self, id: &str) -> Result<Option<NovaServer>, Error> {
+        match self.get(&["servers", id], &[]).await {
+            Err(error) if error.status() == Some(404) => Ok(None),
+            answer => server(&answer?["server"]).map(Some),
+        }
+    }
+
+    /// Checks what can be known of a move without asking for it.
+    pub async fn check(&self, order: &LiveMigration) -> Result<(), NotMoved> {
+        let LiveMigration { server: id, nova_hosts: [source, _], .. } = order;
+        match self.server(id).await.map_err(not_moved)? {
+            None => Err(NotMoved::Server(format!(
+                "Nova has no server {id}; if that was deleted, end its domain with `virsh destroy`"
+            ))),
+            Some(NovaServer { task: Some(task), .. }) => {
+                Err(NotMoved::Transient(format!("Nova is busy with server {id}: {task}")))
+            }
+            Some(NovaServer { host, .. }) if host != *source => Err(NotMoved::Server(format!(
+                "Nova has server {id} on `{host}`, and it runs on `{source}`; correct Nova's record"
+            ))),
+            Some(server) => server.refusal().map_or(Ok(()), |why| Err(NotMoved::Server(why))),
+        }
+    }
+
+    /// Asks for a move, and waits until Nova has recorded its end. Nova's scheduler checks the destination.
+    pub async fn live_migrate(&self, order: &LiveMigration) -> Result<(), NotMoved> {
+        let LiveMigration { server: id, nova_hosts: [source, destination], .. } = order;
+        let body = json!({ "os-migrateLive": { "host": destination, "block_migration": "auto" } });
+        let asked = self.0.call(Method::POST, &["servers", id, "action"], &[], Some(body)).await;
+        let doubt = match asked {
+            // Nova may have taken the request, so the server's record must tell.
+            Err(error) if error.status().is_none_or(|it| it >= 500) => Some(error),
+            Err(error) => return Err(not_moved(error)),
+            Ok(_) => None,
+        };
+        let deadline = Instant::now() + FOLLOW_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            match self.server(id).await {
+                Ok(Some(it)) if it.task.is_some() => {}
+                Ok(Some(it)) if it.host == *source => {
+                    return Err(match doubt {
+                        Some(error) => not_moved(error),
+                        None => NotMoved::Destination(self.why_stayed(id, destination).await),
+                    });
+                }
+                Ok(_) => return Ok(()),
+                Err(_) => break,
+            }
+        }
+        Err(NotMoved::Unfinished)
+    }
+
+    /// Nova accepts a request before it checks it, and gives the cause only in the server's events.
+    async fn why_stayed(&self, id: &str, destination: &str) -> String {
+        let cause = async {
+            let actions = self.get(&["servers", id, "os-instance-actions"], &[]).await.ok()?;
+            let action =
+                items(&actions["instanceActions"]).find(|it| it["action"] == "live-migration");
+            let request = text(&action?["request_id"])?;
+            let action =
+                self.get(&["servers", id, "os-instance-actions", &request], &[]).await.ok()?;
+            // The latest event comes first, and the earliest failure is the cause.
+            let failed =
+                items(&action["instanceAction"]["events"]).filter(|it| it["result"] == "Error");
+            let step = text(&failed.last()?["event"])?;
+            let meaning = match &*step {
+                "conductor_live_migrate_instance" => ", as when its scheduler refuses the host",
+                "compute_check_can_live_migrate_destination" => ", as when the CPUs differ",
+                _ => "",
+            };
+            Some(format!(": it failed in `{step}`{meaning}; search Nova's logs for {request}"))
+        };
+        let cause =
+            cause.await.unwrap_or(format!("; see `openstack server migration list --server {id}`"));
+        format!("Nova did not move server {id} to `{destination}`{cause}")
+    }
+
+    async fn get(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Value, Error> {
+        self.0.call(Method::GET, path, query, None).await
+    }
+}
+
+fn is_abandoned(migration: &Value) -> bool {
+    let updated = migration["updated_at"].as_str().or(migration["created_at"].as_str());
+    let age = updated.and_then(|it| humantime::parse_rfc3339_weak(it).ok()?.elapsed().ok());
+    age.is_some_and(|age| age > ABANDONED_AFTER)
+}
+
+fn not_moved(error: Error) -> NotMoved {
+    match error.status() {
+        Some(400) => NotMoved::Destination(error.to_string()),
+        Some(403 | 404) => NotMoved::Server(error.to_string()),
+        _ => NotMoved::Transient(error.to_string()),
+    }
+}
+
+fn list<'a>(answer: &'a Value, key: &str) -> Result<&'a Vec<Value>, Error> {
+    let missing = || Error::Unusable { service: "Nova", cause: format!("it has no `{key}`") };
+    answer[key].as_array().ok_or_else(missing)
+}
+
+fn server(it: &Value) -> Result<NovaServer, Error> {
+    let whole = || {
+        Some(NovaServer {
+            id: text(&it["id"])?,
+            host: text(it.get("OS-EXT-SRV-ATTR:host")?).unwrap_or_default(),
+            status: text(&it["status"])?,
+            task: text(it.get("OS-EXT-STS:task_state")?),
+        })
+    };
+    let cause = "it does not show where servers are; give decant's user the `admin` role";
+    whole().ok_or_else(|| Error::Unusable { service: "Nova", cause: cause.into() })
+}

@@ -1,0 +1,212 @@
+//! What Nova has said of one compute host.
+
+use decant_api::VmSpec;
+use decant_api::controller::{Blocker, ComputeService, ComputeStatus};
+
+use crate::planner::{Mobility, NovaHost};
+
+/// The `disabled_reason` by which any leader knows a service that decant has disabled.
+pub const DISABLED_REASON: &str = "decant: the host is cordoned";
+/// How the reason begins when Nova disables a service whose libvirt is away. It enables that by itself.
+const AUTOMATIC: &str = "AUTO: ";
+/// So many calls in a row must fail before a drain is blocked for it.
+const FAILURES_TO_BLOCK: u32 = 3;
+const DOWN: &str = "its compute service is down";
+pub(super) const UNANSWERED: &str = "Nova has not answered yet";
+
+/// A `nova-compute` service.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NovaService {
+    /// Nova's ID for it.
+    pub id: String,
+    /// Nova's name for its host.
+    pub host: String,
+    /// Its availability zone.
+    pub zone: String,
+    /// Whether Nova hears from it.
+    pub is_up: bool,
+    /// The reason, which may be empty, if it is disabled.
+    pub disabled: Option<String>,
+}
+
+impl NovaService {
+    pub(super) fn is_disabled_by_decant(&self) -> bool {
+        self.disabled.as_deref() == Some(DISABLED_REASON)
+    }
+
+    /// Whether it stays disabled until someone enables it.
+    pub(super) fn stays_disabled(&self) -> bool {
+        self.disabled.as_ref().is_some_and(|reason| !reason.starts_with(AUTOMATIC))
+    }
+}
+
+/// One of Nova's servers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NovaServer {
+    /// Its ID, which is its domain's UUID.
+    pub id: String,
+    /// Nova's name for its host.
+    pub host: String,
+    /// Such as `ACTIVE`.
+    pub status: String,
+    /// What Nova is doing to it.
+    pub task: Option<String>,
+}
+
+impl NovaServer {
+    /// Why Nova would not live-migrate it, even once it has no task.
+    pub fn refusal(&self) -> Option<String> {
+        let Self { id, status, .. } = self;
+        (self.task.is_none() && !matches!(&**status, "ACTIVE" | "PAUSED")).then(|| {
+            format!(
+                "Nova live-migrates no server that is {status}; see `openstack server show {id}`"
+            )
+        })
+    }
+
+    fn should_run(&self) -> bool {
+        matches!(&*self.status, "ACTIVE" | "PAUSED" | "RESCUE" | "VERIFY_RESIZE")
+    }
+
+    fn is_busy(&self) -> bool {
+        self.task.is_some() || self.status == "BUILD"
+    }
+}
+
+/// Whether only Nova may order a VM's moves.
+pub fn is_novas(spec: &VmSpec) -> bool {
+    spec.cloud() == Some("OpenStack")
+}
+
+/// The failures of one kind of call, since the last that worked.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Failures {
+    count: u32,
+    last: String,
+}
+
+impl Failures {
+    /// For a cause that no retry removes.
+    pub fn lasting(last: String) -> Self {
+        Self { count: FAILURES_TO_BLOCK, last }
+    }
+
+    pub fn note(&mut self, error: Option<&String>) {
+        *self = error.map_or_else(Self::default, |last| Self {
+            count: FAILURES_TO_BLOCK.min(self.count + 1),
+            last: last.clone(),
+        });
+    }
+
+    fn cause(&self) -> Option<&str> {
+        (self.count >= FAILURES_TO_BLOCK).then_some(&self.last)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct ComputeHost {
+    pub service: Option<NovaService>,
+    /// The servers that are on the host, or on their way to or from it. They were listed while the
+    /// service was disabled, and after the host's last move had ended.
+    pub servers: Option<Vec<NovaServer>>,
+    /// The host had no domain when they were listed. Only then can they show a wrong record.
+    pub was_empty: bool,
+    /// Nova has long had a task under way, and nothing has moved.
+    pub is_stuck: bool,
+    pub listing: Failures,
+    pub switching: Failures,
+    pub surveying: Failures,
+}
+
+impl ComputeHost {
+    /// Why decant cannot work with Nova on this host.
+    pub fn trouble(&self) -> Option<&str> {
+        self.listing.cause().or(self.switching.cause()).or(self.surveying.cause())
+    }
+
+    /// Why the host is not fit to return from its patch.
+    pub fn why_unhealthy(&self) -> Option<&str> {
+        let of_service = self.service.as_ref().map(|it| (!it.is_up).then_some(DOWN));
+        self.trouble().or(of_service.unwrap_or(Some(UNANSWERED)))
+    }
+
+    /// Whether Nova runs nothing here, is doing nothing here, and will put nothing here.
+    pub fn is_clear(&self) -> bool {
+        let is_idle = |it: &NovaServer| !(it.should_run() || it.is_busy());
+        self.servers.as_ref().is_some_and(|servers| servers.iter().all(is_idle))
+    }
+
+    fn server(&self, spec: &VmSpec) -> Option<&NovaServer> {
+        let (servers, uuid) = (self.servers.as_ref()?, spec.domain()?.uuid);
+        servers.iter().find(|it| it.id == uuid)
+    }
+
+    /// For one of Nova's domains that runs here, and that this controller is not moving.
+    pub fn mobility(&self, spec: &VmSpec) -> Mobility {
+        if self.refusal(spec).is_some() {
+            Mobility::Refused
+        } else if self.service.is_none() || self.server(spec).is_some_and(NovaServer::is_busy) {
+            Mobility::Leaving
+        } else {
+            Mobility::Movable
+        }
+    }
+
+    /// Why one of Nova's domains cannot leave.
+    pub fn refusal(&self, spec: &VmSpec) -> Option<String> {
+        let of_server = |it: &NovaServer| it.refusal().or_else(|| self.why_stuck(it));
+        self.trouble().map(String::from).or_else(|| of_server(self.server(spec)?))
+    }
+
+    fn why_stuck(&self, server: &NovaServer) -> Option<String> {
+        let NovaServer { id, status, task, .. } = server;
+        (self.is_stuck && server.is_busy()).then(|| {
+            format!(
+                "Nova has long had server {id} in `{}`, with no progress; see `openstack server \
+                 event list {id}`",
+                task.as_ref().unwrap_or(status)
+            )
+        })
+    }
+
+    /// What keeps a host that has no domain from being drained.
+    pub fn blockers(&self) -> Vec<Blocker> {
+        let wrong_record = |NovaServer { id, status, .. }: &NovaServer| {
+            format!(
+                "Nova has server {id} as {status} on this host, where it does not run; find it with \
+                 `decant vm list`, and correct Nova's record"
+            )
+        };
+        let of_servers = self.servers.iter().flatten().filter_map(|it| match it.is_busy() {
+            true => self.why_stuck(it),
+            false => (self.was_empty && it.should_run()).then(|| wrong_record(it)),
+        });
+        let reasons = self.trouble().map(String::from).into_iter().chain(of_servers);
+        reasons.map(|reason| Blocker { vm: None, reason }).collect()
+    }
+
+    /// A service that decant has disabled counts as enabled, which it soon is if the host is open.
+    pub fn for_planner(&self) -> NovaHost<'_> {
+        let refusal = self.trouble().or(match &self.service {
+            None => Some(UNANSWERED),
+            Some(it) if it.disabled.is_some() && !it.is_disabled_by_decant() => {
+                Some("its compute service is disabled, and not by decant")
+            }
+            Some(it) => (!it.is_up).then_some(DOWN),
+        });
+        NovaHost { zone: self.service.as_ref().map_or("", |it| &it.zone), refusal }
+    }
+
+    pub fn view(&self) -> ComputeService {
+        let (status, reason) = match (&self.service, self.trouble()) {
+            (_, Some(trouble)) => (ComputeStatus::Unknown, Some(trouble.into())),
+            (None, _) => (ComputeStatus::Unknown, Some(UNANSWERED.into())),
+            (Some(NovaService { disabled: Some(reason), .. }), _) => {
+                (ComputeStatus::Disabled, Some(reason.clone()).filter(|it| !it.is_empty()))
+            }
+            (Some(it), _) if it.is_up => (ComputeStatus::Enabled, None),
+            (Some(_), _) => (ComputeStatus::Down, None),
+        };
+        ComputeService { status, reason }
+    }
+}

@@ -1,0 +1,162 @@
+//! Drains of compute hosts, with a Nova that says what it is told to.
+
+use decant_api::agent::Report;
+use decant_api::controller::Drain;
+use decant_api::{DomainSettings, Vm, VmState};
+
+use super::script::Script;
+use super::{DISABLED_REASON, LiveMigration, NovaServer, NovaService};
+
+const OURS: Option<&str> = Some(DISABLED_REASON);
+
+/// Each agent reports, and the server's domain runs on `home`.
+fn runs_on(script: &mut Script, home: &str) {
+    for host in ["a", "b"] {
+        let why = Some(DomainSettings::why_of_cloud("OpenStack"));
+        let spec = DomainSettings { uuid: "1".into(), engine: None, why }.into_spec("instance", 4);
+        let vm = Vm { spec, host: host.into(), epoch: 1, state: VmState::Running, reason: None };
+        script.fleet.handle_report(Report {
+            vms: Vec::from_iter((host == home).then_some(vm)),
+            vmms: vec!["libvirt".into()],
+            cloud: Some("it has `proxy_socket` set".into()),
+            ..script.report(host, None, None)
+        });
+    }
+}
+
+/// Host `a` is being drained, and Nova has yet to answer.
+fn draining(home: &str) -> Script {
+    let mut script = Script::without_the_vm();
+    script.fleet.use_nova();
+    runs_on(&mut script, home);
+    script.drain("a");
+    script
+}
+
+fn service(host: &str, disabled: Option<&str>) -> NovaService {
+    let (id, zone, disabled) = (host.into(), "nova".into(), disabled.map(Into::into));
+    NovaService { id, host: format!("{host}.example"), zone, is_up: true, disabled }
+}
+
+/// Gives `a`'s reason for being disabled, and returns whether each switch disables.
+fn lists(script: &mut Script, disabled: Option<&str>) -> Vec<bool> {
+    let services = vec![service("a", disabled), service("b", None)];
+    script.fleet.handle_services(Ok(services)).iter().map(|it| it.disables).collect()
+}
+
+fn server(status: &str, task: Option<&str>) -> Vec<NovaServer> {
+    let (id, host, status) = ("1".into(), "a.example".into(), status.into());
+    vec![NovaServer { id, host, status, task: task.map(Into::into) }]
+}
+
+fn surveys(script: &mut Script, servers: Vec<NovaServer>) {
+    let survey = script.fleet.due_surveys().remove(0);
+    script.fleet.handle_survey(&survey, Ok(servers));
+}
+
+fn asks(script: &mut Script) -> Vec<LiveMigration> {
+    assert_eq!(script.step(), [], "no agent is told to move a server");
+    script.fleet.take_live_migrations()
+}
+
+#[test]
+fn a_host_is_drained_only_once_nova_has_recorded_the_last_move() {
+    let mut script = draining("a");
+    assert_eq!(script.progress("a"), Drain::Draining);
+    assert_eq!(lists(&mut script, None), [true]);
+    assert_eq!(asks(&mut script), []);
+    lists(&mut script, OURS);
+    surveys(&mut script, server("ACTIVE", None));
+    let order = asks(&mut script).remove(0);
+    assert_eq!(order.nova_hosts, ["a.example", "b.example"]);
+    assert_eq!(asks(&mut script), []);
+
+    runs_on(&mut script, "b");
+    assert_eq!(script.progress("a"), Drain::Draining);
+    let early = script.fleet.due_surveys().remove(0);
+    script.fleet.finish_live_migration(&order, Ok(()));
+    script.fleet.handle_survey(&early, Ok(server("ACTIVE", None)));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    surveys(&mut script, vec![]);
+    assert_eq!(script.progress("a"), Drain::Drained);
+}
+
+#[test]
+fn a_new_leader_waits_for_its_predecessors_move_and_enables_its_service() {
+    let mut script = draining("a").with_a_new_controller();
+    script.fleet.use_nova();
+    runs_on(&mut script, "a");
+    assert!(lists(&mut script, OURS).is_empty());
+    assert_eq!(asks(&mut script), []);
+    surveys(&mut script, server("MIGRATING", Some("migrating")));
+    assert_eq!((asks(&mut script), script.progress("a")), (vec![], Drain::Draining));
+    script.now_ms += 10 * 60_000;
+    assert!(script.blocker().contains("long had server 1 in `migrating`"));
+
+    script.fleet.uncordon("a").unwrap();
+    assert!(lists(&mut script, OURS).is_empty(), "the store has yet to get the uncordon");
+    script.fleet.handle_saved(script.fleet.changes_made());
+    assert_eq!(lists(&mut script, OURS), [false]);
+    assert!(lists(&mut script, Some("")).is_empty(), "someone else has disabled it since");
+}
+
+#[test]
+fn a_service_is_enabled_only_once_its_host_can_start_a_server() {
+    let mut script = draining("b");
+    script.fleet.uncordon("a").unwrap();
+    script.fleet.handle_saved(script.fleet.changes_made());
+    let locked = Report { refuses_starts: Some(true), ..script.report("a", None, None) };
+    script.fleet.handle_report(locked);
+    assert!(lists(&mut script, OURS).is_empty());
+    runs_on(&mut script, "b");
+    assert_eq!(lists(&mut script, OURS), [false]);
+    script.fleet.handle_unreachable("a", "it is off");
+    assert!(lists(&mut script, OURS).is_empty());
+}
+
+#[test]
+fn an_empty_host_is_not_drained_while_nova_may_put_a_server_there() {
+    let mut script = draining("b");
+    assert_eq!(script.fleet.host("a").unwrap().drain, Some(Drain::Draining));
+    assert_eq!(lists(&mut script, Some("AUTO: Connection to libvirt lost")), [true]);
+    assert_eq!(script.fleet.due_surveys(), []);
+    lists(&mut script, OURS);
+    surveys(&mut script, server("BUILD", None));
+    assert_eq!(script.progress("a"), Drain::Draining);
+    surveys(&mut script, server("ACTIVE", None));
+    assert!(script.blocker().contains("where it does not run"));
+    surveys(&mut script, server("SHUTOFF", None));
+    assert_eq!(script.progress("a"), Drain::Drained);
+
+    assert_eq!(lists(&mut script, None), [true], "someone has enabled it");
+    assert_eq!(script.progress("a"), Drain::Draining);
+}
+
+#[test]
+fn one_failed_call_blocks_nothing_and_a_silent_nova_leaves_no_host_drained() {
+    let mut script = draining("b");
+    lists(&mut script, OURS);
+    surveys(&mut script, vec![]);
+    for _ in 0..2 {
+        script.fleet.handle_services(Err("it timed out".into()));
+        assert_eq!(script.progress("a"), Drain::Draining);
+    }
+    script.fleet.handle_services(Err("it timed out".into()));
+    assert_eq!(script.blocker(), "it timed out");
+}
+
+#[test]
+fn a_blocker_says_why_nova_has_no_use_for_a_host() {
+    let (a, b) = (service("a", OURS), service("b", None));
+    for (services, words) in [
+        ([a.clone(), service("b", Some("bad DIMM"))], "disabled, and not by decant"),
+        ([a.clone(), NovaService { is_up: false, ..b.clone() }], "compute service is down"),
+        ([a.clone(), NovaService { zone: "far".into(), ..b.clone() }], "availability zone `far`"),
+        ([service("x", None), b], "no compute service on a host called `a`"),
+        ([a, service("a.other", None)], "may be Nova's `a.example` or `a.other.example`"),
+    ] {
+        let mut script = draining("a");
+        assert_eq!(script.fleet.handle_services(Ok(services.into())), []);
+        assert!(script.blocker().contains(words), "{}", script.blocker());
+    }
+}
