@@ -49,8 +49,13 @@ fn shows_true_figures(rig: &Rig, shown_and_relayed: (u8, usize)) -> Result<()> {
     }
     let moved = complete(rig, "web", Parameters { streams: 5, ..Parameters::default() })?;
     assert_eq!((moved.parameters.streams, moved.stream_addresses.len()), shown_and_relayed);
-    let events = format!("{:?}", rig.testbed.insist(async |api| api.events().await)?);
-    assert!(events.contains("phase: Completed") && !events.contains("phase: Postcopy"), "{events}");
+    // An end's event comes once it is stored.
+    let events = rig.retry("the end's event", || {
+        let events = format!("{:?}", rig.testbed.insist(async |api| api.events().await)?);
+        ensure!(events.contains("phase: Completed"), "{events}");
+        Ok(events)
+    })?;
+    assert!(!events.contains("phase: Postcopy"), "{events}");
     Ok(())
 }
 

@@ -28,7 +28,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::qemu::in_sandbox;
 
-const DEFINE: Call = Remote(11);
+const DEFINE: Call = Call::DefineGuest;
 const RESUME: Call = Remote(28);
 const SUSPEND: Call = Remote(34);
 const BEGIN: Call = Remote(302);
@@ -289,7 +289,9 @@ impl Table {
         std::thread::scope(|scope| {
             // The order is answered only after the first steps, or not at all.
             scope.spawn(|| self.order(&name, to));
-            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let release = held.recv_timeout(Duration::from_secs(120));
+            let release =
+                release.with_context(|| format!("it never came: {:?}", self.last_move(&name)))?;
             let killed = self.kill(&name, host)?;
             *kills += u32::from(killed.acted);
             release.send(*victim != Victim::Agent(side))?;
@@ -299,10 +301,7 @@ impl Table {
             (killed.heal)()
         })?;
         let home = rig.settle(&name)?;
-        let moves = rig.testbed.insist(async |api| api.migrations().await)?;
-
-        let last = moves.into_iter().filter(|it| it.vm == name).max_by_key(|it| it.epoch);
-        let last = last.context("the move is not listed")?;
+        let last = self.last_move(&name)?;
         let outcome = last.failure.as_ref().map(|it| it.vm_outcome);
         println!("{step:?}: it runs on {home:?}, and {:?}", last.failure);
         ensure!(last.engine == self.carrier && last.source == from, "{last:?}");
@@ -318,6 +317,12 @@ impl Table {
         guest.home = home;
         guest.check_at_rest(rig)?;
         Ok(Some(guest))
+    }
+
+    fn last_move(&self, name: &str) -> Result<decant_api::Migration> {
+        let moves = self.rig.testbed.insist(async |api| api.migrations().await)?;
+        let last = moves.into_iter().filter(|it| it.vm == name).max_by_key(|it| it.epoch);
+        last.context("the move is not listed")
     }
 
     /// Asks until the controller has taken the order, whatever comes of that.

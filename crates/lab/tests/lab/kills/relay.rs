@@ -22,6 +22,8 @@ const LIBVIRTD: &str = "/run/libvirt/libvirt-sock";
 pub enum Call {
     Remote(u32),
     Qmp(&'static str),
+    /// A define, but not of the unstartable domain with which the agent tries libvirtd's disk.
+    DefineGuest,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +110,10 @@ impl Call {
     fn is(self, message: &Message) -> bool {
         let is_named = match self {
             Self::Remote(number) => message.procedure == Procedure::remote(number),
+            Self::DefineGuest => {
+                message.procedure == Procedure::remote(11)
+                    && !String::from_utf8_lossy(&message.body).contains("/dev/null/placeholder")
+            }
             Self::Qmp(name) => {
                 String::from_utf8_lossy(&message.body).contains(&format!("\"{name}\""))
             }

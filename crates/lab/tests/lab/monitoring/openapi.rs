@@ -132,6 +132,9 @@ fn the_controller_is_as_its_document_says() {
         api.call("GET /v2/overview", NONE);
         api.call("DELETE /v2/hosts/c", NONE);
         api.call("POST /v2/confirm-hosts", NONE);
+        for path in ["consolidate/dry-run", "consolidate"] {
+            api.call(&format!("POST /v2/{path}"), json!({ "max_hosts": 1 }));
+        }
         api.exchange("GET /v2/hosts/c", NONE, 404);
         api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
         api.exchange("POST /v2/vms/vm/resolve", json!({ "resume": true }), 409);
