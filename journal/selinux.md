@@ -34,7 +34,7 @@ So each host that enforces labels refuses such a move before Prepare, for either
 - **That a library with the right label gets loaded.** Without `noatsecure` from libvirtd's type to QEMU's, the loader runs in secure mode and ignores `LD_PRELOAD`. Policies do not log that denial, so only the look at QEMU's mappings showed it.
   The module allows it, and the agent asks for it. In secure mode the loader does take a set-user-ID library from its own directories, which would need no rule; that was not tried.
 - **That the agent's categories do not matter.** An accepted socket gets its caller's, so a QEMU could not read from an agent that had them all. A service has none. Connecting with QEMU's label would end that; it was not built.
-- **That a QEMU may connect to a socket of its own label.** Debian's policy denies `connectto`, so the mirror could not reach the relay. The module allows it; no move has yet been seen to complete by that rule.
+- **That a QEMU may connect to a socket of its own label.** Debian's policy denies `connectto`, so the mirror could not reach the relay. The module allows it.
 
 ## In the nested machine
 
