@@ -54,11 +54,11 @@ impl Checker {
             _ => "/components/responses/Problem".into(),
         };
         let content = &self.document.pointer(&response).expect(request)["content"];
-        if content[LINES].is_object() {
-            return self.validate(&response, LINES, &self.first_line(request));
-        }
         let body = body.to_string();
         let options: &[&str] = if body == "null" { &[] } else { &["--data", &body] };
+        if content[LINES].is_object() {
+            return self.validate(&response, LINES, &self.first_line(request, options));
+        }
         let Answer { status, media_type, body } = self.server.ask(request, options);
         assert_eq!(status, expected, "{request}: {body}");
         match &*media_type {
@@ -69,8 +69,9 @@ impl Checker {
         NONE
     }
 
-    fn first_line(&self, request: &str) -> Value {
-        let mut curl = self.server.command(request).stdout(Stdio::piped()).spawn().unwrap();
+    fn first_line(&self, request: &str, options: &[&str]) -> Value {
+        let mut curl =
+            self.server.command(request).args(options).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(curl.stdout.as_mut().unwrap()).lines().next();
         curl.kill().and_then(|()| curl.wait()).unwrap();
         serde_json::from_str(&line.unwrap().unwrap()).unwrap()
@@ -132,6 +133,9 @@ fn the_controller_is_as_its_document_says() {
         api.call("GET /v2/overview", NONE);
         api.call("DELETE /v2/hosts/c", NONE);
         api.call("POST /v2/confirm-hosts", NONE);
+        api.call("POST /v2/hosts/a/labels", json!({ "labels": { "pool": "web" } }));
+        api.call("POST /v2/vms/vm/rules", json!({ "anti_affinity_group": "web" }));
+        api.call("GET /v2/rules", NONE);
         for path in ["consolidate/dry-run", "consolidate"] {
             api.call(&format!("POST /v2/{path}"), json!({ "max_hosts": 1 }));
         }
@@ -157,7 +161,8 @@ fn the_controller_is_as_its_document_says() {
 
         let rollout = json!({ "hosts": ["a"], "policy": { "window_ms": 1000 } });
         let dry_run = json!({ "rollout": {}, "link_rate": 1_000_000_000, "patch_ms": 1000 });
-        api.call("POST /v2/rollout/dry-run", dry_run);
+        api.call("POST /v2/rollout/dry-run", dry_run.clone());
+        api.call("POST /v2/rollout/dry-run/watch", dry_run);
         api.call("POST /v2/rollout", rollout);
         let stage = |rollout: Value| rollout["hosts"][0]["stage"].clone();
         eventually("the handover", || stage(api.call("GET /v2/rollout", NONE)) == "patching");
