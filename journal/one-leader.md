@@ -62,3 +62,8 @@ Two options were not built. A turn for each call, instead of each move, would st
 Those two runs peaked at 2,288 and 5,499 MiB. The new wait came between making the dial's future and boxing it, so that future became part of each connection's task, several times over: 230 KB a host. The wait now comes first.
 
 Raising a host's write quota to pay for [stored events](events-from-outcomes.md) let a lying host write more than its test allows, and was taken back.
+
+## A clock that stopped with the term
+
+The independent check (`drains`, seed 945446) found a `vm migrate` that was never answered. Its leader had been deposed, and the request still waited for its hosts' next reports.
+That wait is timed by the lane's clock, which only the term's own tasks advance. Every such wait of a request now ends with the term.

@@ -229,6 +229,22 @@ async fn a_hook_that_outlasts_its_term_is_heard_by_the_next() {
 }
 
 #[tokio::test]
+async fn an_order_to_migrate_is_answered_though_its_term_ends_meanwhile() {
+    let (api, [a, b], _store) = start().await;
+    let launching = b.launching.lock().await;
+    let end_the_term = async {
+        eventually(async || api.migrations().await.ok()?.pop()).await;
+        a.report.lock().watermark.term = 10;
+        let is_later = |kind: &_| matches!(kind, EventKind::Leading { term } if *term > 1);
+        eventually(async || api.events().await.ok()?.into_iter().find(|it| is_later(&it.kind)))
+            .await;
+        drop(launching);
+    };
+    let (answer, ()) = tokio::join!(timeout(TIMEOUT, migrate(&api)), end_the_term);
+    assert!(answer.is_ok(), "it was never answered");
+}
+
+#[tokio::test]
 async fn a_refusal_names_the_host_that_gave_it() {
     let (api, [_, b], _store) = start().await;
     *b.refusal.lock() = Some("No space left on device");

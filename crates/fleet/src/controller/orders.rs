@@ -256,7 +256,8 @@ impl Leader {
 
     pub(super) async fn refresh(&self, host: &str) {
         if let Some(connection) = self.connection(host) {
-            connection.refresh(&self.term).await;
+            // Once the term has ended no report comes, and the lane's clock stands still.
+            self.term_ended.run_until_cancelled(connection.refresh(&self.term)).await;
         }
     }
 }
