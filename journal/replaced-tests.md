@@ -78,3 +78,18 @@ A case may leave only if stock libvirt does the same harm on the same steps. The
 ### Reproductions that chose the stream by a device
 
 The engine now takes those devices, so `idle-ram-after-stream.sh`, `green-but-unmovable.sh`, `stream-figures.sh` and `stream-under-newer-libvirt.sh` mark their domains instead. Each keeps its original's limits, asserts more, and passes.
+
+### The definition's probe, the checks of a rollout, and leases
+
+These were read up to 1c1301fe, by someone who wrote none of them, and not run again.
+
+| change | verdict |
+| --- | --- |
+| The relays of `kills::` and of the scripts let the definition's probe pass | As strict: the fault strikes the domain's own define again. That of `kills::` also lets a TPM's placeholder pass, but none of its guests has a TPM, and it fails if the step never comes. |
+| `stream::` waits for the end's event | It demands the same events. It no longer demands the event as soon as the status shows the end, since that [follows the store's write](events-from-outcomes.md). |
+| `kills::leases` has a second lease, and one body for three tests | Stricter. Every assertion stays, and a restart and a refused second lease are new. |
+| The zone's stand-ins, the fleet's simulator and the state's scripts pass a host's check | No assertion changed. So no simulated night has a check that fails or takes time. `check_tests` answers them by hand. |
+| `outlives_agents` aims its own kills | Stricter: each has an exact outcome, and a postcopy must pause. The guest's checks are the same functions. |
+| A host without `cachestat` must find its holes, where it was refused | As strict, for what the product now does. `EPERM` is tried by a filter, and a missing call on Linux 6.1. |
+| Three scans that had to fail | Without `PAGEMAP_SCAN` they must call every page dirty, which is as safe. With it, one now takes any error, where it demanded `Error::System`; its next line still demands that of `take_dirty`. |
+| Merged pages are counted from `kpageflags` | As strict, and only the guest's own pages count. |
