@@ -95,3 +95,11 @@ The judge called four definitions lost, since `virsh` did not answer, but their 
 By reading, `start_move` then waits for both hosts' reports, and nothing ends that wait with the term.
 
 **A VM with a local disk that is lost in postcopy** can be started on its source, without its later writes. So it can under stock libvirt (`lost-with-local-disk.sh`). decant's advice named no host, and now names the destination.
+
+## At 82c3b0f
+
+Eight runs side by side, beside a build, at a load of up to 83. Seven held: the outsider's `drains` (676399, and 945446, which had hung before its fix) and `hosts` (515231), the domains' soak on Debian 13 (465371) and testing (295068),
+and the proxy's by the engine (953044) and by QEMU's stream (139801).
+
+**`narrow` (659831) failed (C25).** One guest waited 3.06 s for a page, against a limit of 3 s. Large packets were being dropped on 127 of 128 connections, and on new ones. Its move, of 64 streams, had already stalled for 2 s in precopy,
+and completed with no wrong page. The load was 61, but the checker itself woke only 0.01 s late, so overload is not shown. An earlier run of this profile stalled for 3.3 s at a load of 116. Neither is traced, and this one was not run again.
