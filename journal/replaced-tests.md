@@ -93,3 +93,8 @@ These were read up to 1c1301fe, by someone who wrote none of them, and not run a
 | A host without `cachestat` must find its holes, where it was refused | As strict, for what the product now does. `EPERM` is tried by a filter, and a missing call on Linux 6.1. |
 | Three scans that had to fail | Without `PAGEMAP_SCAN` they must call every page dirty, which is as safe. With it, one now takes any error, where it demanded `Error::System`; its next line still demands that of `take_dirty`. |
 | Merged pages are counted from `kpageflags` | As strict, and only the guest's own pages count. |
+
+## The control of a full log
+
+`stock-faults.sh full-log` failed 13 times of 36, with no decant running: its domain had ended by the time that libvirtd had restarted with its log on `/dev/full`. Why it ends is not traced.
+The case now starts the domain after that restart, which asks more of libvirt, and passed 36 of 36. A second reader found it as strict, and noted that `stuck-log` would pass falsely if its domain ended in the same way.

@@ -41,7 +41,10 @@ full-log)
     printf '%s\n' "audit_logging = 1" "log_level = 2" "log_outputs = '2:file:/var/log/audit'" >>"$W/a/etc/libvirt/libvirtd.conf"
     end "${LIBVIRTD[a]}"; start_libvirtd a; boot a web
     grep -q 'op=start' "$log" || fail "that log has no audit record"
+    # A domain that runs across the restart may be ended by libvirtd as it reconnects.
+    v a destroy web >/dev/null || fail "virsh destroy"
     end "${LIBVIRTD[a]}"; ln -sf /dev/full "$log"; start_libvirtd a
+    { v a start web >/dev/null && runs a web; } || bug "libvirt refuses a start that it cannot record"
     { v a destroy web >/dev/null && is_in "shut off (destroyed)"; } || bug "libvirt refuses a command that it cannot record"
     fine "libvirt destroyed a domain with no record"
     ;;
