@@ -67,3 +67,7 @@ Raising a host's write quota to pay for [stored events](events-from-outcomes.md)
 
 The independent check (`drains`, seed 945446) found a `vm migrate` that was never answered. Its leader had been deposed, and the request still waited for its hosts' next reports.
 That wait is timed by the lane's clock, which only the term's own tasks advance. Every such wait of a request now ends with the term.
+
+## 400 real agents
+
+At 82c3b0f, in the tests' build, `soak rollout --hosts 400` was `ok` in its one run: 4,800 VMs, 166 s, 1.11 moves a VM, and all 3,686,400 pages right. The takeover took 6.2 s, and the controllers 0.4 cores.
