@@ -24,6 +24,7 @@ if [ "$1" = failed ]; then
         on b rm $file
     done
 else
+    echo data >"$W/a.img"
     for h in a b; do truncate -s 16M "$W/$h.img"; block_device $h $file "$W/$h.img"; done
     boot a web "<disk type='block'><driver type='raw' cache='none'/><source dev='$file'/><target dev='vda' bus='virtio'/></disk>"
     fleet a b; home=a

@@ -19,7 +19,7 @@ def test():
     a.virsh("start web")
     said = a.virsh(f"migrate --live --p2p {'--postcopy' * (WAY != 'stream')} web qemu+tcp://b/system", proxied=True, check=False)
     say(a.log("proxy"))
-    assert taken and a.last_way() == ("stream" if WAY == "stream" else "libvirt"), "b did not fail after its Prepare"
+    assert taken and a.has_served_by("stream" if WAY == "stream" else "libvirt"), "b did not fail after its Prepare"
     return [] if b.state("web").startswith("running") else [f"web did not move: {said}"]
 
 taken = []

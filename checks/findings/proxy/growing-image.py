@@ -41,7 +41,7 @@ def test():
         if not (state := b.state()).startswith("running"):
             return [f"the guest has left a, and on b, which has no agent, it is {state}"]
     wait(lambda: nova.said, 90, "the end")
-    assert nova.said == "success" and a.last_way() == ("stream" if WAY == "stream" else "libvirt"), nova.said
+    assert nova.said == "success" and a.has_served_by("stream" if WAY == "stream" else "libvirt"), nova.said
     if not b.state().startswith("running"):
         return [f"on b it is {b.state()}"]
     io(b, "read -v 1048560 16")

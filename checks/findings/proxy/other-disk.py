@@ -15,7 +15,7 @@ def test():
         return [f"the guest left for another disk; on b it is {b.state()}"]
     b.sh(f"umount -n {W}/shared")
     say(migrate())
-    assert a.last_way() == WAY
+    assert a.has_served_by(WAY)
     return [] if b.state().startswith("running") else ["the guest does not move with its own disk either"]
 
 main(test)

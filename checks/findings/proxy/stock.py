@@ -93,8 +93,26 @@ def header(a, b):
     return os.stat(f"{b.dir}/var/db")[1:3] in opened(b)
 
 
+def own_copy(a, b):
+    """A copy of a device that both hosts share erases it."""
+    lun = f"{W}/shared/lun"
+    sh(f"head -c 4M /dev/urandom >{lun}")
+    before = Path(lun).read_bytes()
+    device = sh(f"losetup --find --show {lun}")
+    with open(device, "rb") as held:  # The device goes with its last user.
+        sh(f"losetup -d {device}")
+        for host in a, b:
+            host.sh(f"mknod -m 666 /var/lun b $(stat -c '0x%t 0x%T' {device})")
+        a.define("web", mib=32)
+        path = Path(f"{W}/shared/web.xml")
+        path.write_text(path.read_text().replace("disk type='file'", "disk type='block'").replace(f"file='{W}/shared/web.raw'", "dev='/var/lun'"))
+        a.virsh(f"create {path}")
+        a.virsh(f"{MIGRATE} --copy-storage-all --migrate-disks-detect-zeroes vda")
+        return held.read() != before
+
+
 def test():
-    case = {it.__name__: it for it in (lost_reply, wrong_host, tpm, nvram, other_file, header)}[sys.argv[1]]
+    case = {it.__name__: it for it in (lost_reply, wrong_host, tpm, nvram, other_file, header, own_copy)}[sys.argv[1]]
     is_harmed = case(*(Host(it, agent=False, proxy=False) for it in "ab"))
     return [] if is_harmed else [f"stock libvirt does not do this: {case.__doc__}"]
 

@@ -31,7 +31,7 @@ def test():
     expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", "has other contents")
     b.sh(f"cp {a.dir}/var/own/base /var/own")
     wrong or expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", None)
-    assert wrong or a.last_way() == WAY
+    assert wrong or a.has_served_by(WAY)
 
     a.define("marked", mib=32, more=BY_STREAM)
     a.sh(f"cd {W}/shared && qemu-img create -qf qcow2 marked.raw 16M && sed -i \"s,type='raw',type='qcow2',\" marked.xml")

@@ -104,6 +104,9 @@ pub enum Expected {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[schema(no_recursion)]
         original: Option<Box<Expected>>,
+        /// Whether that is a device which was seen to hold data, so that no blank one can be it.
+        #[serde(default)]
+        original_holds_data: bool,
         /// The disk's backing files, which the copy may leave out if the destination has them too.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         base: Option<Base>,

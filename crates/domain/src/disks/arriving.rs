@@ -466,8 +466,15 @@ fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
 
 /// Set if the image is to be copied to `path`.
 fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
-    let Expected::Vacant { format, bytes, thin_bytes, is_encrypted, original, .. } =
-        image.expected.clone()
+    let Expected::Vacant {
+        format,
+        bytes,
+        thin_bytes,
+        is_encrypted,
+        original,
+        original_holds_data,
+        ..
+    } = image.expected.clone()
     else {
         return None;
     };
@@ -480,6 +487,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         space: thin_bytes.unwrap_or(bytes),
         is_encrypted,
         original,
+        original_holds_data,
         backing: None,
     })
 }

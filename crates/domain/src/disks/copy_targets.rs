@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use decant_api::disks::Expected;
 use decant_libvirt::{Connection, Domain};
-use decant_vmm::disks::{find_image, may_be_original};
+use decant_vmm::disks::{Relation, find_image, relate_to_original};
 use decant_vmm::storage::{Stat, Storage};
 
 use crate::Libvirt;
@@ -37,6 +37,8 @@ pub(crate) struct Wanted {
     pub is_encrypted: bool,
     /// How to know the source's own file or device.
     pub original: Option<Box<Expected>>,
+    /// Whether that is a device which was seen to hold data.
+    pub original_holds_data: bool,
     /// The proven backing file for a new overlay, and its format.
     pub backing: Option<(PathBuf, String)>,
 }
@@ -109,7 +111,8 @@ impl Target {
                     .into(),
             );
         };
-        if may_be_original(storage, (file, &stat), original)? {
+        let relation = relate_to_original(storage, (file, &stat), original)?;
+        if relation == Relation::Same {
             return refuse(
                 "it seems to be the source's own file or device, which a copy would erase; list \
                  shared storage in `directories`, and not in `local_directories`"
@@ -124,8 +127,11 @@ impl Target {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
         let image = Alone::new(path, format, stat.is_device());
-        if !is_vouched {
-            check_blank(&image, &header)?;
+        if relation == Relation::Unknown {
+            check_contents_differ(&wanted, &image, &header)?;
+        } else if !is_vouched {
+            let advice = "if nobody needs it, remove the file or zero the device, or define this domain here";
+            check_blank(&image, &header, advice)?;
         }
         let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         // A file that is mounted by itself cannot be renamed.
@@ -237,8 +243,22 @@ pub(crate) fn pin(path: &Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_PATH).open(path)
 }
 
+/// Fails unless the place is blank and the source's is not. No definition vouches for it, since those of
+/// a domain on a shared device name the same path too.
+fn check_contents_differ(wanted: &Wanted, image: &Alone, header: &Header<'_>) -> io::Result<()> {
+    let doubt =
+        "with no world-wide name it may be the source's own device, which a copy would erase";
+    check_blank(image, header, &format!("{doubt}; only if no other host has it, zero it"))?;
+    match wanted.original_holds_data {
+        true => Ok(()),
+        false => Err(io::Error::other(format!(
+            "the source's disk shows no data either, so {doubt}; have the guest write to it, or detach it"
+        ))),
+    }
+}
+
 /// Fails unless a guest would read only zeros from the image itself, and it has no snapshot.
-fn check_blank(image: &Alone, header: &Header<'_>) -> io::Result<()> {
+fn check_blank(image: &Alone, header: &Header<'_>, advice: &str) -> io::Result<()> {
     // `qemu-img` would follow a data file's name as root, and the copy would land there.
     let obstacle = match (!header.has_data_file()).then(|| image.contents()) {
         None => "it has an external data file".into(),
@@ -247,9 +267,7 @@ fn check_blank(image: &Alone, header: &Header<'_>) -> io::Result<()> {
         Some(Ok(Contents::TooBigToTell)) => "it is too big to check".into(),
         Some(Err(error)) => error.to_string(),
     };
-    Err(io::Error::other(format!(
-        "{obstacle}; if nobody needs it, remove the file or zero the device, or define this domain here"
-    )))
+    Err(io::Error::other(format!("{obstacle}; {advice}")))
 }
 
 impl Header<'_> {

@@ -20,6 +20,7 @@ use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::open_images::check_not_swapped;
 use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
 use crate::disks::qcow2::Header;
+use crate::disks::qemu_img::Alone;
 use crate::disks::real_paths::read_header;
 use crate::disks::users::chain_below;
 use crate::disks::{qemu_img, text};
@@ -107,6 +108,9 @@ impl Libvirt {
                         .map_err(text)?,
                     is_encrypted: disk.is_encrypted,
                     original: mark_original(&marks, &path)?.map(Box::new),
+                    original_holds_data: find_image(&marks.storage, &path).is_ok_and(|(_, it)| {
+                        it.is_device() && Alone::new(&path, &disk.format, true).shows_data()
+                    }),
                     base: None,
                 },
             };

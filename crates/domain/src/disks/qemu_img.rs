@@ -10,6 +10,9 @@ use serde_json::{Value, json};
 /// The exit code of `timeout`.
 const TIMED_OUT: i32 = 124;
 
+/// Seconds in which to find some data on a disk. A disk that is in use has some near its start.
+const GLANCE_TIMEOUT: &str = "5";
+
 /// An image's name for `qemu-img`, which leaves out its backing files.
 pub struct Alone(String);
 
@@ -24,7 +27,9 @@ pub enum Contents {
 impl Alone {
     pub fn new(path: &Path, format: &str, is_device: bool) -> Self {
         let driver = if is_device { "host_device" } else { "file" };
-        let mut image = json!({ "driver": format, "file": { "driver": driver, "filename": path } });
+        // This host's cache of a device knows nothing of another host's writes.
+        let file = json!({ "driver": driver, "filename": path, "cache": { "direct": is_device } });
+        let mut image = json!({ "driver": format, "file": file });
         if format == "qcow2" {
             image["backing"] = json!(null);
         }
@@ -33,9 +38,18 @@ impl Alone {
 
     /// It fails while a QEMU writes to the image.
     pub fn contents(&self) -> io::Result<Contents> {
+        self.compare_with_zeros(READ_TIMEOUT, "-q")
+    }
+
+    /// Whether a brief look finds anything but zeros. A guest may be running on it.
+    pub fn shows_data(&self) -> bool {
+        self.compare_with_zeros(GLANCE_TIMEOUT, "-qU").is_ok_and(|it| it == Contents::Data)
+    }
+
+    fn compare_with_zeros(&self, timeout: &str, options: &str) -> io::Result<Contents> {
         // The longer of two images is compared with zeros.
         let nothing = format!("json:{}", json!({ "driver": "null-co", "size": 0 }));
-        let output = run(&["compare", "-q", &self.0, &nothing])?;
+        let output = run(timeout, &["compare", options, &self.0, &nothing])?;
         match output.status.code() {
             Some(0) => Ok(Contents::Zeros),
             Some(1) => Ok(Contents::Data),
@@ -93,13 +107,13 @@ pub fn measure(path: &Path, format: &str) -> io::Result<u64> {
 }
 
 fn ask(arguments: &[&str]) -> io::Result<Vec<u8>> {
-    let output = run(arguments)?;
+    let output = run(READ_TIMEOUT, arguments)?;
     if output.status.success() { Ok(output.stdout) } else { Err(complaint(&output)) }
 }
 
-fn run(arguments: &[&str]) -> io::Result<Output> {
+fn run(timeout: &str, arguments: &[&str]) -> io::Result<Output> {
     let mut command = Command::new("timeout");
-    command.args([READ_TIMEOUT, "qemu-img"]).args(arguments).stdin(Stdio::null()).output()
+    command.args([timeout, "qemu-img"]).args(arguments).stdin(Stdio::null()).output()
 }
 
 fn complaint(output: &Output) -> io::Error {

@@ -293,6 +293,39 @@ fn a_shared_disk_that_takes_no_marker_is_not_copied_onto_itself() {
     });
 }
 
+/// Each host has its own loop device on one file, which it knows by its own name. So DRBD looks.
+#[test]
+fn a_shared_device_with_no_name_is_not_copied_onto_itself() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, shared) = (&hosts.0, Libvirtd::shared_directory().display().to_string());
+        let script = |host, text: &str| rig.script(host, &format!("cd {shared}; {text}"));
+        let disks = [("full", "urandom"), ("blank", "zero")];
+        for (name, contents) in disks {
+            script("a", &format!("head -c 4M /dev/{contents} | tee {name}.before >{name}"))?;
+            for host in rig.hosts() {
+                // The device goes with its last user.
+                let attach = format!(
+                    "ln {name} {name}.{host}; device=$(losetup --find --show {name}.{host})
+                     exec 8<$device; losetup -d $device
+                     mknod {LOCAL}/{name} b $(stat -c '0x%t 0x%T' $device)
+                     sleep infinity >/dev/null 2>&1 &"
+                );
+                script(host, &attach)?;
+            }
+            let disk = format!("<driver type='raw'/><source dev='{LOCAL}/{name}'/>");
+            hosts.boot_from(name, ("block", &disk), "", "")?;
+            hosts.define_on_b_too(name)?;
+        }
+        hosts.start_agents(&disks.map(|it| it.0))?;
+        disks.into_iter().try_for_each(|(name, _)| {
+            let refusal = hosts.send(name, "b", None).unwrap_err().to_string();
+            assert!(refusal.contains("may be the source's own device"), "{refusal}");
+            script("a", &format!("cmp {name}.before {name}")).map(drop)
+        })
+    });
+}
+
 #[test]
 fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exists() {
     in_sandbox(|options| {
@@ -303,6 +336,7 @@ fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exi
             thin_bytes: None,
             is_encrypted: false,
             original: None,
+            original_holds_data: false,
             base: None,
         };
         let images = [Image { path: (&path).into(), volume: None, only_defined: false, expected }];

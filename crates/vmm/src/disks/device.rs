@@ -25,6 +25,9 @@ const NAMES: [&[&str]; 4] = [
     &["device/cluster_fsid", "device/pool_id", "device/image_id", "device/snap_id"],
 ];
 
+/// In the name of a device that has none of its own, this stands before the kernel's boot ID.
+const OF_KERNEL: &str = "of kernel";
+
 /// For each name that does not tell a device from all others: the iSCSI targets and portals that serve it.
 pub type Servers = BTreeMap<String, BTreeSet<String>>;
 
@@ -44,6 +47,11 @@ pub fn id(rdev: u64) -> io::Result<(String, Servers, Vec<Peer>)> {
     let name = id_in(device.as_ref(), boot.trim(), &mut sessions);
     let peers = sessions.addresses.into_iter().map(describe).collect::<io::Result<_>>()?;
     Ok((name, sessions.servers, peers))
+}
+
+/// Whether another host that has this device would know it by the same [`id`].
+pub fn is_named(id: &str) -> bool {
+    !id.contains(OF_KERNEL)
 }
 
 /// Why a portal that both hosts have leads to another machine on each.
@@ -77,12 +85,12 @@ fn id_in(device: &Path, boot: &str, sessions: &mut Sessions) -> String {
         }
     }
     if let Some((file, offset)) = read("loop/backing_file").zip(read("loop/offset")) {
-        return format!("{file} from {offset} of kernel {boot}");
+        return format!("{file} from {offset} {OF_KERNEL} {boot}");
     }
     let parts = NAMES.iter().find_map(|files| files.iter().map(|it| read(it)).collect());
     let Some(name) = parts.map(|parts: Vec<_>| parts.join("/")) else {
         let number = read("dev").unwrap_or_else(|| device.display().to_string());
-        return format!("{number} of kernel {boot}");
+        return format!("{number} {OF_KERNEL} {boot}");
     };
     let portals = iscsi_portals(device, boot);
     // Whoever runs a VM gives its virtio disks their serials, and the kernel makes up `nvme.` names.
@@ -198,6 +206,15 @@ mod tests {
             ("slaves/sdc/device/wwid", "naa.6"),
         ];
         assert_eq!(id_of("a", &[map, sdb, sdc]), id_of("b", &[map, sdc]));
+    }
+
+    #[test]
+    fn a_volume_is_named_only_if_every_device_below_it_is() {
+        let [volume, disk, drbd] =
+            [("dm/uuid", "LVM-x"), ("slaves/sda/wwid", "eui.1"), ("slaves/drbd0/dev", "147:0")];
+        assert!(is_named(&id_of("a", &[volume, disk])));
+        assert!(!is_named(&id_of("a", &[volume, disk, drbd])));
+        assert!(!is_named(&id_of("a", &[("loop/backing_file", "/nfs/a"), ("loop/offset", "0")])));
     }
 
     #[test]

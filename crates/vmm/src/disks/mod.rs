@@ -5,8 +5,8 @@ pub mod handover;
 pub mod peers;
 mod proof;
 
-pub use self::proof::{Marks, Proven, check_descriptors};
+pub use self::proof::{Marks, Proven, Relation, check_descriptors};
 pub use self::proof::{
-    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within,
-    may_be_original, place_id, verify,
+    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
+    relate_to_original, verify,
 };

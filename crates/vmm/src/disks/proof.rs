@@ -222,15 +222,29 @@ pub fn verify(
     explain(path, difference).map(|()| image.1)
 }
 
-/// On the destination: whether anything says that `image` is the source's. [`verify`] takes a doubt for a
-/// difference, and this for a match, since the image is about to be overwritten.
-pub fn may_be_original(
+/// How the place of a copy stands to the source's own file or device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// Something says that they are one.
+    Same,
+    /// One is a device with no world-wide name, so only their contents can tell them apart.
+    Unknown,
+    /// Their names or marks differ.
+    Distinct,
+}
+
+/// On the destination: whether `image` is the source's. [`verify`] takes a doubt for a difference, and
+/// this never does, since the image is about to be overwritten.
+pub fn relate_to_original(
     storage: &Storage,
     (file, image): (Handle, &Stat),
     original: &Expected,
-) -> io::Result<bool> {
-    Ok(match original {
-        Expected::Device { id, .. } => image.is_device() && device::id(image.rdev)?.0 == *id,
+) -> io::Result<Relation> {
+    let own_id = image.is_device().then(|| place_id(image)).transpose()?;
+    let is_unnamed = own_id.as_ref().is_some_and(|id| !device::is_named(id))
+        || matches!(original, Expected::Device { id, .. } if !device::is_named(id));
+    let is_same = match original {
+        Expected::Device { id, .. } => own_id.as_ref() == Some(id),
         Expected::Marked { marker, lock, .. } => {
             match storage.find(&marker_path(&storage.real_path(file)?, *marker)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => sees(storage, file, *lock),
@@ -242,6 +256,11 @@ pub fn may_be_original(
                 || inode.is_some() && network_inode(storage, image)? == *inode
         }
         Expected::Served(_) | Expected::Identical { .. } | Expected::Vacant { .. } => false,
+    };
+    Ok(match (is_same, is_unnamed) {
+        (true, _) => Relation::Same,
+        (false, true) => Relation::Unknown,
+        (false, false) => Relation::Distinct,
     })
 }
 
