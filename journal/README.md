@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A relay for QEMU's streams](relay.md). QEMU's stream and NBD go through the agents, and what made that stream slow.
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.
+- [Which known issues are outside the fault model](what-stays-a-known-issue.md): one of six.
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
