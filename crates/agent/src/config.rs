@@ -1,7 +1,7 @@
 //! The agent's configuration file.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use decant_api::{Bandwidth, LIBVIRT};
@@ -25,8 +25,10 @@ pub struct Config {
     pub name: String,
     /// The address of the agent's API.
     pub listen: SocketAddr,
-    /// The port for incoming migration streams, at the API's IP address.
+    /// The port for incoming migration streams.
     pub stream_port: u16,
+    /// The IP address on which that port is open. By default it is the API's.
+    pub stream_ip: Option<IpAddr>,
     /// The limit on the sum of this host's VMs' memory.
     pub capacity_mib: u64,
     /// The directory for guests' RAM, on a huge-page tmpfs.
@@ -124,6 +126,11 @@ impl Config {
         Ok(self.certs.as_ref().map(load).transpose()?)
     }
 
+    /// Where the agent listens for migration streams.
+    pub fn stream_address(&self) -> SocketAddr {
+        SocketAddr::new(self.stream_ip.unwrap_or(self.listen.ip()), self.stream_port)
+    }
+
     /// Where the agent listens for this host's proxy, if it has one.
     pub fn socket_for_proxy(&self) -> Option<PathBuf> {
         self.vmm.libvirt.as_ref()?.proxy_socket.as_ref()?;
@@ -162,6 +169,11 @@ impl Config {
         }
         if config.state_dir.as_os_str().len() > MAX_STATE_DIR_BYTES {
             return Err(format!("`state_dir` holds sockets: {MAX_STATE_DIR_BYTES} bytes at most"));
+        }
+        let ips = [config.listen, config.stream_address()].map(|it| it.ip());
+        let are_apart = ips[0] != ips[1] && !ips.iter().any(IpAddr::is_unspecified);
+        if are_apart && config.socket_for_proxy().is_some() {
+            return Err("a caller of the proxy names one address for both ports, so with `proxy_socket`, `listen` must cover `stream_ip`".into());
         }
         if let Some(cgroups) = &config.cgroup {
             cgroups.validate().map_err(|cause| format!("[cgroup]: {cause}"))?;
@@ -217,6 +229,18 @@ mod tests {
         assert!(
             check("[vmm.own]\nkind = 'process'\ncommand = ['x']").unwrap().contains("[cgroup]")
         );
+    }
+
+    #[test]
+    fn streams_may_have_their_own_address_unless_a_proxy_needs_one_for_both() {
+        let streams = |more| {
+            parse(&format!("plaintext = true\n{more}")).map(|it| it.stream_address().to_string())
+        };
+        assert_eq!(streams("").unwrap(), "127.0.0.1:2");
+        assert_eq!(streams("stream_ip = '127.0.0.2'").unwrap(), "127.0.0.2:2");
+        assert!(streams("stream_ip = '0.0.0.0'\n[vmm.libvirt]\nproxy_socket = '/p'").is_ok());
+        let refusal = streams("stream_ip = '127.0.0.2'\n[vmm.libvirt]\nproxy_socket = '/p'");
+        assert!(refusal.unwrap_err().contains("`listen` must cover"));
     }
 
     #[test]

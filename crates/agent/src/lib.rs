@@ -157,7 +157,7 @@ pub async fn run(
     let changes = watch::Sender::new(());
     let announce = changes.clone();
     let engine = Engine::start(Settings {
-        listen: SocketAddr::new(config.listen.ip(), config.stream_port),
+        listen: config.stream_address(),
         identity: identity.clone(),
         bandwidth: config.bandwidth.map(|bandwidth| bandwidth.bytes_per_second),
         zero_pages: config.zero_pages,

@@ -10,14 +10,14 @@ use axum::response::Response;
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, DomainState, FailedCheck, GrantedArrival, GrantedDisks,
     IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve,
-    SourceLost, Tidy, Watermark,
+    SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, OPENAPI, agent as route};
 use decant_http::{
-    Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited, lines,
-    revocation_routes,
+    Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited,
+    certificate_expiry, lines, probe_port, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
 use tokio::sync::Semaphore;
@@ -48,6 +48,10 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::VERIFY_DISKS, verify_disks)
         .on(route::REHEARSE_OUTGOING, rehearse_outgoing)
         .on(route::REHEARSE_INCOMING, rehearse_incoming)
+        .on(route::REHEARSE_PATH, {
+            let identity = identity.clone();
+            move |access, port| rehearse_path(access, port, identity.clone())
+        })
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
         .on(route::INCOMING_DOMAIN, incoming_domain)
@@ -231,6 +235,25 @@ async fn rehearse_outgoing(access: CommandAccess, Json(it): Json<Rehearsal>) -> 
 
 async fn rehearse_incoming(access: CommandAccess, Json(it): Json<Needs>) -> Reply<Consent> {
     access.run(move |agent| agent.rehearse_incoming(&it)).await
+}
+
+async fn rehearse_path(
+    _: CommandAccess,
+    Json(StreamPort { host, address }): Json<StreamPort>,
+    identity: Option<Identity>,
+) -> Reply<()> {
+    let reached = match identity {
+        Some(own) => {
+            certificate_expiry(address, &Principal::Host(host.clone()), &own).await.map(drop)
+        }
+        None => probe_port(address).await,
+    };
+    let unreached = |error| {
+        let why =
+            format!("it cannot reach host `{host}` at its migration address, {address}: {error}");
+        Problem::new(decant_api::ProblemKind::Conflict, why)
+    };
+    Ok(Json(reached.map_err(unreached)?))
 }
 
 async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {

@@ -57,7 +57,7 @@ pub struct Report {
     pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
-    /// The port, at the API's address, on which the agent accepts migration connections.
+    /// The port on which the agent accepts migration connections.
     pub stream_port: u16,
     /// The stream features that the agent supports.
     pub features: Vec<String>,
@@ -381,6 +381,16 @@ pub struct IncomingDisks {
     pub attempt: Attempt,
     /// What its source has marked.
     pub images: Vec<Image>,
+}
+
+/// Where a host takes migration connections.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StreamPort {
+    /// The host's name, as in its certificate.
+    pub host: String,
+    /// The address and port.
+    #[schema(value_type = String)]
+    pub address: SocketAddr,
 }
 
 /// Asks a source what a destination would need for one of its VMs. Nothing is started or claimed.

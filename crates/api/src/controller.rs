@@ -2,7 +2,7 @@
 //!
 //! Its routes are listed in `decant_http::routes`.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,6 +18,10 @@ pub struct Host {
     /// The address of the agent's API.
     #[schema(value_type = String)]
     pub address: SocketAddr,
+    /// Where other hosts send it VMs, if not to the IP address of its API.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub migration_address: Option<IpAddr>,
     /// The host's rack.
     pub rack: Option<String>,
     /// The host's labels. The one called `pool` is its pool.
@@ -240,6 +244,16 @@ pub struct AddHost {
     pub address: SocketAddr,
     /// The host's rack, for a rollout's limits. Left out, it is kept; empty, it is removed.
     pub rack: Option<String>,
+    /// The host's IP address on a migration network. Left out, it is kept; empty, it is removed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration_address: Option<String>,
+}
+
+impl AddHost {
+    /// Keeps all else that is known of the host.
+    pub fn at(address: SocketAddr) -> Self {
+        Self { address, rack: None, migration_address: None }
+    }
 }
 
 /// Boots a VM.

@@ -30,6 +30,10 @@ pub struct HostSummary {
     pub host: String,
     /// The host's rack.
     pub rack: Option<String>,
+    /// The host's address on a migration network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub migration_address: Option<std::net::IpAddr>,
     /// The host's condition.
     pub condition: Condition,
     /// What Nova says of the host.

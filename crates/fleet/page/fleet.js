@@ -27,9 +27,10 @@ export function showFleet({ hosts, unhealthy_vms }) {
   showTrouble(hosts, unhealthy_vms);
 }
 
-function describe({ host, condition, vms, used_mib, capacity_mib, shut_off }) {
+function describe({ host, condition, vms, used_mib, capacity_mib, shut_off, migration_address }) {
+  const network = migration_address ? `; VMs arrive at ${migration_address}` : "";
   const left = shut_off ? `; shut off, and left there: ${shut_off.join(", ")}` : "";
-  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${left}`;
+  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${network}${left}`;
 }
 
 function describeService(service) {

@@ -254,7 +254,8 @@ async fn a_watch_that_nobody_reads_does_not_keep_the_lease_of_a_term_that_has_en
     let address = start_controller(&etcd, None).await;
     let [api, watcher] = [(); 2].map(|()| ControllerClient::new(address, None));
     let add = async |rack: String| {
-        api.add_host("a", &AddHost { address: ([127, 0, 0, 1], 1).into(), rack: Some(rack) }).await
+        api.add_host("a", &AddHost { rack: Some(rack), ..AddHost::at(([127, 0, 0, 1], 1).into()) })
+            .await
     };
     let watching = async {
         loop {

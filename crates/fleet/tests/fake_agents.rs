@@ -120,7 +120,7 @@ async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
     let (spec, state) = (VmSpec::new("vm", 1, "vmm"), VmState::Running);
     agents[0].report.lock().vms.push(Vm { spec, host: "a".into(), epoch: 1, state, reason: None });
     for (name, agent) in ["a", "b"].into_iter().zip(&agents) {
-        let host = AddHost { address: agent.clone().serve().await, rack: None };
+        let host = AddHost::at(agent.clone().serve().await);
         eventually(async || api.add_host(name, &host).await.ok()).await;
     }
     (api, agents, directory)
@@ -316,7 +316,7 @@ async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controlle
         .route("/v2/deltas", get(move || ready(endless())))
         .route("/v2/watermark", get(async || Json(Report::default().watermark)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
+    let host = AddHost::at(listener.local_addr().unwrap());
     tokio::spawn(async { serve(listener, None, router).await });
 
     let cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
@@ -366,7 +366,7 @@ async fn an_agent_from_before_the_last_release_is_refused_with_the_reason() {
 
     // The first agents have no `/v2`.
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let host = AddHost { address: listener.local_addr().unwrap(), rack: None };
+    let host = AddHost::at(listener.local_addr().unwrap());
     tokio::spawn(async { serve(listener, None, Router::new()).await });
     api.add_host("c", &host).await.unwrap();
     eventually(async || is_refused("c").await).await;

@@ -134,6 +134,11 @@ pub async fn certificate_expiry(
     identity.expiry_of(&chain[0]).map_err(io::Error::other)
 }
 
+/// Fails unless something listens at `address`.
+pub async fn probe_port(address: SocketAddr) -> io::Result<()> {
+    tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?.map(drop)
+}
+
 async fn secure(
     socket: TcpStream,
     server: &Principal,

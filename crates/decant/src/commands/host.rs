@@ -21,7 +21,7 @@ const TO_RESTART: &str = "shut down, until the host is back in service";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a host known to the controller, or change its address or rack
+    /// Make a host known to the controller, or change its addresses or rack
     #[command(after_help = "Example:\n  decant host add a 192.0.2.10:7401 --rack r1")]
     Add {
         /// The name in its certificate and its agent's configuration
@@ -32,6 +32,9 @@ pub enum Command {
         /// The host's rack; by default it is kept, and "" removes it
         #[arg(long)]
         rack: Option<String>,
+        /// The host's IP address on a migration network; by default it is kept, and "" removes it
+        #[arg(long, value_name = "IP")]
+        migration_address: Option<String>,
     },
     /// Forget a host that is empty, or switched off for good
     #[command(after_help = "Example:\n  decant host remove a")]
@@ -94,8 +97,10 @@ impl Command {
     pub async fn run(self, session: &Session) -> Result<(), Error> {
         let Session { controller, output } = session;
         let host = match self {
-            Self::Add { name, address, rack } => {
-                let host = controller.add_host(&name, &AddHost { address, rack }).await?;
+            Self::Add { name, address, rack, migration_address } => {
+                let host = controller
+                    .add_host(&name, &AddHost { address, rack, migration_address })
+                    .await?;
                 if !host.reachable {
                     let reason = show::unreachable_reason(&host);
                     return Err(Error::Unreachable(format!(
@@ -234,7 +239,10 @@ fn list(hosts: &[Host]) -> String {
             (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
                 .or(host.compute_service.as_ref().map(compute_service))
                 .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
-                .unwrap_or_else(|| domains(TO_RESTART, &host.to_restart).trim_start().into()),
+                .or(Some(domains(TO_RESTART, &host.to_restart).trim_start().to_owned())
+                    .filter(|it| !it.is_empty()))
+                .or(host.migration_address.map(|it| format!("VMs arrive at {it}")))
+                .unwrap_or_default(),
         ]
     };
     let head = [

@@ -7,11 +7,11 @@ use std::net::SocketAddr;
 use decant_api::RevocationList;
 use decant_api::agent::Report;
 use decant_api::controller::Host;
-use decant_http::{AgentClient, ControllerClient, certificate_expiry};
+use decant_http::{AgentClient, ControllerClient, certificate_expiry, probe_port};
 use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
 
-use super::{Finding, Outcome, Severity, check_expiry, failed, ok, probe_port, warning};
+use super::{Finding, Outcome, Severity, check_expiry, failed, ok, warning};
 use crate::session::SessionArgs;
 use crate::{Error, show};
 
@@ -69,13 +69,24 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         }
     };
     findings.push(summary.of("hosts"));
-    let is_loopback = |host: &&Host| host.address.ip().is_loopback();
+    let is_loopback =
+        |host: &&Host| host.migration_address.unwrap_or(host.address.ip()).is_loopback();
     if !all.iter().all(|host| is_loopback(&host)) {
         findings.extend(all.iter().filter(is_loopback).map(|Host { name, address, .. }| {
             let advice = "`decant host add` it again, by an address that they can";
             failed(format!("other hosts cannot reach it at {address}; {advice}"))
                 .of(format!("host {name}"))
         }));
+    }
+    let (apart, rest): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.migration_address.is_some());
+    if let (Some(one), Some(other)) = (apart.first(), rest.first()) {
+        let mixed = format!(
+            "`{}` has a migration address, but `{}` and {} more have none; see `decant host add --migration-address`",
+            one.name,
+            other.name,
+            rest.len() - 1
+        );
+        findings.push(warning(mixed).of("migration network"));
     }
     if let Some(odd) = well.iter().find(|it| it.features != well[0].features) {
         let [one, other] = [&well[0], odd].map(|it| format!("`{}` has {:?}", it.host, it.features));
@@ -177,10 +188,13 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     if let Some(why) = running.filter_map(|vm| vm.reason.as_ref()).next() {
         return Err(failed(why.replace(char::is_control, " ")));
     }
-    let streams = SocketAddr::new(host.address.ip(), report.stream_port);
-    probe_port(streams).await.map_err(|error| {
-        failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
-    })?;
+    // Only the hosts need reach a migration network. They try it in the drains' dry runs.
+    if host.migration_address.is_none() {
+        let streams = SocketAddr::new(host.address.ip(), report.stream_port);
+        probe_port(streams).await.map_err(|error| {
+            failed(format!("its stream port, {streams}: {error}; open it to the other hosts"))
+        })?;
+    }
     if certificate.severity != Severity::Ok {
         return Err(certificate);
     }

@@ -5,13 +5,10 @@ mod libvirt;
 mod machine;
 
 use std::fmt::Display;
-use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
-use tokio::net::TcpStream;
 
 use crate::Error;
 use crate::session::SessionArgs;
@@ -128,9 +125,4 @@ fn check_expiry(expiry: SystemTime) -> Outcome {
             "the certificate lasts {days} more days; run `decant certs renew --dir DIR`"
         )),
     }
-}
-
-/// Whether anything listens at `address`.
-async fn probe_port(address: SocketAddr) -> io::Result<()> {
-    tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?.map(drop)
 }

@@ -190,6 +190,15 @@ impl Leader {
             }
             _ => Answer::Doubt(error.to_string()),
         };
+        // No report says anything of a network that the controller is not on.
+        if let Some(port) = self.read(|fleet| fleet.migration_port(destination))
+            && let Err(error) = self.ask(source, async |it| it.rehearse_path(&port).await).await
+        {
+            return match judge(source, error) {
+                Answer::Refusal(it) => refusal(Some(destination), it.reason, false),
+                doubt => doubt,
+            };
+        }
         let rehearsal = Rehearsal { id: MigrationId(rand::random()), vm };
         let mut needs =
             match self.ask(source, async |it| it.rehearse_outgoing(&rehearsal).await).await {

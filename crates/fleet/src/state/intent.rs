@@ -1,7 +1,7 @@
 //! What operators asked for: all that the store keeps.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use decant_api::agent::Attempt;
 use decant_api::overview::MigrationSummary;
@@ -212,6 +212,10 @@ pub(super) fn final_phase(failure: Option<&Failure>) -> Phase {
 pub struct HostIntent {
     /// The address of the agent's API.
     pub address: SocketAddr,
+    /// Where other hosts send it VMs, if not to that. A host has no say in it, or one that was taken
+    /// over could have the others connect anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration_address: Option<IpAddr>,
     /// The host's rack.
     pub rack: Option<String>,
     /// The host's labels, its pool among them.
@@ -290,6 +294,7 @@ impl HostIntent {
     pub fn new(address: SocketAddr, rack: Option<String>) -> Self {
         Self {
             address,
+            migration_address: None,
             rack,
             labels: Labels::new(),
             capacity_mib: None,

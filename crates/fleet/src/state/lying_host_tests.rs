@@ -415,7 +415,7 @@ fn m16_only_a_refusal_of_the_hosts_formats_binds_other_vms() {
 fn a_host_that_claims_room_which_it_lacks_is_sent_no_vm() {
     let add = |script: &mut Script, capacity_mib| {
         let address = "127.0.0.1:1".parse().unwrap();
-        script.fleet.add_host("c", AddHost { address, rack: None }).unwrap();
+        script.fleet.add_host("c", AddHost::at(address)).unwrap();
         script.fleet.handle_report(Report { capacity_mib, ..script.report("c", None, None) });
     };
     let mut script = Script::new();

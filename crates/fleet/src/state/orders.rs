@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing, Report, counter_limit};
+use decant_api::agent::{Attempt, Outgoing, Report, StreamPort, counter_limit};
 use decant_api::{
     Failure, Migration, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec, VmState,
 };
@@ -219,9 +219,16 @@ impl Fleet {
         self.host_mut(source).departing.push(vm.into());
         let host = self.host_mut(destination);
         host.expected.push(attempt.vm.clone());
-        let address = SocketAddr::new(host.intent.address.ip(), stream_port);
+        let ip = host.intent.migration_address.unwrap_or(host.intent.address.ip());
         hosts.iter().for_each(|host| self.refresh_occupants(host, &[vm]));
-        Outgoing { attempt, address }
+        Outgoing { attempt, address: SocketAddr::new(ip, stream_port) }
+    }
+
+    /// A host's stream port, if that is on a migration network.
+    pub fn migration_port(&self, name: &str) -> Option<StreamPort> {
+        let host = self.hosts.get(name)?;
+        let address = (host.intent.migration_address?, host.report.as_ref()?.stream_port).into();
+        Some(StreamPort { host: name.into(), address })
     }
 }
 

@@ -68,6 +68,7 @@ impl Fleet {
         HostSummary {
             host: view.name,
             rack: view.rack,
+            migration_address: view.migration_address,
             condition,
             compute_service: view.compute_service,
             blockers,

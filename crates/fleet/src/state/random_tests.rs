@@ -125,7 +125,7 @@ impl Chaos {
             0 => _ = fleet.drain(host),
             1 => _ = fleet.uncordon(host),
             2 => _ = fleet.remove_host(host),
-            3 | 4 => _ = fleet.add_host(host, AddHost { address, rack: None }),
+            3 | 4 => _ = fleet.add_host(host, AddHost::at(address)),
             5 => fleet.handle_unreachable(host, "cut off"),
             6 => _ = fleet.start_rollout(rollout, now_ms),
             7 => _ = fleet.patch_done(host),

@@ -1,5 +1,7 @@
 //! What operators may ask for, and why they may be refused.
 
+use std::net::IpAddr;
+
 use decant_api::agent::{Outgoing, Resolve};
 use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ResolveVm, StartVm};
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
@@ -128,16 +130,25 @@ impl Fleet {
     pub fn add_host(
         &mut self,
         name: &str,
-        AddHost { address, rack }: AddHost,
+        AddHost { address, rack, migration_address }: AddHost,
     ) -> Result<(), Error> {
         Principal::Host(name.into()).check().map_err(|error| Error::Invalid(error.to_string()))?;
         let rack = rack.or_else(|| self.hosts.get(name)?.intent.rack.clone());
         let rack = rack.filter(|rack| !rack.is_empty());
+        let migration_address = match migration_address.as_deref() {
+            None => self.hosts.get(name).and_then(|it| it.intent.migration_address),
+            Some("") => None,
+            Some(text) => Some(parse_unicast(text)?),
+        };
         if self.hosts.contains_key(name) {
-            self.amend(name, |it| (it.address, it.rack, it.capacity_mib) = (address, rack, None));
+            self.amend(name, |it| {
+                (it.address, it.migration_address) = (address, migration_address);
+                (it.rack, it.capacity_mib) = (rack, None);
+            });
         } else {
             let outdated = !self.witnesses.is_empty();
-            let intent = HostIntent { outdated, ..HostIntent::new(address, rack) };
+            let intent =
+                HostIntent { outdated, migration_address, ..HostIntent::new(address, rack) };
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
             self.hosts.entry(name.into()).or_insert(HostRecord::new(intent)).last_change =
                 last_change;
@@ -422,4 +433,13 @@ impl Fleet {
                 Error::NoRoom { vm: vm.name.clone(), reason }
             })
     }
+}
+
+fn parse_unicast(text: &str) -> Result<IpAddr, Error> {
+    let ip = text.parse::<IpAddr>().ok().filter(|it| !it.is_unspecified() && !it.is_multicast());
+    ip.ok_or_else(|| {
+        Error::Invalid(format!(
+            "a migration address is one IP address of the host, with no port, and {text:?} is not"
+        ))
+    })
 }

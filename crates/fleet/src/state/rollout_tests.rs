@@ -372,7 +372,8 @@ fn a_patch_that_works_lifts_the_cordon_of_one_that_failed_but_not_the_operators(
 fn a_new_address_keeps_the_rack() {
     let mut script = Script::new();
     let mut rack_after = |rack: Option<&str>| {
-        let host = AddHost { address: ([127, 0, 0, 1], 2).into(), rack: rack.map(String::from) };
+        let host =
+            AddHost { rack: rack.map(String::from), ..AddHost::at(([127, 0, 0, 1], 2).into()) };
         script.fleet.add_host("a", host).unwrap();
         script.fleet.host("a").unwrap().rack
     };

@@ -80,7 +80,7 @@ impl Script {
 
     pub fn add(&mut self, host: &str) {
         let address = "127.0.0.1:1".parse().unwrap();
-        self.fleet.add_host(host, AddHost { address, rack: None }).unwrap();
+        self.fleet.add_host(host, AddHost::at(address)).unwrap();
         self.says(host, None, None);
     }
 

@@ -151,6 +151,7 @@ impl Fleet {
         controller::Host {
             name: name.into(),
             address: host.intent.address,
+            migration_address: host.intent.migration_address,
             rack: host.intent.rack.clone(),
             labels: host.intent.labels.clone(),
             qemu_version: host

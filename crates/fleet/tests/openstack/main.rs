@@ -56,7 +56,7 @@ impl Site {
         let api = ControllerClient::new(controller.address(), None);
         tokio::spawn(controller.run());
         for name in HOSTS {
-            let host = AddHost { address: cloud::serve_agent(&cloud, name).await, rack: None };
+            let host = AddHost::at(cloud::serve_agent(&cloud, name).await);
             eventually(async || api.add_host(name, &host).await.is_ok()).await;
         }
         Self { cloud, api, directory }

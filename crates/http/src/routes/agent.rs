@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, Delta, DomainState, FailedCheck, FencingToken,
     GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace,
-    Rehearsal, Report, Resolve, SourceLost, Tidy, Watermark,
+    Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -88,6 +88,8 @@ routes! {
     /// For a dry run: fail if this host would refuse that VM
     REHEARSE_INCOMING = POST "/v2/dry-run/incoming",
         fn rehearse_incoming(; takes Needs) gives Consent;
+    /// For a dry run: fail unless this host reaches that one's stream port
+    REHEARSE_PATH = POST "/v2/dry-run/path", fn rehearse_path(; takes StreamPort) gives_nothing;
     /// Expect a VM
     INCOMING = POST "/v2/incoming", fn incoming(; takes Attempt) gives Migration;
     /// Describe a libvirt domain for its destination

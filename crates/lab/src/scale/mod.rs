@@ -153,7 +153,7 @@ impl Run {
         let hosts = stream::iter(zone.hosts.iter().enumerate()).map(Ok);
         let adding = hosts.try_for_each_concurrent(32, async |(index, host)| {
             let rack = Some(format!("r{}", index / HOSTS_A_RACK));
-            api.add_host(&host.name, &AddHost { address: host.address, rack }).await.map(drop)
+            api.add_host(&host.name, &AddHost { rack, ..AddHost::at(host.address) }).await.map(drop)
         });
         adding.await.context("adding the hosts")?;
         if self.settings.dry_run {

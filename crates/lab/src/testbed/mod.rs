@@ -260,7 +260,7 @@ impl Testbed {
     /// Tells the controller of every host.
     pub fn add_hosts(&self) -> Result<()> {
         for host in &self.hosts {
-            let add = AddHost { address: host.address, rack: None };
+            let add = AddHost::at(host.address);
             self.insist(async |api| api.add_host(&host.name, &add).await)?;
         }
         Ok(())

@@ -15,6 +15,7 @@ mod leaks;
 mod libvirt;
 mod links;
 mod memory_tuning;
+mod migration_network;
 mod monitoring;
 mod multi_host;
 mod older_kernels;

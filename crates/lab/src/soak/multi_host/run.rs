@@ -109,8 +109,7 @@ impl Plan {
     fn fill(&self, operator: &Operator) -> Result<Vec<VmSpec>> {
         let deadline = clock::now() + TIMEOUT;
         let fill = |index: usize| {
-            let (name, add) =
-                (&self.hosts[index].0, AddHost { address: self.hosts[index].1, rack: None });
+            let (name, add) = (&self.hosts[index].0, AddHost::at(self.hosts[index].1));
             loop {
                 match operator.ask(async |api| api.add_host(name, &add).await) {
                     Ok(host) if host.reachable => break,

@@ -215,6 +215,11 @@ fn an_agent_is_as_its_document_says() {
         api.exchange("POST /v2/migrations/5/tidy", json!({ "is_elsewhere": false }), 400);
         let needs = api.call("POST /v2/dry-run/outgoing", json!({ "id": "7", "vm": vm["spec"] }));
         api.call("POST /v2/dry-run/incoming", needs);
+        api.exchange(
+            "POST /v2/dry-run/path",
+            json!({ "host": "b", "address": "127.0.0.1:1" }),
+            409,
+        );
         api.exchange("POST /v2/drained", NONE, 400);
         api.call("DELETE /v2/drained", NONE);
         api.call("GET /v2/doctor", NONE);

@@ -72,9 +72,16 @@ fn follow_a_move(testbed: &Testbed, browser: &Browser) {
 }
 
 fn explain_a_blocked_drain(testbed: &Testbed, browser: &Browser) {
-    let markup = AddHost { address: testbed.host("a").address, rack: Some("<i>r</i>".into()) };
+    let ip = testbed.host("a").address.ip();
+    let markup = AddHost {
+        rack: Some("<i>r</i>".into()),
+        migration_address: Some(ip.to_string()),
+        ..AddHost::at(testbed.host("a").address)
+    };
     testbed.insist(async |api| api.add_host("a", &markup).await).unwrap();
     browser.await_text(".rack", "<i>r</i>");
+    browser.evaluate("$$('[data-host=a]')[0].focus()");
+    browser.await_text("#host", &format!("VMs arrive at {ip}"));
     testbed.insist(async |api| api.cordon("a").await).unwrap();
     testbed.insist(async |api| api.drain("b").await).unwrap();
     browser.await_text("#trouble", "vm cannot leave: ");
