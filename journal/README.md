@@ -225,8 +225,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare. *Open.*
 - [L42](bug-l42-libvirt-forgets-an-arrived-guest.md). libvirt forgot an arrived guest whose definition only the agent could write.
 - [L43](bug-l43-slow-source-taken-for-silent.md). A destination gave up on a source that was still taking its order.
-- [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream fails if libvirt takes 30 s to start it. *Open.*
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
+- [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.

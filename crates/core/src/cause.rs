@@ -45,6 +45,12 @@ pub enum Cause {
         "libvirt's migration sent nothing for {0:.0?}; check QEMU's way to the destination, and the guest's disks"
     )]
     StreamStalled(Duration),
+    /// libvirt has been setting up QEMU's own stream for this long.
+    #[error(
+        "libvirt did not start its migration within {0:.0?}; check the source's load and libvirtd's log, \
+         and QEMU's way to the destination"
+    )]
+    StreamNotStarted(Duration),
     /// The source answers, but has not sent its commit.
     #[error("the source did not hand the guest over within {0:.0?} of pausing it")]
     NotCommitted(Duration),
@@ -109,6 +115,7 @@ impl Cause {
             | Self::SourceLost(_)
             | Self::Stalled(_)
             | Self::StreamStalled(_)
+            | Self::StreamNotStarted(_)
             | Self::NotCommitted(_) => FailureKind::PeerLost,
             Self::Refused(_) => FailureKind::Incompatible,
             Self::NotConverging(_) => FailureKind::NotConverging,

@@ -187,6 +187,7 @@ impl SourceHost {
             is_preempted: env.now < self.preempted_until && !agent.has_converged,
             min_rtt: 2 * env.scenario.latency,
             disk_wait: if awaits_disks { env.now - self.disks_hung.0 } else { Duration::ZERO },
+            stream_setup: Duration::ZERO,
             stream_idle: Duration::ZERO,
             max_downtime_ms: None,
             stop_reason: None,

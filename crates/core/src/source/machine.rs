@@ -39,6 +39,10 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The migration fails when QEMU's own stream has sent nothing for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long libvirt may take to set that stream up. It may wait 30 s for another client's job, and it
+/// compiles an AppArmor profile for each socket. The guest runs meanwhile, untracked.
+const STREAM_SETUP_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// The throttle is lifted when the migration has been unable to send for this long, plus two RTTs.
 const LIFT_THROTTLE_AFTER: Duration = Duration::from_millis(100);
 
@@ -60,7 +64,9 @@ pub struct Readings {
     pub min_rtt: Duration,
     /// How long the drain of the guest's disks that is under way has taken.
     pub disk_wait: Duration,
-    /// For how long QEMU's own stream has sent nothing.
+    /// For how long libvirt has been setting up QEMU's own stream, until that sends its first byte.
+    pub stream_setup: Duration,
+    /// For how long that stream has sent nothing since.
     pub stream_idle: Duration,
     /// The downtime goal, if it may have changed since the migration began.
     pub max_downtime_ms: Option<u64>,
@@ -138,6 +144,8 @@ pub struct Source {
     paused_at: Option<Instant>,
     /// The downtime before that, if QEMU's own stream had paused the guest.
     paused_earlier: Duration,
+    /// The part of [`Readings::stream_setup`] for which this host was awake.
+    stream_setup: Duration,
     /// The part of [`Readings::stream_idle`] for which this host was awake.
     stream_idle: Duration,
     /// When the VMM gave the device state.
@@ -201,6 +209,7 @@ impl Source {
             stall: None,
             paused_at: None,
             paused_earlier: Duration::ZERO,
+            stream_setup: Duration::ZERO,
             stream_idle: Duration::ZERO,
             saved_at: None,
             sent_state: None,
@@ -458,11 +467,15 @@ impl Source {
         self.disk_wait = readings.disk_wait.min(self.disk_wait + gap.min(MAX_TICK_GAP));
         let disk_wait = if is_precopy { self.disk_wait } else { Duration::ZERO };
         self.stall = self.find_stall(disk_wait, readings.stop_reason.is_some(), now);
+        self.stream_setup = readings.stream_setup.min(self.stream_setup + gap.min(MAX_TICK_GAP));
+        if is_precopy && self.stream_setup > STREAM_SETUP_TIMEOUT {
+            self.handle(Input::Failed(Cause::StreamNotStarted(self.stream_setup)), now);
+        }
         self.stream_idle = readings.stream_idle.min(self.stream_idle + gap.min(MAX_TICK_GAP));
         if is_precopy && self.stream_idle > STREAM_TIMEOUT {
             self.handle(Input::Failed(Cause::StreamStalled(self.stream_idle)), now);
         }
-        self.stall = self.stall.or(Stall::after(self.stream_idle, None));
+        self.stall = self.stall.or(Stall::after(self.stream_setup.max(self.stream_idle), None));
         self.lift_throttle_if_blocked(readings, self.idle.idle().max(disk_wait), gap);
 
         if disk_wait > DISK_TIMEOUT {

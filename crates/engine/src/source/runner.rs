@@ -486,6 +486,7 @@ impl Runner {
             is_preempted: flow.is_held(),
             min_rtt: flow.min_rtt(),
             disk_wait: outbox.and_then(Outbox::disk_waits).unwrap_or_default().current,
+            stream_setup: self.progress.setup(),
             stream_idle: self.progress.idle(),
             max_downtime_ms: Some(this.parameters().max_downtime_ms),
             stop_reason: self.guest.as_ref().and_then(|guest| guest.vmm.stop_reason()),

@@ -17,13 +17,29 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream that has sent the guest's memory and disks this many times over does not converge.
 const MAX_PASSES: u64 = 20;
 
-/// When a stream last sent anything. `None` unless one runs.
+/// What a stream last did, and when. `None` unless one runs.
 #[derive(Default)]
-pub struct Progress(Mutex<Option<Instant>>);
+pub struct Progress(Mutex<Option<(Stage, Instant)>>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Setup,
+    Sending,
+}
 
 impl Progress {
+    /// For how long a stream that has yet to send has been set up.
+    pub fn setup(&self) -> Duration {
+        self.time_in(Stage::Setup)
+    }
+
+    /// For how long a stream that has sent something has sent no more.
     pub fn idle(&self) -> Duration {
-        self.0.lock().map_or(Duration::ZERO, |at| at.elapsed())
+        self.time_in(Stage::Sending)
+    }
+
+    fn time_in(&self, stage: Stage) -> Duration {
+        self.0.lock().filter(|it| it.0 == stage).map_or(Duration::ZERO, |it| it.1.elapsed())
     }
 }
 
@@ -40,7 +56,7 @@ pub fn run(
     flow.set_cap(None);
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);
     let (watched, guest_there, shared) = (dialer.clone(), guest.clone(), progress.clone());
-    *progress.0.lock() = Some(Instant::now());
+    *progress.0.lock() = Some((Stage::Setup, Instant::now()));
     // A query can wait for the VMM, and must not lengthen the pause.
     decant_threads::spawn("watch-stream", move || {
         while outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
@@ -66,10 +82,10 @@ fn watch(dialer: &Dialer, sender: &dyn StreamSender, progress: &Progress) -> Res
     let Dialer { this, flow, .. } = dialer;
     let Some(figures) = sender.poll()?.filter(|it| it.sent > 0) else { return Ok(()) };
     flow.set_remaining(figures.remaining);
-    let mut sent_at = progress.0.lock();
-    let Some(sent_at) = sent_at.as_mut() else { return Ok(()) };
+    let mut latest = progress.0.lock();
+    let Some(latest) = latest.as_mut() else { return Ok(()) };
     if this.stats(|stats| show(figures, stats)) {
-        *sent_at = Instant::now();
+        *latest = (Stage::Sending, Instant::now());
     }
     match is_endless(figures) && !this.is_supervised() {
         true => Err(Error::EndlessStream(MAX_PASSES)),

@@ -109,6 +109,21 @@ fn a_guest_may_stay_paused_for_as_long_as_its_goal_allows_even_if_that_was_raise
 }
 
 #[test]
+fn libvirts_setup_of_a_stream_has_its_own_timeout_and_is_not_charged_to_the_stream() {
+    let failure_after = |setup_s: u64, idle_s: u64| {
+        let mut rig = Rig::in_precopy(Parameters::default());
+        rig.readings = Readings { stream_setup: Duration::MAX, ..Readings::default() };
+        rig.run(setup_s * 1000);
+        rig.readings = Readings { stream_idle: Duration::MAX, ..Readings::default() };
+        rig.run(idle_s * 1000);
+        rig.source.status().failure
+    };
+    assert!(failure_after(299, 29).is_none());
+    assert!(matches!(failure_after(301, 0), Some((VmOutcome::Stayed, Cause::StreamNotStarted(_)))));
+    assert!(matches!(failure_after(40, 31), Some((VmOutcome::Stayed, Cause::StreamStalled(_)))));
+}
+
+#[test]
 fn the_device_state_goes_again_when_the_control_connection_fails_in_the_pause() {
     let mut rig = Rig::in_precopy(Parameters::default());
     rig.dead = vec![CONTROL];
