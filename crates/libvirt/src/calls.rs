@@ -256,6 +256,7 @@ impl Connection {
         command: &str,
         arguments: Value,
     ) -> Result<Value, Error> {
+        let _span = tracing::trace_span!("qmp", command).entered();
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
         let reply = self.call(MONITOR_COMMAND, domain.encode().bytes(in_ascii(&request)).u32(0))?;
         let mut reply: Value = serde_json::from_slice(Decoder::new(&reply).bytes()?)

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -154,12 +154,17 @@ impl Connection {
             kind = Message::CALL_WITH_DESCRIPTORS;
             body = [Encoder::default().u32(descriptors.len() as u32).finish(), body].concat();
         }
+        let began = Instant::now();
         let sent = Message { procedure, kind, serial, status: 0, body }.write(&self.socket);
         sent.and_then(|()| descriptors.iter().try_for_each(|it| self.send_descriptor(it)))
             .map_err(|error| self.close(error))?;
         loop {
             let reply = self.receive()?;
             if (reply.kind, reply.serial) == (Message::REPLY, serial) {
+                // `DECANT_LOG=info,decant_libvirt=trace` shows where a move's time goes. Off because a
+                // move makes hundreds of calls. See journal/a-domains-fixed-costs.md.
+                let (procedure, took_us) = (procedure.number, began.elapsed().as_micros());
+                tracing::trace!(procedure, took_us, "libvirt has answered");
                 return if reply.status == 0 { Ok(reply.body) } else { Err(refusal(&reply.body)?) };
             }
         }
