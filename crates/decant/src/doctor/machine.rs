@@ -17,6 +17,7 @@ use super::{CONNECT_TIMEOUT, Finding, Outcome, check_expiry, failed, ok, warning
 use crate::units::{bytes, mib};
 
 const SHMEM_HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
+const NETWORK_DEVICES: &str = "/sys/class/net";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
@@ -34,6 +35,7 @@ pub fn agent(path: &Path) -> Vec<Finding> {
         certificate(config.identity(), config.certs.as_deref()).of("agent's certs"),
     ];
     findings.extend(cgroups(&config).map(|it| it.of("cgroup")));
+    findings.extend(super::bonds::check(Path::new(NETWORK_DEVICES)));
     findings
         .extend(config.vmm.launchers.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
     findings.extend(config.vmm.libvirt.iter().flat_map(super::libvirt::check));
@@ -169,7 +171,7 @@ fn vmm(launcher: &Launcher) -> Outcome {
 }
 
 fn qemu(Installation { binary, directories, bridges, .. }: &Installation) -> Outcome {
-    let is_bridge = |name: &str| Path::new("/sys/class/net").join(name).join("bridge").exists();
+    let is_bridge = |name: &str| Path::new(NETWORK_DEVICES).join(name).join("bridge").exists();
     if let Some(dir) = directories.iter().find(|dir| !dir.is_dir()) {
         return failed(format!("{} does not exist; mount the VMs' storage there", dir.display()));
     }

@@ -1,5 +1,6 @@
 //! `decant doctor`: what would go wrong, and how to mend it. It changes nothing.
 
+mod bonds;
 mod fleet;
 mod libvirt;
 mod machine;
