@@ -90,7 +90,8 @@ impl Host {
     ) -> Result<Self> {
         let gbit = (!options.unthrottled).then_some(spec.link_gbit);
         let (delay, jitter) = (spec.delay_ms / 1e3, spec.jitter_ms / 1e3);
-        let link = Link::new(index, gbit, Impairment { delay, jitter, loss: spec.loss })?;
+        let link =
+            Link::new(index, gbit, spec.ports, Impairment { delay, jitter, loss: spec.loss })?;
         if options.rps {
             link.steer(&pinning)?;
         }

@@ -22,6 +22,7 @@ use super::cores::Pinning;
 use super::detour::{Detour, Flip, Impairment};
 use super::netns::{Netns, ip, nft, tc, tool};
 use super::rps;
+use super::shaper::{self, End};
 use crate::workload::Direction;
 
 /// The router's address, which is the controller's too.
@@ -101,6 +102,8 @@ pub struct Link {
     pub address: Ipv4Addr,
     /// The router's end.
     port: String,
+    /// More than one make it a bond.
+    ports: u16,
     /// Its own rate in Gbit/s, if it has one, and those of `slow` faults. The least counts.
     limits: Mutex<Vec<f64>>,
     /// The rates and numbers of the devices that are ready to limit a connection.
@@ -109,7 +112,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(index: u32, gbit: Option<f64>, impairment: Impairment) -> Result<Self> {
+    pub(super) fn new(
+        index: u32,
+        gbit: Option<f64>,
+        ports: u16,
+        impairment: Impairment,
+    ) -> Result<Self> {
         let (netns, port) = (Netns::new()?, format!("h{index}"));
         let address = Ipv4Addr::from_bits(ROUTER.to_bits() + 1 + index);
         // Fixed neighbours, since all namespaces share one small table for those that are not.
@@ -134,10 +142,15 @@ impl Link {
             netns,
             address,
             port,
+            ports,
             limits: Mutex::default(),
             slow_devices: Mutex::default(),
             detour: None.into(),
         };
+        if ports > 1 {
+            tc(&shaper::bond(&link.port, ports, End::Switch))?;
+            link.netns.enter(|| tc(&shaper::bond("eth0", ports, End::Host)))?;
+        }
         if let Some(gbit) = gbit {
             link.change_limits(|limits| limits.push(gbit))?;
         }
@@ -304,12 +317,8 @@ impl Link {
     fn change_limits(&self, change: impl FnOnce(&mut Vec<f64>)) -> Result<()> {
         let mut limits = self.limits.lock();
         change(&mut limits);
-        let shape = |device: &str| match limits.iter().copied().reduce(f64::min).map(bits) {
-            Some(rate) => tc(&format!(
-                "qdisc replace dev {device} root tbf rate {rate} burst 1mb latency 10ms"
-            )),
-            None => tc(&format!("qdisc delete dev {device} root")),
-        };
+        let rate = limits.iter().copied().reduce(f64::min).map(bits);
+        let shape = |device: &str| tc(&shaper::limit(device, self.ports, rate));
         shape(&self.port)?;
         self.netns.enter(|| shape("eth0"))
     }

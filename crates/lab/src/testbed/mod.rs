@@ -16,6 +16,7 @@ mod netns;
 mod observers;
 mod options;
 mod rps;
+mod shaper;
 mod trust;
 
 use std::net::SocketAddr;

@@ -40,6 +40,8 @@ pub struct Host {
     pub capacity_mib: u64,
     #[serde(default = "number::<_, 25>")]
     pub link_gbit: f64,
+    #[serde(default = "number::<_, 1>")]
+    pub ports: u16,
     pub cap_gbit: Option<f64>,
     #[serde(default)]
     pub delay_ms: f64,
@@ -232,6 +234,7 @@ impl Host {
         require(!["source", "destination"].contains(&&*self.name), "that name is reserved")?;
         require(self.capacity_mib > 0, "`capacity_mib` must be 1 or more")?;
         above_zero("link_gbit", self.link_gbit)?;
+        require([1, 2, 4].contains(&self.ports), "`ports` must be 1, 2 or 4")?;
         require(self.cap_gbit.is_none_or(|cap| cap >= 1e-3), "`cap_gbit` must be 0.001 or more")?;
         at_least_zero("delay_ms", self.delay_ms)?;
         at_least_zero("jitter_ms", self.jitter_ms)?;

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::Command;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -53,6 +54,21 @@ fn a_link_limits_both_what_a_host_sends_and_what_it_receives() {
         assert!(transfer(&b, &a, 6 << 20).1 > 0.4);
         let sent = testbed.host("a").with_link(|link| link.sent_bytes()).unwrap();
         assert!((6 << 20..8 << 20).contains(&sent), "{sent}");
+    });
+}
+
+#[test]
+fn a_connection_keeps_to_one_port_of_a_bond_and_many_use_them_all() {
+    sandboxed(|| {
+        let testbed = hosts("link_gbit = 0.4\nports = 4", "");
+        let (a, b, _) = connect(&testbed);
+        assert!(transfer(&a, &b, 6 << 20).1 > 0.4);
+        assert!(transfer(&b, &a, 6 << 20).1 > 0.4);
+        (0..128).for_each(|_| drop(connect(&testbed)));
+        let show = || Ok(Command::new("tc").args(["-s", "qdisc", "show"]).output()?.stdout);
+        let queues = String::from_utf8(testbed.host("a").enter(show).unwrap()).unwrap();
+        let is_used = |queue: &&str| queue.starts_with("tbf") && !queue.contains("Sent 0 bytes");
+        assert_eq!(queues.split("qdisc ").filter(is_used).count(), 4, "{queues}");
     });
 }
 
