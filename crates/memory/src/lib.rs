@@ -35,6 +35,8 @@ mod interrupt;
 mod kernel;
 mod lock;
 mod mapping;
+#[cfg(target_arch = "x86_64")]
+mod non_temporal;
 mod numa;
 mod pagemap;
 mod peer;

@@ -13,7 +13,6 @@ use std::sync::atomic::AtomicU64;
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::numa::Policy;
-use crate::process;
 
 const CACHE_LINE_BYTES: usize = 64;
 const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
@@ -109,10 +108,18 @@ impl Mapping {
         unsafe { ptr::copy_nonoverlapping(from.as_ptr(), into, from.len()) }
     }
 
-    /// Copies bytes in with a system call, which fails where a store would raise `SIGBUS`.
+    /// Copies whole pages in, past the cache. In a [`Guarded`](crate::sigbus::Guarded) mapping it fails
+    /// where a store raises `SIGBUS`, and can be repeated.
     pub(crate) fn try_write(&self, offset: usize, from: &[u8]) -> io::Result<()> {
-        let address = self.pointer(offset, from.len()) as u64;
-        process::write(rustix::process::getpid().as_raw_pid(), address, from)
+        let into = self.pointer(offset, from.len());
+        cfg_select! {
+            target_arch = "x86_64" => {
+                // SAFETY: as in `read`.
+                let is_copied = unsafe { crate::non_temporal::copy(from, into) };
+                if is_copied { Ok(()) } else { Err(rustix::io::Errno::FAULT.into()) }
+            }
+            _ => { crate::process::write(rustix::process::getpid().as_raw_pid(), into as u64, from) }
+        }
     }
 
     /// Stores zeros.

@@ -29,8 +29,8 @@ pub(crate) struct SharedFile {
     is_hugetlb: bool,
     /// The kernel has no `cachestat`, so a hole is known only by [reading it](holes).
     pub reads_holes: bool,
-    /// A balloon may punch any page at any time, and there may be no room to fill the hole. So copies
-    /// are made by system calls, which can fail and be repeated.
+    /// A balloon may punch any page at any time, and there may be no room to fill the hole. So reads
+    /// are system calls, and a write that fails is repeated.
     pub has_balloon: bool,
     /// The file's `st_blocks` when its guest was paused.
     paused_blocks: OnceLock<u64>,
@@ -125,11 +125,11 @@ impl SharedFile {
 
     pub fn write(&self, span: Span, from: &[u8]) -> Result<(), Error> {
         let offset = span.bytes().start;
+        let write = || self.mapping.access(|mapping| mapping.try_write(offset, from));
         if !self.has_balloon {
-            self.mapping.access(|mapping| mapping.write(offset, from));
+            write().unwrap_or_else(|_| self.mapping.set_faulted());
             return Ok(());
         }
-        let write = || self.mapping.access(|mapping| mapping.try_write(offset, from));
         // The write's own error does not say why it failed, and an allocation's does.
         write().or_else(|_| {
             self.allocate(span)?;

@@ -3,7 +3,7 @@
 //! A VMM can truncate its RAM file, or punch a hole that a full tmpfs cannot fill, at any moment,
 //! and a memory error can poison a page. No check beforehand can rule that out, and the signal would
 //! end every migration on the host. So the handler maps a blank page over the one that faulted,
-//! and the copy goes on.
+//! and the copy goes on. Only [`Mapping::try_write`] is ended instead, and leaves the mapping as it was.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -64,12 +64,13 @@ impl Guarded {
         self.has_faulted.store(true, Ordering::SeqCst);
     }
 
-    /// Maps a blank page at `address`, if that is in the mapping. Returns whether it did.
-    fn blank(&self, address: usize) -> bool {
+    fn contains(&self, address: usize) -> bool {
         let start: usize = narrow(self.mapping.address());
-        if !(start..start + self.mapping.size()).contains(&address) {
-            return false;
-        }
+        (start..start + self.mapping.size()).contains(&address)
+    }
+
+    /// Maps a blank page at `address`, which is in the mapping. Returns whether it could.
+    fn blank(&self, address: usize) -> bool {
         // Set the flag first, since other threads will meet the blank page with no signal.
         self.set_faulted();
         let page = (address - address % self.page_bytes) as *mut c_void;
@@ -92,7 +93,7 @@ fn install_handler() {
     assert_eq!(result, 0, "SIGBUS can be handled");
 }
 
-extern "C" fn on_sigbus(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+extern "C" fn on_sigbus(_: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid `info`, and `IN_USE` is set only while its target is borrowed.
     let (info, in_use) = unsafe { (&*info, IN_USE.get().as_ref()) };
     // This only warns of a poisoned page. Whoever touches it later gets `BUS_MCEERR_AR`.
@@ -102,7 +103,16 @@ extern "C" fn on_sigbus(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     let is_access = matches!(info.si_code, libc::BUS_ADRERR | libc::BUS_MCEERR_AR);
     // SAFETY: a signal with these codes has an address.
     let address = is_access.then(|| unsafe { info.si_addr() } as usize);
-    if !in_use.zip(address).is_some_and(|(guarded, address)| guarded.blank(address)) {
+    let fault = in_use.zip(address).filter(|(guarded, address)| guarded.contains(*address));
+    #[cfg(target_arch = "x86_64")]
+    {
+        // SAFETY: with `SA_SIGINFO` this is the thread's saved state, which only this handler uses.
+        let registers = unsafe { &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext };
+        if fault.is_some() && crate::non_temporal::interrupt(registers) {
+            return;
+        }
+    }
+    if !fault.is_some_and(|(guarded, address)| guarded.blank(address)) {
         // SAFETY: both calls are safe in a handler. The signal ends the process once this returns.
         unsafe {
             libc::signal(libc::SIGBUS, libc::SIG_DFL);
