@@ -8,6 +8,8 @@
 //!
 //! The runs come last because the sender learns which pages are zero only as it copies them.
 
+use std::ops::Range;
+
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -69,6 +71,8 @@ struct WireRun {
 pub struct Builder {
     buffer: Buffer,
     data_bytes: usize,
+    /// Where in the buffer the pages are that were [loaded](Self::load) and have yet to be added.
+    loaded: Range<usize>,
     deltas: Vec<Delta>,
     runs: Vec<Run>,
 }
@@ -76,7 +80,7 @@ pub struct Builder {
 impl Builder {
     /// Starts a body.
     pub fn clear(&mut self) {
-        self.data_bytes = 0;
+        (self.data_bytes, self.loaded) = (0, 0..0);
         self.deltas.clear();
         self.runs.clear();
     }
@@ -102,29 +106,52 @@ impl Builder {
         copy: impl FnOnce(&mut [u8]),
         encode: impl FnOnce(Option<&[u8; PAGE_BYTES]>) -> Option<Delta>,
     ) {
-        static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
         assert_eq!(span.len(), 1);
-        let contents = self.buffer.refill(self.data_bytes, PAGE_BYTES);
+        copy(self.load(1));
+        self.add_loaded(span.start, elide_zeros, encode);
+    }
+
+    /// Room for the contents of the next `pages` pages, so that one call can read them all into the
+    /// body itself. Each must then go to [`Self::add_loaded`].
+    pub fn load(&mut self, pages: u32) -> &mut [u8] {
+        assert!(self.loaded.is_empty());
+        self.loaded = self.data_bytes..self.data_bytes + pages as usize * PAGE_BYTES;
+        self.buffer.refill(self.loaded.start, self.loaded.len())
+    }
+
+    /// Adds the next page that was loaded, as [`Self::page_or_delta`] does. Its bytes move only if a
+    /// zero marker or a delta has left a gap before them.
+    pub fn add_loaded(
+        &mut self,
+        page: Page,
+        elide_zeros: bool,
+        encode: impl FnOnce(Option<&[u8; PAGE_BYTES]>) -> Option<Delta>,
+    ) {
+        static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+        let (span, start) = (Span::page(page), self.loaded.start);
+        let contents = self.buffer[self.loaded.clone()].first_chunk().expect("it was loaded");
+        self.loaded.start += PAGE_BYTES;
         // Test the copy for zeros, and not the original, which a running guest may change
         // meanwhile.
-        copy(contents);
         if elide_zeros && *contents == ZEROS {
             encode(None);
             self.push(Run { span, fill: Fill::Zero });
-        } else if let Some(delta) = encode(contents.first_chunk()) {
-            for (place, block) in delta.changed().enumerate() {
-                contents.copy_within(
-                    block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES,
-                    place * BLOCK_BYTES,
-                );
-            }
-            self.data_bytes += delta.block_bytes();
+        } else if let Some(delta) = encode(Some(contents)) {
+            delta.changed().for_each(|block| self.keep(start + block * BLOCK_BYTES, BLOCK_BYTES));
             self.deltas.push(delta);
             self.push(Run { span, fill: Fill::Delta });
         } else {
-            self.data_bytes += PAGE_BYTES;
+            self.keep(start, PAGE_BYTES);
             self.push(Run { span, fill: Fill::Data });
         }
+    }
+
+    /// Makes the `len` loaded bytes at `start` the next of the body's data.
+    fn keep(&mut self, start: usize, len: usize) {
+        if start != self.data_bytes {
+            self.buffer.copy_within(start..start + len, self.data_bytes);
+        }
+        self.data_bytes += len;
     }
 
     /// How many pages are zero markers.
@@ -285,6 +312,25 @@ mod tests {
             (run(20, 30, Fill::Keep), None),
         ];
         assert_eq!(seen, expected);
+    }
+
+    #[test]
+    fn pages_that_are_loaded_together_give_the_same_body_as_one_by_one() {
+        let hasher = crate::delta::Hasher::new(&[3; _]);
+        let base = hasher.hash(&[5; PAGE_BYTES]).signature();
+        let mut pages = [1, 0, 2, 5, 0, 5, 3, 0].map(|byte| [byte; PAGE_BYTES]);
+        (pages[3][300], pages[5][1], pages[5][4000]) = (6, 7, 8);
+        let encode = |copy: Option<&[u8; PAGE_BYTES]>| {
+            copy.filter(|it| it[0] == 5).map(|it| hasher.hash(it).delta_on(&base))
+        };
+        let (mut together, mut singly) = (Builder::default(), Builder::default());
+        together.load(8).copy_from_slice(pages.as_flattened());
+        for (page, contents) in (0..).zip(&pages) {
+            together.add_loaded(page, true, encode);
+            singly.page_or_delta(Span::page(page), true, |it| it.copy_from_slice(contents), encode);
+        }
+        assert_eq!((together.zero_pages(), together.deltas().len()), (3, 2));
+        assert_eq!(together.finish()[..], singly.finish()[..]);
     }
 
     #[test]

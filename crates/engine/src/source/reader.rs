@@ -1,6 +1,5 @@
 //! Reads the pages of the source's guest RAM. It is thread-safe.
 
-use std::cell::RefCell;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -35,11 +34,6 @@ pub struct Reader {
     failing: Mutex<Option<(Instant, Instant)>>,
     /// The host's corrupted memory when every page was last found readable.
     corrupted_kib: AtomicU64,
-}
-
-thread_local! {
-    /// The pages of the batch that this thread is reading, if they are not mapped.
-    static GATHERED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 impl Reader {
@@ -153,7 +147,7 @@ impl Reader {
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder. `on_read` sees each
-    /// page of a guest that may have a balloon.
+    /// page of a guest that may have a balloon, unless it becomes a zero marker.
     pub fn read(
         &self,
         batch: &Batch,
@@ -162,31 +156,22 @@ impl Reader {
         on_read: impl Fn(Page, &[u8]),
     ) -> Result<(), Error> {
         let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
+        body.clear();
         let read = if self.is_mapped {
             // Each page is fetched into the cache while the one before it is hashed.
-            let (mut next_pages, mut read) = (data.flat_map(Span::pages).skip(1), Ok(()));
-            self.encode(batch, body, encoder, |page, into| {
-                if let Err(error) = self.ram.read(page, into) {
-                    read = Err(error);
-                }
-                if let Some(next) = next_pages.next() {
-                    self.ram.prefetch(next);
-                }
-            });
-            read
+            let mut next_pages = data.flat_map(Span::pages).skip(1);
+            let load = |page, body: &mut Builder| {
+                self.ram.read(Span::page(page), body.load(1))?;
+                next_pages.next().inspect(|&next| self.ram.prefetch(next));
+                Ok(())
+            };
+            self.encode(batch, body, encoder, load, |_, _| ())
         } else {
             // One system call for the batch is five times as fast as one for each page.
-            let spans: Vec<_> = data.collect();
-            GATHERED.with_borrow_mut(|gathered| {
-                gathered.resize(spans.iter().map(|span| span.bytes().len()).sum(), 0);
-                self.ram.read_sparse(&spans, gathered)?;
-                let mut pages = gathered.chunks(PAGE_BYTES);
-                self.encode(batch, body, encoder, |page, into| {
-                    into.copy_from_slice(pages.next().expect("each page is copied once"));
-                    on_read(page.start, into);
-                });
-                Ok(())
-            })
+            let spans = Vec::from_iter(data);
+            let read =
+                self.ram.read_sparse(&spans, body.load(spans.iter().map(|it| it.len()).sum()));
+            read.and_then(|()| self.encode(batch, body, encoder, |_, _| Ok(()), on_read))
         };
         read.inspect_err(|error| _ = self.failed.get_or_init(|| error.to_string()))?;
         if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
@@ -195,27 +180,29 @@ impl Reader {
         Ok(())
     }
 
-    /// `copy` is called for each page of data, in order.
+    /// `load` is called before each page of data, in order.
     fn encode(
         &self,
         batch: &Batch,
         body: &mut Builder,
         encoder: Option<&Encoder>,
-        mut copy: impl FnMut(Span, &mut [u8]),
-    ) {
-        body.clear();
+        mut load: impl FnMut(Page, &mut Builder) -> Result<(), decant_memory::Error>,
+        on_read: impl Fn(Page, &[u8]),
+    ) -> Result<(), decant_memory::Error> {
         for &run in &batch.runs {
             if run.fill == Fill::Data {
-                for page in run.span.split(1) {
-                    let copy = |into: &mut [u8]| copy(page, into);
-                    body.page_or_delta(page, self.elide_zeros, copy, |copy| {
-                        encoder?.encode(batch, page.start, copy)
+                for page in run.span.pages() {
+                    load(page, body)?;
+                    body.add_loaded(page, self.elide_zeros, |copy| {
+                        copy.inspect(|&copy| on_read(page, copy));
+                        encoder?.encode(batch, page, copy)
                     });
                 }
             } else {
                 body.mark(run);
             }
         }
+        Ok(())
     }
 
     /// A deliberate bug, for `make sabotage`: hashes the live page and not the copy sent. The sleep
