@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-stream corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -51,6 +51,10 @@ try-package: package
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot' or DEBIAN=trixie-backports, see docs/bench.md.
 bench: build test-packages
 	$(SUDO) $(if $(DEBIAN),scripts/with-debian $(DEBIAN)) target/release/decant-lab bench --plot target/bench.svg $(BENCH)
+
+# A host of KVM domains, drained by decant and by virsh. Needs 60 GiB. For options, such as BENCH='--contents real', see docs/bench.md.
+bench-drain: build installed-packages trixie
+	$(SUDO) target/release/decant-lab bench drain $(BENCH)
 
 # QEMU's stream beside virsh, on a busy guest. Needs KVM. For other movers: make bench-stream BENCH='stream virsh-tls-1'
 bench-stream: build test-packages test-guests

@@ -2,13 +2,15 @@
 
 OUT := ../target/guests
 
-all: $(OUT)/metal.elf $(OUT)/linux.initrd
+all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/linux.initrd
 
-$(OUT)/metal.elf: metal/start.S metal/work.c metal/layout.ld
+$(OUT)/metal.elf: PROGRAM := metal/work.c
+$(OUT)/replay.elf: PROGRAM := metal/replay.c
+$(OUT)/metal.elf $(OUT)/replay.elf: $(wildcard metal/*)
 	mkdir -p $(OUT)
 	$(CC) -O2 -Wall -Wextra -ffreestanding -nostdlib -static -fno-pie -no-pie -mgeneral-regs-only \
 		-fno-stack-protector -fcf-protection=none -fno-asynchronous-unwind-tables \
-		-Wl,--build-id=none,--no-warn-rwx-segments -T metal/layout.ld metal/start.S metal/work.c -o $@
+		-Wl,--build-id=none,--no-warn-rwx-segments -T metal/layout.ld metal/start.S $(PROGRAM) -o $@
 
 # Also makes linux.kernel.
 $(OUT)/linux.initrd: linux/build linux/init

@@ -148,7 +148,14 @@ pub enum Command {
     BenchRun {
         trial: String,
         #[command(flatten)]
-        subject: Subject,
+        testbed: Testbed,
+    },
+    /// One run of `bench drain`
+    #[command(hide = true)]
+    DrainRun {
+        trial: String,
+        #[command(flatten)]
+        testbed: Testbed,
     },
     /// Run the engine's state machines through seeded faults, without root; see docs/simulator.md
     Simulate {
@@ -400,6 +407,20 @@ pub struct Domains {
 
 #[derive(Subcommand)]
 pub enum Bench {
+    /// Drain a host of twelve KVM domains, with decant and with a tuned virsh in turn
+    Drain {
+        #[command(flatten)]
+        settings: bench::drain::Settings,
+        /// Print the medians and every run, as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test [default: the `decant` beside this one]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+        /// Keep the daemons' logs of the last run in this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        logs: Option<PathBuf>,
+    },
     /// Drain real KVM domains, and compare the time with the model of `night --zone`
     Model {
         #[command(flatten)]

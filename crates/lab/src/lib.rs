@@ -26,6 +26,7 @@ pub mod sandbox;
 pub mod scale;
 pub mod soak;
 pub mod testbed;
+mod threads;
 pub mod up;
 pub mod verdict;
 pub mod workload;

@@ -145,9 +145,20 @@ fn execute(command: Command) -> Result<ExitCode> {
             plot.map(|path| std::fs::write(path, bench::plot(&results))).transpose()?;
             Ok(code)
         }
-        Command::BenchRun { trial, subject } => {
-            let sample = bench::run_one(&serde_json::from_str(&trial)?, subject.options()?)?;
+        Command::BenchRun { trial, testbed } => {
+            let sample = bench::run_one(&serde_json::from_str(&trial)?, testbed.options()?)?;
             println!("{}", serde_json::to_string(&sample)?);
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Bench { other: Some(Bench::Drain { settings, json, decant, logs }), .. } => {
+            let mut options = Subject { plaintext: false, decant }.options()?;
+            options.logs = logs.unwrap_or(options.logs);
+            let report = bench::drain::bench(&settings, &options)?;
+            print(&report, report.ok, json)
+        }
+        Command::DrainRun { trial, testbed } => {
+            let run = bench::drain::run_one(&serde_json::from_str(&trial)?, testbed.options()?)?;
+            println!("{}", serde_json::to_string(&run)?);
             Ok(ExitCode::SUCCESS)
         }
         Command::ChaosRun { recipe, run, testbed } => {

@@ -1,26 +1,22 @@
 //! The guest as a libvirt domain, which either decant or `virsh migrate --live --parallel` moves.
 
-use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::process::{Command, Stdio};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
-use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{MigrationId, Milestone, Phase};
-use parking_lot::Mutex;
 
 use super::contender::{Contender, Events, fill, tune_tcp};
+use super::qemus::{Printed, Qemus};
 use super::{Mover, Trial};
 use crate::clock::{self, Seconds};
 use crate::libvirt::{MetalDomain, Rig};
 use crate::qemu::metal::{Mailbox, VCPUS};
 use crate::qemu::reached;
 use crate::run::Reserve;
-use crate::testbed::{Host, Libvirtd, cpu, kib};
+use crate::testbed::kib;
 
 const NAME: &str = "metal";
 const METAL: MetalDomain = MetalDomain { name: NAME, vcpus: VCPUS };
@@ -30,8 +26,7 @@ pub struct Domain {
     mover: Mover,
     reserve: Option<Reserve>,
     destination_events: Option<Printed>,
-    /// The last reading of each QEMU's CPU time, which outlives the source's.
-    qemus_cpu: Arc<Mutex<BTreeMap<u32, Seconds>>>,
+    qemus: Arc<Qemus>,
     under_way: Option<Move>,
 }
 
@@ -58,15 +53,9 @@ impl Domain {
             rig.retry("decant to list it", || rig.settle(NAME)?.context("it is not there"))?;
         }
         let reserve = Reserve::of(trial.work.memory_mib << 20, 0)?;
-        let (qemus_cpu, destination_events) = (watch_qemus(&rig)?, Some(destination_events));
-        let domain = Self {
-            rig,
-            mover: trial.mover,
-            reserve,
-            destination_events,
-            qemus_cpu,
-            under_way: None,
-        };
+        let (qemus, destination_events) = (Qemus::watch(rig.clone())?, Some(destination_events));
+        let domain =
+            Self { rig, mover: trial.mover, reserve, destination_events, qemus, under_way: None };
         Ok((domain, mailbox, source_events))
     }
 }
@@ -74,8 +63,7 @@ impl Domain {
 impl Contender for Domain {
     fn start(&mut self) -> Result<Box<dyn Events>> {
         if let Some(reserve) = self.reserve.take() {
-            let root = root_of(self.rig.testbed.host("b"))?;
-            reserve.release_as(move || vec![allocated_bytes(&root).unwrap_or(0)]);
+            self.qemus.clone().feed(reserve);
         }
         let rig = self.rig.clone();
         self.under_way = Some(if self.mover == Mover::Decant {
@@ -112,82 +100,6 @@ impl Contender for Domain {
     }
 
     fn cpu(&self) -> Seconds {
-        let libvirtd = |host: &Host| host.libvirtd.as_ref().map_or(0.0, |it| it.daemon.cpu());
-        let daemons: Seconds =
-            self.rig.testbed.hosts.iter().map(|it| it.agent.cpu() + libvirtd(it)).sum();
-        daemons + self.qemus_cpu.lock().values().sum::<Seconds>()
-    }
-}
-
-/// Where the lab finds a host's files without entering it.
-fn root_of(host: &Host) -> Result<String> {
-    let inhabitant = host.libvirtd.as_ref().and_then(|it| it.locks.pid());
-    Ok(format!("/proc/{}/root", inhabitant.context("virtlockd does not run")?))
-}
-
-fn qemu_pid(root: &str) -> Option<u32> {
-    fs::read_to_string(format!("{root}/run/libvirt/qemu/{NAME}.pid")).ok()?.trim().parse().ok()
-}
-
-/// The guest's RAM on a host, be it anonymous or in libvirt's tmpfs.
-fn allocated_bytes(root: &str) -> Option<u64> {
-    let tmpfs = rustix::fs::statvfs(format!("{root}{}", Libvirtd::MEMORY_BACKING)).ok()?;
-    let status = fs::read_to_string(format!("/proc/{}/status", qemu_pid(root)?)).ok()?;
-    Some((tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize + (kib(&status, "RssAnon")? << 10))
-}
-
-fn watch_qemus(rig: &Rig) -> Result<Arc<Mutex<BTreeMap<u32, Seconds>>>> {
-    let roots = rig.testbed.hosts.iter().map(root_of).collect::<Result<Vec<_>>>()?;
-    let readings = Arc::<Mutex<BTreeMap<_, _>>>::default();
-    let written = readings.clone();
-    thread::spawn(move || {
-        loop {
-            for pid in roots.iter().filter_map(|root| qemu_pid(root)) {
-                written.lock().extend(cpu_without_vcpus(pid).map(|seconds| (pid, seconds)));
-            }
-            clock::sleep(0.02);
-        }
-    });
-    Ok(readings)
-}
-
-/// `None` unless every vCPU is there.
-fn cpu_without_vcpus(pid: u32) -> Option<Seconds> {
-    let (all, threads) = (cpu(pid)?, fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten());
-    let vcpus = threads.filter_map(|thread| {
-        let is_vcpu = fs::read_to_string(thread.path().join("comm")).ok()?.starts_with("CPU ");
-        cpu(format!("{pid}/task/{}", thread.file_name().display())).filter(|_| is_vcpu)
-    });
-    let vcpus: Vec<_> = vcpus.collect();
-    (vcpus.len() as u64 == VCPUS).then(|| all - vcpus.iter().sum::<Seconds>())
-}
-
-/// QEMU's events on one host, as `virsh` prints them: `event STOP at 1799116193.000123 for ...`.
-pub struct Printed(mpsc::Receiver<String>);
-
-impl Printed {
-    fn on(rig: &Rig, host: &str) -> Result<Self> {
-        let mut virsh = Command::new("stdbuf");
-        virsh.args(["-oL", "virsh", "qemu-monitor-event", "--loop"]).stdout(Stdio::piped());
-        // It ends with the sandbox.
-        let output = rig.testbed.host(host).enter(|| Ok(virsh.spawn()?.stdout))?;
-        let (output, (lines, received)) = (output.expect("it was piped"), mpsc::channel());
-        thread::spawn(move || {
-            BufReader::new(output).lines().map_while(Result::ok).try_for_each(|it| lines.send(it))
-        });
-        Ok(Self(received))
-    }
-}
-
-impl Events for Printed {
-    fn time_of_next(&mut self, name: &str, patience: Duration) -> Result<Option<Seconds>> {
-        let deadline = clock::now() + patience.as_secs_f64();
-        while let Ok(line) = self.0.recv_timeout(clock::until(deadline)) {
-            if let Some(rest) = line.strip_prefix(&format!("event {name} at ")) {
-                let (time, _) = rest.split_once(' ').context("an event has no time")?;
-                return Ok(Some(clock::from_unix_us(time.replace('.', "").parse()?)));
-            }
-        }
-        Ok(None)
+        self.qemus.movers_cpu()
     }
 }

@@ -5,15 +5,16 @@
 
 mod contender;
 mod domain;
+pub mod drain;
 mod native;
 mod plot;
+mod qemus;
 mod results;
+mod sandboxed;
 mod table;
 mod trial;
 
-use std::process::Stdio;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 pub use plot::plot;
 pub use results::{Mover, Results, Row, Sample, Trial};
@@ -21,7 +22,6 @@ pub use trial::run_one;
 
 use crate::progress::progress;
 use crate::qemu::metal::Work;
-use crate::sandbox::Sandbox;
 use crate::testbed::Options;
 use crate::workload::{CORPUS, Contents};
 
@@ -82,7 +82,7 @@ pub fn bench(
     for repeat in 1..=repeats {
         for row in &mut rows {
             progress(format_args!("{repeat}/{repeats}  {}: {}", row.trial.case, row.trial.label()));
-            match run_in_sandbox(&row.trial, options)? {
+            match sandboxed::run("bench-run", &row.trial, options)? {
                 Some(sample) => row.samples.push(sample),
                 None => row.unfinished += 1,
             }
@@ -173,13 +173,4 @@ fn domain_trials(memory_mib: u64) -> [Trial; 4] {
             postcopy: decant_api::Postcopy::Auto,
         },
     )
-}
-
-/// Each run has fresh hosts, in a sandbox of its own.
-fn run_in_sandbox(trial: &Trial, options: &Options) -> Result<Option<Sample>> {
-    let mut command = Sandbox::command(&options.lab);
-    command.arg(&options.lab).args(["bench-run", &serde_json::to_string(trial)?, "--decant"]);
-    command.arg(&options.decant).stdout(Stdio::piped());
-    let output = Sandbox::start(command)?.wait()?;
-    serde_json::from_slice(&output.stdout).ok().context("the run broke off")
 }

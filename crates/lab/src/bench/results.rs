@@ -97,10 +97,15 @@ pub struct Results {
 impl Row {
     /// The median of a figure, and its highest.
     pub(super) fn summary(&self, figure: impl Fn(&Sample) -> f64) -> Option<(f64, f64)> {
-        let mut values: Vec<_> = self.samples.iter().map(figure).collect();
-        values.sort_by(f64::total_cmp);
-        Some((*values.get(values.len() / 2)?, *values.last()?))
+        median_and_highest(self.samples.iter().map(figure))
     }
+}
+
+/// Of an even number of values, the median is the higher of the middle two.
+pub(super) fn median_and_highest(values: impl Iterator<Item = f64>) -> Option<(f64, f64)> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    Some((*values.get(values.len() / 2)?, *values.last()?))
 }
 
 impl Trial {

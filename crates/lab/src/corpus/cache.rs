@@ -3,11 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+
+use crate::threads::side_by_side;
 
 /// The Makefile has the same path. Its number goes up when a recipe changes what a dump holds.
 const CACHE: &str = "/var/cache/decant-lab/corpus-1";
@@ -34,6 +35,7 @@ pub fn build_missing<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
         let bar = ProgressBar::no_length().with_style(style.clone()).with_prefix(name.to_owned());
         build(name, &screen.add(bar)).with_context(|| format!("building the dump `{name}`"))
     })
+    .map(drop)
 }
 
 fn build(name: &str, bar: &ProgressBar) -> Result<()> {
@@ -62,15 +64,4 @@ fn parse_step(line: &str) -> Option<(u64, u64, &str)> {
     let (count, what) = line.split_once(": ")?.1.split_once(' ')?;
     let (step, steps) = count.split_once('/')?;
     Some((step.parse().ok()?, steps.parse().ok()?, what))
-}
-
-/// Does the work for each item on a thread of its own.
-pub fn side_by_side<T: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<()> + Sync,
-) -> Result<()> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })
 }

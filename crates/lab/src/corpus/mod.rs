@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use dump::{Dump, RUN_PAGES};
 
+use crate::threads::side_by_side;
 use crate::workload::Contents;
 
 /// Makes these dumps ready for [`open`], side by side, and first builds any that the cache lacks.
@@ -26,7 +27,7 @@ pub fn load<'a>(lab: &Path, wanted: impl IntoIterator<Item = &'a Contents>) -> R
         Contents::Corpus(name) => Some(name.as_str()),
         Contents::Random | Contents::File(_) => None,
     }))?;
-    cache::side_by_side(wanted, |contents| {
+    side_by_side(wanted, |contents| {
         let to = loaded(lab, contents);
         match contents {
             Contents::Random => Ok(()),
@@ -35,6 +36,7 @@ pub fn load<'a>(lab: &Path, wanted: impl IntoIterator<Item = &'a Contents>) -> R
         }
         .with_context(|| format!("loading the dump `{contents}`"))
     })
+    .map(drop)
 }
 
 /// The dump that [`load`] made ready, or `None` for random contents.

@@ -8,8 +8,8 @@ mod machine;
 mod memory;
 mod meters;
 mod page;
-mod picker;
-mod schedule;
+pub(crate) mod picker;
+pub(crate) mod schedule;
 pub mod wire;
 mod worker;
 

@@ -24,7 +24,7 @@ impl Schedule {
     }
 
     /// How long it is since the group started, rests included.
-    pub(super) fn age(&self, moment: Seconds) -> Seconds {
+    pub(crate) fn age(&self, moment: Seconds) -> Seconds {
         (moment - self.start).max(0.0)
     }
 
@@ -42,7 +42,7 @@ impl Schedule {
     }
 
     /// The first moment from `moment` at which it is on, or infinity.
-    pub(super) fn next_on(&self, moment: Seconds) -> Seconds {
+    pub(crate) fn next_on(&self, moment: Seconds) -> Seconds {
         let moment = moment.max(self.start);
         let phase = self.age(moment) % self.period;
         self.unless_stopped(if phase < self.on { moment } else { moment - phase + self.period })

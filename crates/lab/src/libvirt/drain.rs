@@ -6,11 +6,12 @@ use decant_api::rollout::{Policy, Stage, StartRollout, State};
 use decant_api::{Failure, FailureKind, Migration, Phase, VmOutcome};
 
 use super::domain::Domain;
-use super::guest::{Guest, prepare_host, side_by_side};
+use super::guest::{Guest, prepare_host};
 use super::rig::Rig;
 use crate::history::Harm;
 use crate::progress::progress;
 use crate::qemu::Report;
+use crate::threads::side_by_side;
 
 /// Boots the domains on host `a`. In the rollout, each host gets the suite `upgrade`, if there is one.
 pub fn drain_and_patch(rig: &Rig, domains: Vec<Domain>, upgrade: Option<&str>) -> Report {

@@ -15,12 +15,13 @@ use decant_api::{Migration, Milestone, Phase, VmOutcome};
 use serde::Serialize;
 
 use super::domain::Domain;
-use super::guest::{Guest, side_by_side};
+use super::guest::Guest;
 use super::rig::Rig;
 use super::strikes::{Action, Route, Side, Strike, Trial};
 use crate::clock::{self, sleep};
 use crate::progress::progress;
 use crate::qemu::{PATIENCE, reached};
+use crate::threads::side_by_side;
 
 /// A guest gives its verdict on its memory only at its end, so none moves more often than this.
 const MOVES_A_GUEST: u64 = 20;

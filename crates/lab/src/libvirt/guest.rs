@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
@@ -15,6 +14,7 @@ use super::inspection::{self, Invariants};
 use super::rig::Rig;
 use crate::qemu::BRIDGE;
 use crate::qemu::linux::{self, Linux, Tally};
+use crate::threads::side_by_side;
 
 /// A running domain, whose guest checks its memory, its disk and a TCP connection.
 pub struct Guest<'a> {
@@ -167,17 +167,6 @@ fn clear_away(rig: &Rig, domain: &Domain) -> Result<()> {
         let _ = rig.virsh(host, &format!("undefine --nvram {}", domain.name));
     }
     Ok(unmount(domain.file("qcow2"), UnmountFlags::DETACH)?)
-}
-
-/// Does `work` for each item on a thread of its own.
-pub fn side_by_side<T: Send, U: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<U> + Sync,
-) -> Result<Vec<U>> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
-    })
 }
 
 /// Starts what a domain needs on a host, after each of that host's boots.

@@ -7,11 +7,12 @@ use decant_api::{MigrationEngine, Milestone, Phase, Postcopy};
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Domain, Kind};
-use super::guest::{Guest, side_by_side};
+use super::guest::Guest;
 use super::rig::Rig;
 use crate::progress::progress;
 use crate::qemu::reached;
 use crate::testbed::Options;
+use crate::threads::side_by_side;
 
 /// Each keeps its vCPUs busy.
 const AT_ONCE: usize = 6;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::Rig;
 use crate::qemu::metal::{MAILBOX, Mailbox, mailbox_address};
@@ -21,9 +21,21 @@ pub struct MetalDomain<'a> {
 impl MetalDomain<'_> {
     /// Defines and starts the domain with `virsh`. Its guest then waits for its orders.
     pub fn start(self, rig: &Rig, host: &str, memory_mib: u64) -> Result<Mailbox> {
+        self.start_image(rig, host, memory_mib, "metal.elf")
+    }
+
+    /// The same, with another of the images in `guests/metal`.
+    pub fn start_image(
+        self,
+        rig: &Rig,
+        host: &str,
+        memory_mib: u64,
+        image: &str,
+    ) -> Result<Mailbox> {
+        ensure!(Path::new("/dev/kvm").exists(), "this machine has no KVM, which the domain needs");
         let [kernel, definition] = ["elf", "xml"]
             .map(|it| Libvirtd::shared_directory().join(self.name).with_extension(it));
-        fs::copy(rig.images.join("metal.elf"), &kernel)?;
+        fs::copy(rig.images.join(image), &kernel)?;
         fs::write(&definition, self.xml(&kernel, memory_mib))?;
         rig.virsh(host, &format!("define {}", definition.display()))?;
         rig.virsh(host, &format!("start {}", self.name))?;

@@ -19,9 +19,11 @@ mod up;
 
 pub use domain::{Domain, Kind};
 pub use drain::drain_and_patch;
-pub use guest::{Guest, prepare_host, side_by_side};
+pub use guest::{Guest, prepare_host};
 pub use metal::MetalDomain;
 pub use moves::to_and_fro;
-pub use rig::Rig;
+pub use rig::{HOSTS, Rig};
 pub use storage_server::{Protocol, StorageServer};
 pub use up::up;
+
+pub use crate::threads::side_by_side;

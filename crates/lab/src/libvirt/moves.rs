@@ -4,10 +4,11 @@ use anyhow::{Result, ensure};
 use decant_api::{Phase, Postcopy};
 
 use super::domain::Domain;
-use super::guest::{Guest, side_by_side};
+use super::guest::Guest;
 use super::rig::Rig;
 use crate::progress::progress;
 use crate::qemu::Report;
+use crate::threads::side_by_side;
 
 /// Boots the domains on host `a` before any agent runs, and moves each in turn to the other host.
 pub fn to_and_fro(rig: &Rig, domains: Vec<Domain>, moves: u64) -> Report {

@@ -88,14 +88,24 @@ impl Rig {
     pub fn start_with(
         hosts: usize,
         gbit: f64,
-        mut options: Options,
+        options: Options,
         edit: impl FnOnce(&mut toml::Table),
     ) -> Result<Self> {
-        let (images, mut fleet) = (build_images()?, String::from("drain = []\n"));
+        let mut fleet = String::from("drain = []\n");
         for name in &HOSTS[..hosts] {
             fleet +=
                 &format!("[[host]]\nname = '{name}'\ncapacity_mib = 131072\nlink_gbit = {gbit}\n");
         }
+        Self::start_fleet(Fleet::parse(&fleet, Path::new(""))?, options, edit)
+    }
+
+    /// The same for a fleet's hosts, which must be named `a`, `b` and so on.
+    pub fn start_fleet(
+        fleet: Fleet,
+        mut options: Options,
+        edit: impl FnOnce(&mut toml::Table),
+    ) -> Result<Self> {
+        let images = build_images()?;
         if options.debian.is_empty() {
             options.debian.push(STABLE.into());
         }
@@ -110,7 +120,7 @@ impl Rig {
         };
         edit(&mut table);
         options.libvirt = Some(toml::Table::from_iter([("libvirt".into(), table.into())]));
-        let testbed = Testbed::without_agents(Fleet::parse(&fleet, Path::new(""))?, options)?;
+        let testbed = Testbed::without_agents(fleet, options)?;
         lay_network(&testbed)?;
         let names = testbed.hosts.iter().map(|it| format!("{} {}\n", it.address.ip(), it.name));
         let names = format!("127.0.0.1 localhost\n{}", String::from_iter(names));

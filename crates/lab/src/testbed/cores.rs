@@ -18,13 +18,18 @@ pub(super) struct Pinning {
 pub(super) fn set_aside(hosts: &[Host]) -> Result<Vec<Pinning>> {
     let allowed = sched_getaffinity(None)?;
     let mut shared: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    let wanted = hosts.iter().map(|host| host.cores).fold(0, usize::saturating_add);
+    let owners = hosts.iter().filter(|host| !host.shares_cores);
+    let wanted = owners.map(|host| host.cores).fold(0, usize::saturating_add);
     ensure!(
         wanted < shared.len(),
         "the hosts' `cores` add up to {wanted}, which leaves the guests none of this machine's {}",
         shared.len()
     );
-    let own: Vec<_> = hosts.iter().map(|it| shared.split_off(shared.len() - it.cores)).collect();
+    let mut own: Vec<Vec<_>> = Vec::new();
+    for host in hosts {
+        let neighbours = own.last().filter(|_| host.shares_cores).cloned();
+        own.push(neighbours.unwrap_or_else(|| shared.split_off(shared.len() - host.cores)));
+    }
     keep_to(None, &shared)?;
     Ok(own.into_iter().map(|own| Pinning { own, shared: shared.clone() }).collect())
 }
@@ -33,6 +38,11 @@ impl Pinning {
     /// Moves the calling thread, and all that it starts, to the agent's cores.
     pub fn enter(&self) -> Result<()> {
         keep_to(None, self.agent())
+    }
+
+    /// Moves a thread to the agent's cores.
+    pub fn admit(&self, thread: Pid) -> Result<()> {
+        keep_to(Some(thread), self.agent())
     }
 
     /// Moves a thread to the shared cores.

@@ -185,6 +185,11 @@ impl Host {
         self.enter(|| self.pinning.enter().and_then(|()| work()))
     }
 
+    /// Moves a thread to its agent's cores.
+    pub fn pin(&self, thread: Pid) -> Result<()> {
+        self.pinning.admit(thread)
+    }
+
     /// Moves a guest's thread off the cores that it inherited from the agent.
     pub fn unpin(&self, thread: Pid) -> Result<()> {
         self.pinning.release(thread)
@@ -349,7 +354,7 @@ impl Host {
 
     /// Starts those of libvirt's daemons that do not run.
     fn start_libvirtd(&self) -> Result<()> {
-        self.libvirtd.iter().try_for_each(|libvirtd| self.enter(|| libvirtd.start()))
+        self.libvirtd.iter().try_for_each(|libvirtd| self.enter_pinned(|| libvirtd.start()))
     }
 
     pub(super) fn start_agent(&self) -> Result<()> {

@@ -51,6 +51,9 @@ pub struct Host {
     pub loss: f64,
     #[serde(default)]
     pub cores: usize,
+    /// Its cores are those of the host before it. A file cannot ask for that.
+    #[serde(skip)]
+    pub shares_cores: bool,
     #[serde(default)]
     pub mismatched: bool,
 }

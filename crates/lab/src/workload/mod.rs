@@ -20,7 +20,7 @@ impl Invalid {
         Self(cause.to_string().trim_end().into())
     }
 
-    fn within(self, place: impl std::fmt::Display) -> Self {
+    pub(crate) fn within(self, place: impl std::fmt::Display) -> Self {
         Self(format!("{place}: {}", self.0))
     }
 }

@@ -9,6 +9,7 @@ mod cli;
 mod confined;
 mod contents;
 mod disks;
+mod drain_benchmark;
 mod kills;
 mod kinds;
 mod leaks;

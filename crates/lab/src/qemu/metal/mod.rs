@@ -1,6 +1,8 @@
 //! The guest with no operating system, which the lab steers through a mailbox in its RAM.
 //!
-//! The offsets mirror `guests/metal/work.c`.
+//! The offsets mirror `guests/metal/guest.h`.
+
+pub mod replay;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -30,11 +32,17 @@ const SLOT_BYTES: u64 = 128;
 
 // Words of the orders,
 const CPUS: u64 = 0;
+const PAGES: u64 = 1;
+const LOW_PAGES: u64 = 2;
+const HOT_PAGES: u64 = 3;
+const TICKS_A_WRITE: u64 = 4;
 const TICKS_OF_SLACK: u64 = 5;
 const SWEEPS_ORDERED: u64 = 6;
 const PARTS: u64 = 7;
 const READS: u64 = 8;
 const PRELOADED: u64 = 9;
+const SCRIPT_STEPS: u64 = 10;
+const FIRST_DATA_PAGE: u64 = 11;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
@@ -43,6 +51,7 @@ const WRONG_PAGES: u64 = 3;
 const KVMCLOCK_VERSION: u64 = 4;
 const STEAL_TIME_VERSION: u64 = 5;
 const LONGEST_STALL: u64 = 6;
+const NONZERO_PAGES: u64 = 7;
 
 /// How far a vCPU that has fallen behind catches up.
 const SLACK: Seconds = 0.01;
@@ -113,6 +122,11 @@ pub fn mailbox_address(answer: &str) -> Result<u64> {
     Ok(u64::from_str_radix(address.trim(), 16)?)
 }
 
+/// The RAM below the hole under 4 GiB. A Q35 machine splits RAM only if it does not fit there.
+fn low_mib(memory_mib: u64) -> u64 {
+    if memory_mib < 2816 { memory_mib } else { 2048 }
+}
+
 impl Mailbox {
     /// The mailbox at `offset` in a file, which may be a process's memory.
     pub fn at(path: &Path, offset: u64) -> Result<Self> {
@@ -141,24 +155,15 @@ impl Mailbox {
         for start in (UNCHECKED_PAGES * PAGE_BYTES..end).step_by(run.len()) {
             dump.read(dump.draw(RUN_PAGES, &mut random), 0, &mut run);
             let bytes = run.len().min((end - start) as usize);
-            self.file.write_all_at(&run[..bytes], self.offset - MAILBOX + start)?;
+            self.write_ram(start, &run[..bytes])?;
         }
         self.write(PRELOADED, 1)
     }
 
     /// Gives a booting guest its orders, and returns once it has filled its memory.
     pub fn set_to(&self, work: Work) -> Result<()> {
-        self.await_boot()?;
-        let ticks_a_second = self.measure_clock()?;
-        // A Q35 machine splits RAM only if it does not fit below the hole.
-        let low_mib = if work.memory_mib < 2816 { work.memory_mib } else { 2048 };
-        let [pages, low, hot] =
-            [work.memory_mib, low_mib, work.hot_mib].map(|it| (it << 20) / PAGE_BYTES);
-        let pace = ticks_a_second * (self.vcpus * PAGE_BYTES) as f64 / (work.gb_s * 1e9);
-        let slack = ticks_a_second * SLACK;
-        for (word, value) in (CPUS + 1..).zip([pages, low, hot, pace as u64, slack as u64]) {
-            self.write(word, value)?;
-        }
+        self.set_size_and_pace(work.memory_mib, work.gb_s * 1e9 / PAGE_BYTES as f64)?;
+        self.write(HOT_PAGES, (work.hot_mib << 20) / PAGE_BYTES)?;
         self.write(PARTS, PAGE_BYTES / work.write_bytes)?;
         self.write(READS, work.reads)?;
         self.write(CPUS, self.vcpus)?;
@@ -178,7 +183,12 @@ impl Mailbox {
 
     /// The gigabytes that it has rewritten since it booted.
     pub fn written_gb(&self) -> Result<f64> {
-        Ok((self.tallies(WRITES)?.iter().sum::<u64>() * PAGE_BYTES) as f64 / 1e9)
+        Ok((self.operations()? * PAGE_BYTES) as f64 / 1e9)
+    }
+
+    /// The operations that it has made since it booted.
+    pub fn operations(&self) -> Result<u64> {
+        Ok(self.tallies(WRITES)?.iter().sum())
     }
 
     /// The versions that the vCPUs last saw of their kvmclock and steal time records. KVM raises one
@@ -196,20 +206,40 @@ impl Mailbox {
         Ok(ticks as f64 * SLACK / self.read(TICKS_OF_SLACK * 8)? as f64)
     }
 
+    /// `rate` is the operations a second of all vCPUs together.
+    fn set_size_and_pace(&self, memory_mib: u64, rate: f64) -> Result<()> {
+        self.await_boot()?;
+        let ticks_a_second = self.measure_clock()?;
+        self.write(PAGES, (memory_mib << 20) / PAGE_BYTES)?;
+        self.write(LOW_PAGES, (low_mib(memory_mib) << 20) / PAGE_BYTES)?;
+        self.write(TICKS_A_WRITE, (ticks_a_second * self.vcpus as f64 / rate) as u64)?;
+        self.write(TICKS_OF_SLACK, (ticks_a_second * SLACK) as u64)
+    }
+
     fn await_boot(&self) -> Result<()> {
         poll("the guest to boot", || {
             Ok(self.tallies(CLOCK)?.iter().all(|&it| it > 0).then_some(()))
         })
     }
 
-    /// A vCPU that is not running shows an old time, so the newest counts.
     fn measure_clock(&self) -> Result<f64> {
-        let read =
-            || Ok((self.tallies(CLOCK)?.into_iter().max().context("no vCPU")?, clock::now()));
-        let before: Result<_> = read();
-        clock::sleep_until(clock::now() + 0.5);
-        let (before, after) = (before?, read()?);
+        let before = self.read_clock()?;
+        clock::sleep(0.5);
+        let after = self.read_clock()?;
         Ok((after.0 - before.0) as f64 / (after.1 - before.1))
+    }
+
+    /// The guest's clock, and the lab's at the same moment. A vCPU that is not running shows an old
+    /// time, so this looks for up to a second for one that has just changed.
+    fn read_clock(&self) -> Result<(u64, Seconds)> {
+        let newest = || self.tallies(CLOCK)?.into_iter().max().context("no vCPU");
+        let deadline = clock::now() + 1.0;
+        loop {
+            let (began, earlier, ticks, ended) = (clock::now(), newest()?, newest()?, clock::now());
+            if ticks != earlier && ended - began < 1e-4 || ended > deadline {
+                return Ok((ticks, ended));
+            }
+        }
     }
 
     fn tallies(&self, word: u64) -> Result<Vec<u64>> {
@@ -223,6 +253,11 @@ impl Mailbox {
     }
 
     fn write(&self, word: u64, value: u64) -> Result<()> {
-        Ok(self.file.write_all_at(&value.to_le_bytes(), self.offset + word * 8)?)
+        self.write_ram(MAILBOX + word * 8, &value.to_le_bytes())
+    }
+
+    /// Writes at an offset in the guest's RAM.
+    pub fn write_ram(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        Ok(self.file.write_all_at(bytes, self.offset - MAILBOX + offset)?)
     }
 }

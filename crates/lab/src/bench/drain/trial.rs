@@ -1,0 +1,215 @@
+//! One drain, measured in the same way whoever moves the domains.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use decant_api::{MigrationEngine, Milestone};
+use serde::{Deserialize, Serialize};
+
+use super::report::{Figures, LINK_INTERVAL, Move, Run};
+use super::scene::{SOURCE, Scene};
+use super::virsh::Tuning;
+use crate::bench::qemus::{Event, Printed, Qemus};
+use crate::clock::{self, Seconds};
+use crate::corpus;
+use crate::libvirt::{MetalDomain, Rig};
+use crate::operator::Drainer;
+use crate::progress::progress;
+use crate::qemu::metal::{Mailbox, replay};
+use crate::run::Reserve;
+use crate::sandbox::DIRECTORY;
+use crate::testbed::Options;
+use crate::threads::side_by_side;
+use crate::verdict::Ending;
+use crate::workload::Vm;
+
+/// What one run is to do.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub(super) scene: Scene,
+    pub(super) seed: u64,
+    /// Without it, decant drains.
+    pub(super) virsh: Option<Tuning>,
+}
+
+/// What a mover says of its drain.
+struct Account {
+    time: Range<Seconds>,
+    /// When each `virsh` ran. decant's moves are in the history.
+    commands: BTreeMap<String, Range<Seconds>>,
+}
+
+/// Call it once, in a sandbox.
+pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
+    // The last release knows these settings too, and they let no domain go by QEMU's stream.
+    let engine_only =
+        |table: &mut toml::Table| table.retain(|key, _| ["inject", "directories"].contains(&key));
+    let rig = Arc::new(Rig::start_fleet(trial.scene.fleet(trial.seed)?, options, engine_only)?);
+    let (fleet, qemus) = (&rig.testbed.fleet, Qemus::watch(rig.clone())?);
+    let listeners = side_by_side(rig.hosts(), |host| Printed::on(&rig, host))?;
+    let mailboxes = boot(&rig, trial.virsh)?;
+    let reserve = Reserve::of(fleet.vms.iter().map(|vm| vm.guest.memory_mib << 20).sum(), 0)?;
+    clock::sleep(fleet.warmup_s);
+
+    let nonzero_bytes = mailboxes.iter().map(Mailbox::nonzero_bytes).sum::<Result<u64>>()? as f64;
+    let lags = side_by_side(fleet.vms.iter().zip(mailboxes), |(vm, mailbox)| lag(vm, &mailbox))?;
+    reserve.into_iter().for_each(|reserve| qemus.clone().feed(reserve));
+    let cpu_before = qemus.movers_cpu();
+    let (account, sent_bytes) = watching_link(&rig, || drain(&rig, trial.virsh))?;
+    let cpu_s = qemus.movers_cpu() - cpu_before;
+
+    clock::sleep_until(account.time.end + 1.0);
+    let events = Vec::from_iter(listeners.iter().map(Printed::take));
+    let follow = |(vm, lag_before)| follow(&rig, vm, lag_before, &account, &events);
+    let (moves, mailboxes): (Vec<_>, Vec<_>) =
+        side_by_side(fleet.vms.iter().zip(lags), follow)?.into_iter().unzip();
+
+    let (drain_s, link_rate) =
+        (account.time.end - account.time.start, trial.scene.link_gbit * 125e6);
+    let worst = |figure: fn(&Move) -> f64| moves.iter().map(figure).fold(0.0, f64::max);
+    Ok(Run {
+        figures: Figures {
+            drain_s,
+            wire_ratio: drain_s * link_rate / nonzero_bytes,
+            pause_ms: worst(|it| it.pause_ms),
+            lost_work_s: worst(|it| it.lost_work_s),
+            cpu_s_per_gib: cpu_s / nonzero_bytes * f64::from(1 << 30),
+            wire_gb: sent_bytes.iter().sum::<u64>() as f64 / 1e9,
+            link_idle_s: drain_s - sent_bytes.iter().sum::<u64>() as f64 / link_rate,
+        },
+        link_use: sent_bytes.iter().map(|&it| it as f64 / link_rate / LINK_INTERVAL).collect(),
+        agent_peak_mib: rig.testbed.hosts.iter().map(|it| it.agent.peak_mib()).fold(0.0, f64::max),
+        wrong_pages: side_by_side(fleet.vms.iter().zip(&mailboxes), sweep)?.iter().sum(),
+        moves,
+    })
+}
+
+/// Starts the domains with `virsh`, and only then the agents, if there are to be any.
+fn boot(rig: &Rig, virsh: Option<Tuning>) -> Result<Vec<Mailbox>> {
+    virsh.iter().try_for_each(|tuning| tuning.prepare_hosts(rig))?;
+    // The first move would otherwise wait while its destination's libvirtd probes QEMU, once ever.
+    side_by_side(rig.hosts(), |host| rig.virsh(host, "domcapabilities"))?;
+    let vms = &rig.testbed.fleet.vms;
+    let mailboxes = side_by_side(vms, |vm| {
+        let mailbox = domain(vm).start_image(rig, SOURCE, vm.guest.memory_mib, replay::IMAGE)?;
+        let dump = corpus::open(DIRECTORY.as_ref(), &vm.guest.contents)?;
+        mailbox.replay(&vm.guest, dump.as_ref()).map(|()| mailbox)
+    })?;
+    if let Some(tuning) = virsh {
+        tuning.prepare_domains(rig)?;
+    } else {
+        rig.testbed.start_agents()?;
+        side_by_side(vms, |vm| rig.settle(&vm.name)?.context("a domain has died"))?;
+    }
+    Ok(mailboxes)
+}
+
+fn domain(vm: &Vm) -> MetalDomain<'_> {
+    MetalDomain { name: &vm.name, vcpus: replay::vcpus(&vm.guest) }
+}
+
+/// The lab's clock, less the seconds of work that the guest has done. It grows as work is lost.
+fn lag(vm: &Vm, mailbox: &Mailbox) -> Result<Seconds> {
+    // A guest that is behind may yet catch up, so the least of several readings counts.
+    (0..20).try_fold(f64::INFINITY, |least, _| {
+        clock::sleep(1e-3);
+        let worked = mailbox.operations()? as f64 / replay::rate(&vm.guest);
+        Ok(least.min(clock::now() - worked))
+    })
+}
+
+/// Has a guest check every page, and returns how many of its checks have ever failed.
+fn sweep((vm, mailbox): (&Vm, &Mailbox)) -> Result<u64> {
+    let wrong_pages = mailbox.sweep()?;
+    if wrong_pages > 0 {
+        progress(format_args!("{} found a wrong page {wrong_pages} times", vm.name));
+    }
+    Ok(wrong_pages)
+}
+
+/// Returns once the source has no QEMU left. Under decant its power is cut when it is called drained.
+fn drain(rig: &Rig, virsh: Option<Tuning>) -> Result<Account> {
+    if let Some(tuning) = virsh {
+        let (started, commands) = (clock::now(), tuning.drain(rig)?);
+        return Ok(Account { time: started..clock::now(), commands });
+    }
+    let ending = Drainer::new(&rig.testbed)?.drive(|| Ok(false))?;
+    let history = rig.testbed.log.read();
+    ensure!(matches!(ending, Ending::Drained), "{ending:?} {}", history.mishaps.join("; "));
+    let started = history.drain_started.context("the drain never started")?;
+    Ok(Account { time: started..history.drained[SOURCE], commands: BTreeMap::new() })
+}
+
+/// Also returns the bytes that the source sent in each [`LINK_INTERVAL`] meanwhile.
+fn watching_link<T: Send>(
+    rig: &Rig,
+    work: impl FnOnce() -> Result<T> + Send,
+) -> Result<(T, Vec<u64>)> {
+    let read = || rig.testbed.host(SOURCE).with_link(|link| link.sent_bytes());
+    let (started, mut before, mut sent) = (clock::now(), read()?, Vec::new());
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        loop {
+            clock::sleep_until(started + LINK_INTERVAL * (sent.len() + 1) as f64);
+            let (has_ended, now) = (worker.is_finished(), read()?);
+            sent.push(now - std::mem::replace(&mut before, now));
+            if has_ended {
+                return Ok((worker.join().expect("it does not panic")?, sent));
+            }
+        }
+    })
+}
+
+/// Finds where a domain runs now, and how it came there. `events` has each host's.
+fn follow(
+    rig: &Rig,
+    vm: &Vm,
+    lag_before: Seconds,
+    account: &Account,
+    events: &[Vec<Event>],
+) -> Result<(Move, Mailbox)> {
+    let last = |host: usize, name: &str, details: &str| {
+        let is_it =
+            |it: &&Event| it.domain == vm.name && it.name == name && it.details.contains(details);
+        events[host].iter().rfind(is_it).map(|event| event.at)
+    };
+    let missing = |what| format!("{} has no {what}", vm.name);
+    let paused = last(0, "STOP", "").with_context(|| missing("pause"))?;
+    let arrival = (1..events.len()).find_map(|it| Some((rig.hosts()[it], last(it, "RESUME", "")?)));
+    let (destination, resumed) = arrival.with_context(|| missing("running copy"))?;
+    let mailbox = domain(vm).mailbox(rig, destination)?;
+    let lost_work_s = (lag(vm, &mailbox)? - lag_before).max(0.0);
+
+    let history = rig.testbed.log.read();
+    let attempts = history.vms.get(&vm.name).map_or(&[][..], |it| &it.attempts);
+    let completed = attempts.iter().find(|it| it.completed.is_some());
+    let steps = match completed {
+        Some(it) => [it.at(Milestone::Started), it.at(Milestone::Copying), it.completed],
+        None => {
+            let command = account.commands.get(&vm.name);
+            let copying = last(0, "MIGRATION", "\"active\"");
+            [command.map(|it| it.start), copying, command.map(|it| it.end)]
+        }
+    };
+    let [started_s, copying_s, ended_s] = steps.map(|at| {
+        Ok::<_, anyhow::Error>(at.with_context(|| missing("whole move"))? - account.time.start)
+    });
+    let source = completed.and_then(|it| it.source.as_ref());
+    let record = Move {
+        vm: vm.name.clone(),
+        destination: destination.into(),
+        by_decant: source.is_some_and(|it| it.engine == MigrationEngine::Decant),
+        attempts: attempts.len().max(1),
+        started_s: started_s?,
+        copying_s: copying_s?,
+        paused_s: paused - account.time.start,
+        ended_s: ended_s?,
+        pause_ms: (resumed - paused) * 1e3,
+        lost_work_s,
+        stats: source.map(|it| it.stats.clone()),
+    };
+    Ok((record, mailbox))
+}

@@ -1,0 +1,65 @@
+//! `decant-lab bench drain`, and its guest.
+
+use std::fs;
+use std::path::Path;
+
+use decant_lab::libvirt::{MetalDomain, Rig};
+use decant_lab::qemu::metal::replay;
+
+use crate::support::{lab, options, sandboxed, text, two_hosts};
+
+const GUEST: &str = "memory_mib = 64, zero_share = 0.3, \
+    group = [{ region = [0.1, 1], rate = 500, write = 0.5, zero = 0.1, write_bytes = 1024 }]";
+
+#[test]
+fn decant_and_virsh_each_drain_the_domains_with_every_page_right() {
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&workload, two_hosts(1.0, &format!("count = 2\nguest = {{ {GUEST} }}"))).unwrap();
+    let mut bench = lab(&["bench", "drain", "--json", "--repeats", "1", "--cores", "0"]);
+    let output =
+        bench.args(["--destinations", "1", "--workload"]).arg(workload.path()).output().unwrap();
+    if !Path::new("/dev/kvm").exists() {
+        return assert!(text(&output).contains("no KVM"), "{}", text(&output));
+    }
+    assert!(output.status.success(), "{}", text(&output));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["ok"] == true && report["moves_by_decant"] == 2, "{report}");
+    for mover in [&report["decant"], &report["virsh"]] {
+        for key in ["drain_s", "wire_ratio", "pause_ms", "cpu_s_per_gib"] {
+            assert!(mover[key].as_f64().unwrap() > 0.0, "{key} of {mover}");
+        }
+        assert!(mover["lost_work_s"].is_f64() && mover["runs"][0]["wrong_pages"] == 0, "{mover}");
+    }
+}
+
+#[test]
+fn a_guest_that_no_script_can_stand_for_is_bad_input() {
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    let unpaced = "guest = { memory_mib = 32, group = [{ rate = 0 }] }";
+    fs::write(&workload, two_hosts(1.0, unpaced)).unwrap();
+    let output = lab(&["bench", "drain", "--workload"]).arg(workload.path()).output().unwrap();
+    assert!(text(&output).contains("VM `vm`: a guest under KVM needs"), "{}", text(&output));
+    assert_eq!(output.status.code(), Some(2));
+}
+
+#[test]
+fn the_guest_notices_a_changed_byte_and_a_whole_page_that_is_not_the_latest() {
+    sandboxed(|| {
+        let rig = Rig::start(1, 1.0, options()).unwrap();
+        let domain = MetalDomain { name: "replay", vcpus: 1 };
+        let mailbox = match domain.start_image(&rig, "a", 64, replay::IMAGE) {
+            Err(error) => return assert!(error.to_string().contains("no KVM"), "{error:#}"),
+            Ok(mailbox) => mailbox,
+        };
+        let fleet = crate::support::fleet(&two_hosts(1.0, &format!("guest = {{ {GUEST} }}")));
+        mailbox.replay(&fleet.vms[0].guest, None).unwrap();
+        assert_eq!(mailbox.sweep().unwrap(), 0);
+
+        // The first run after the script always has data, and this guest leaves it alone.
+        let cold = 10 << 20;
+        mailbox.write_ram(cold + 2000, &[0; 8]).unwrap();
+        assert_eq!(mailbox.sweep().unwrap(), 1);
+        mailbox.write_ram(cold, &[0; 4096]).unwrap();
+        assert_eq!(mailbox.sweep().unwrap(), 2);
+    });
+}
