@@ -56,6 +56,8 @@ pub struct Found {
     pub cloud: Option<&'static str>,
     /// What the domain asks of a host.
     pub demands: Demands,
+    /// Whether free page reporting would leave a move less to send.
+    pub lacks_free_page_reporting: bool,
 }
 
 /// What a domain is doing.
@@ -227,6 +229,7 @@ impl Survey {
                 activity,
                 cloud: None,
                 demands: Demands::default(),
+                lacks_free_page_reporting: false,
             }));
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
@@ -241,9 +244,10 @@ impl Survey {
         {
             tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
         }
-        let facts = DomainXml::parse(&xml)
-            .and_then(|it| Ok((it.memory_mib()?, it.cloud(), Demands::of(&it))));
-        let (memory_mib, cloud, demands) = match facts {
+        let facts = DomainXml::parse(&xml).and_then(|it| {
+            Ok((it.memory_mib()?, it.cloud(), Demands::of(&it), it.lacks_free_page_reporting()))
+        });
+        let (memory_mib, cloud, demands, lacks_free_page_reporting) = match facts {
             Ok(facts) if is_printable => facts,
             facts => {
                 let why = match facts {
@@ -260,6 +264,7 @@ impl Survey {
                     activity,
                     cloud: None,
                     demands: Demands::default(),
+                    lacks_free_page_reporting: false,
                 }));
             }
         };
@@ -270,7 +275,15 @@ impl Survey {
         };
         let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
-        Ok(Some(Found { name, memory_mib, settings, activity, cloud, demands }))
+        Ok(Some(Found {
+            name,
+            memory_mib,
+            settings,
+            activity,
+            cloud,
+            demands,
+            lacks_free_page_reporting,
+        }))
     }
 
     /// Also says why, unless it is decant's.

@@ -72,6 +72,15 @@ impl<'a> DomainXml<'a> {
         drivers.any(|it| it.has_attribute("iothread") || child(it, "iothreads").is_some())
     }
 
+    /// Whether the guest keeps its free pages, though its RAM could give them up. Reporting frees nothing
+    /// of RAM that is locked, on hugetlbfs or pinned for a host device.
+    pub fn lacks_free_page_reporting(&self) -> bool {
+        let mut balloons = self.all("devices/memballoon");
+        let pinning = ["memoryBacking/locked", "memoryBacking/hugepages", "devices/hostdev"];
+        !balloons.any(|it| it.attribute("freePageReporting") == Some("on"))
+            && !pinning.into_iter().any(|path| self.has(path))
+    }
+
     /// Whether the guest sees NUMA cells.
     pub fn has_numa_cells(&self) -> bool {
         self.all("cpu/numa/cell").next().is_some()

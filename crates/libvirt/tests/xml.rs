@@ -37,6 +37,15 @@ fn edited(old: &str, new: &str) -> String {
 }
 
 #[test]
+fn free_page_reporting_is_missed_only_where_it_would_free_pages() {
+    let lacks = |xml: &str| DomainXml::parse(xml).unwrap().lacks_free_page_reporting();
+    let without = edited(" freePageReporting='on'", "");
+    let off = edited("freePageReporting='on'", "freePageReporting='off'");
+    let locked = without.replacen("<os", "<memoryBacking><locked/></memoryBacking><os", 1);
+    assert_eq!([WEB, &without, &off, &locked].map(lacks), [false, true, true, false]);
+}
+
+#[test]
 fn facts_are_read() {
     let xml = DomainXml::parse(WEB).unwrap();
     let domain = xml.domain().unwrap();

@@ -1,5 +1,6 @@
 //! The checks of this machine's libvirt, and how each of its domains would be moved.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -24,6 +25,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
             findings.push(ok(format!("it runs {count} domains, at {socket}")).of("libvirtd"));
             let check = |it: &Found| domain(it, is_proxied).of_domain(&it.name);
             findings.extend(found.iter().map(check));
+            findings.extend(free_pages(&found).map(|it| it.of("free pages")));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
         }
         Err(error) => {
@@ -47,6 +49,18 @@ fn engine(libvirt: &Libvirt, confinement: Confinement) -> Outcome {
         Err(cause) if libvirt.inject => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }
+}
+
+/// Advice, and no warning: these domains move as safely as the others.
+fn free_pages(found: &[Found]) -> Option<Outcome> {
+    let lacking = found.iter().filter(|it| it.lacks_free_page_reporting);
+    let names = Vec::from_iter(BTreeSet::from_iter(lacking.map(|it| it.name.as_str()))).join(", ");
+    (!names.is_empty()).then(|| {
+        ok(format!(
+            "these would have less to send with freePageReporting='on' in <memballoon>, from their \
+             next start: {names}"
+        ))
+    })
 }
 
 /// Only the first domain whose storage server is down, since each look at such a server takes seconds.

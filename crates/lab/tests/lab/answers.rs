@@ -77,6 +77,11 @@ fn a_host_with_a_proxy_gets_no_vm_and_its_doctor_says_how_each_instance_would_mo
         let said = text(&rig.testbed.host("a").enter(|| Ok(doctor.output()?))?);
         let line = said.lines().find(|line| line.contains("domain instance-1"));
         assert!(line.is_some_and(|it| it.starts_with("ok") && it.ends_with("by decant")), "{said}");
+        let advice = said.lines().find(|line| line.contains("freePageReporting"));
+        assert!(
+            advice.is_some_and(|it| it.starts_with("ok") && it.ends_with("instance-1")),
+            "{said}"
+        );
         Ok(())
     });
 }
