@@ -10,6 +10,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use decant_api::agent::Attempt;
 use decant_api::{MigrationId, Parameters};
 use decant_core::recovery::Step;
+use decant_protocol::compression::WIDELZ_CLASSES;
+use decant_protocol::compression::widelz::{Portable, Simd};
 use decant_protocol::handshake::{Format, ZeroPages};
 use decant_trust::Identity;
 use parking_lot::Mutex;
@@ -60,7 +62,10 @@ impl Host {
         std::fs::create_dir_all(&settings.records).map_err(Error::Record)?;
         let listener =
             net::listen(settings.listen).map_err(|cause| Error::Listen(settings.listen, cause))?;
-        let format = Format::ours(settings.zero_pages);
+        let mut format = Format::ours(settings.zero_pages);
+        if decant_memory::fastest_widelz().name() == Portable::NAME {
+            format.offers.remove(WIDELZ_CLASSES);
+        }
         Ok(Self {
             format: if settings.compression { format } else { format.without_compression() },
             cpus: Cpus::new(&settings.cpus)?,

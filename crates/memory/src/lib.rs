@@ -8,7 +8,7 @@
 //! is no shared file is read through the VMM's process, and a VMM that has no userfaultfd is given
 //! one by injection.
 //!
-//! Real-time scheduling, the locking of the agent's own memory, the SIMD hash for deltas, a socket
+//! Real-time scheduling, the locking of the agent's own memory, the SIMD for deltas and WideLZ, a socket
 //! option, a signal and an exit handler that no safe crate offers are here too, because they are `unsafe`.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
@@ -53,6 +53,7 @@ mod sigbus;
 mod tracker;
 mod userfault;
 mod view;
+mod widelz;
 mod write_faults;
 
 use std::io;
@@ -79,6 +80,7 @@ pub use region::Region;
 pub use tracker::Tracker;
 pub use userfault::create_userfaultfd;
 pub use view::GuestView;
+pub use widelz::{fastest_widelz, widelz_variants};
 pub use write_faults::{WriteFaultServer, WriteFaults};
 
 /// Bytes in a page.

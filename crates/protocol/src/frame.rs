@@ -37,7 +37,7 @@ pub struct Label {
     pub epoch: u64,
 }
 
-/// What a body holds.
+/// What a body holds. Kinds 4, 6 and 7 are 39a7c91's other codecs, which this release does not offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A [`Hello`](crate::handshake::Hello) or its reply.
@@ -46,28 +46,22 @@ pub enum Kind {
     Message = 2,
     /// A batch of [`pages`].
     Pages = 3,
-    /// The same, [compressed](crate::compression) with LZ4.
-    Lz4Pages = 4,
-    /// The same, with Zstandard.
+    /// The same, [compressed](crate::compression) with Zstandard.
     ZstdPages = 5,
-    /// The same, with WordLZ.
-    WordLzPages = 6,
-    /// The same, with WordLZ and then Zstandard.
-    WordLzZstdPages = 7,
     /// The next bytes of a stream that the [`relay`] carries.
     Relayed = 8,
+    /// A batch of pages, compressed with WideLZ.
+    WideLzPages = 9,
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Kind; 8] = [
+    pub const ALL: [Kind; 6] = [
         Kind::Handshake,
         Kind::Message,
         Kind::Pages,
-        Kind::Lz4Pages,
         Kind::ZstdPages,
-        Kind::WordLzPages,
-        Kind::WordLzZstdPages,
+        Kind::WideLzPages,
         Kind::Relayed,
     ];
 
@@ -82,11 +76,7 @@ impl Kind {
         match self {
             Kind::Handshake => 16 << 10,
             Kind::Message => 256 << 20,
-            Kind::Pages
-            | Kind::Lz4Pages
-            | Kind::ZstdPages
-            | Kind::WordLzPages
-            | Kind::WordLzZstdPages => pages::MAX_BODY_BYTES,
+            Kind::Pages | Kind::ZstdPages | Kind::WideLzPages => pages::MAX_BODY_BYTES,
             Kind::Relayed => relay::MAX_BODY_BYTES,
         }
     }

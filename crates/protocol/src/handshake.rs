@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::cast::narrow;
-use crate::compression::Codec;
+use crate::compression::{Codec, WIDELZ_CLASSES};
 use crate::frame::Malformed;
 use crate::relay::Service;
 use crate::{PAGE_BYTES, StreamId, delta, frame, message};
@@ -70,7 +70,7 @@ impl Format {
             page_bytes: narrow(PAGE_BYTES),
             requires: ["crc32c", zero_pages.feature()].map(String::from).into(),
             offers: (ALWAYS_USED.into_iter())
-                .chain([delta::FEATURE, frame::TLS_INTEGRITY])
+                .chain([delta::FEATURE, frame::TLS_INTEGRITY, WIDELZ_CLASSES])
                 .chain(Codec::ALL.map(Codec::feature))
                 .map(String::from)
                 .collect(),

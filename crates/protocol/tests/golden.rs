@@ -4,6 +4,7 @@
 
 use std::fmt::Debug;
 
+use decant_protocol::compression::widelz::Portable;
 use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::delta::{BLOCK_BYTES, Hasher};
 use decant_protocol::frame::{Header, Kind, Label};
@@ -75,7 +76,7 @@ fn a_frame() {
 
 #[test]
 fn the_handshake() {
-    let offers = ["failover", "joint-answers", "lz4", "sharing"].map(String::from).into();
+    let offers = ["failover", "joint-answers", "sharing", "zstd"].map(String::from).into();
     let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
     let is_still_offered = format.offers.is_subset(&Format::ours(ZeroPages::Markers).offers);
     assert!(is_still_offered, "39a7c91 knows its features by these names");
@@ -155,21 +156,16 @@ fn pages_plain_and_compressed() {
     assert_eq!(fills, [Fill::Data, Fill::Zero, Fill::Keep]);
 
     // Compressors are free to differ, so only reading is fixed.
-    for codec in [Codec::Lz4, Codec::Zstd] {
-        let golden = bytes(codec.feature());
-        let (compressed_header, compressed) = open(&golden);
-        assert_eq!(compressed_header, Header { kind: codec.kind(), ..header });
-        assert_eq!(Decompressor::default().decompress(codec, compressed), Ok(body));
-    }
+    let golden = bytes("zstd");
+    let (compressed_header, compressed) = open(&golden);
+    assert_eq!(compressed_header, Header { kind: Kind::ZstdPages, ..header });
+    assert_eq!(Decompressor::new(&Portable).decompress(Codec::Zstd, compressed), Ok(body));
 }
 
 #[test]
-fn a_wordlz_stream() {
-    let text = [&b"a page, a page, a page"[..], &[b'.'; 70]].concat();
-    let mut decompressor = Decompressor::default();
-    assert_eq!(decompressor.decompress(Codec::WordLz, &bytes("wordlz")), Ok(&text[..]));
-    let in_zstd = [bytes("wordlz-zstd"), bytes("wordlz")].concat();
-    assert_eq!(decompressor.decompress(Codec::WordLzZstd, &in_zstd), Ok(&text[..]));
+fn a_widelz_body() {
+    let (text, mut decompressor) = (b"a page, a page, a page.", Decompressor::new(&Portable));
+    assert_eq!(decompressor.decompress(Codec::WideLz, &bytes("widelz")), Ok(&text[..]));
 }
 
 #[test]

@@ -1,23 +1,28 @@
-//! Chooses a codec for each frame, so that compression takes only time in which the link is busy anyway.
+//! Chooses a level of compression for each frame, so that it takes only time in which the link is busy anyway.
 //! No I/O: queues and CPU times go in.
 //!
-//! A frame gets the strongest codec that will be done well before the link's backlog has drained.
+//! A frame gets the strongest level that will be done well before the link's backlog has drained.
 //! Nothing counts the cores. If this host has too few, the backlog shrinks and frames get a faster
-//! codec. If the destination has too few, frames queue there, and that counts against the backlog.
+//! level. If the destination has too few, frames queue there. That counts against Zstandard alone:
+//! WideLZ's stronger levels leave the destination fewer bytes to read, and take no longer to decode.
 //!
-//! With no backlog, this host's CPUs are the limit. The fastest codec is still used if it costs less
-//! than encrypting and writing the bytes that it saves.
+//! With no backlog, this host's CPUs are the limit. A fast level is still used if it costs less than
+//! encrypting and writing the bytes that it saves.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use decant_protocol::compression::Codec;
+use decant_protocol::compression::Level;
+use decant_protocol::compression::widelz::Effort;
 
 /// A byte on the wire costs about this many times its share of the write call, with the qdisc's
 /// timers, TCP's acknowledgements and the destination's read.
 const TCP_OVERHEAD: f64 = 2.5;
 
-/// While the fastest codec does not pay, it is tried on one frame in so many.
+/// The levels that may cost less CPU time than they save.
+const FAST_LEVELS: [Level; 2] = [Level::WideLz(Effort::Least), Level::WideLz(Effort::Low)];
+
+/// While a fast level does not pay, it is tried on one frame in so many.
 const PROBE_INTERVAL: u32 = 64;
 
 /// The weight that a cost's history keeps at each new sample.
@@ -33,12 +38,18 @@ pub struct Queues {
 }
 
 pub struct CodecChoice {
-    /// The codecs that both hosts have, fastest first.
-    ladder: Vec<Codec>,
-    /// Of a byte that is encrypted and written, and of one that the fastest codec saves.
+    /// The levels that both hosts have, fastest first.
+    ladder: Vec<Rung>,
+    /// Of a byte that is encrypted and written.
     writing: Cost,
+}
+
+struct Rung {
+    level: Level,
+    /// Of a byte that the level saves.
     saving: Cost,
-    frames_since_probe: u32,
+    /// For how many frames in a row it has been too slow, and has not been probed.
+    passed_over: u32,
 }
 
 /// CPU time for each byte, as two moving sums.
@@ -50,34 +61,35 @@ struct Cost {
 
 impl CodecChoice {
     pub fn new(features: &BTreeSet<String>) -> Self {
-        let has = |codec: Codec| features.contains(codec.feature());
-        // That codec saves as much as LZ4, in about half the time.
-        let is_outdone = |codec| codec == Codec::Lz4 && has(Codec::WordLzZstd);
-        let ladder = Codec::ALL.into_iter().filter(|&it| has(it) && !is_outdone(it)).collect();
-        Self { ladder, writing: Cost::default(), saving: Cost::default(), frames_since_probe: 0 }
+        let levels = Level::all().filter(|it| it.is_agreed(features));
+        let ladder = levels.map(|level| Rung { level, saving: Cost::default(), passed_over: 0 });
+        Self { ladder: ladder.collect(), writing: Cost::default() }
     }
 
-    pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Codec> {
-        let slack = queues.link.saturating_sub(queues.destination);
-        let fits = |&codec: &Codec| slack >= slack_needed(codec, body_bytes);
-        self.frames_since_probe += 1;
-        let is_fastest_due = self.frames_since_probe >= PROBE_INTERVAL || self.does_fastest_pay();
-        let chosen = self.ladder.iter().copied().rfind(fits);
-        let chosen = chosen.or(self.ladder.first().copied().filter(|_| is_fastest_due));
-        if chosen.is_some() || self.ladder.is_empty() {
-            self.frames_since_probe = 0;
+    pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Level> {
+        let is_fast = |index: usize| index == 0 || FAST_LEVELS.contains(&self.ladder[index].level);
+        let rungs = || self.ladder.iter().enumerate();
+        let best = rungs().rposition(|(index, rung)| {
+            has_time(rung.level, body_bytes, queues) || is_fast(index) && self.pays(&rung.saving)
+        });
+        let due =
+            rungs().rposition(|(index, it)| is_fast(index) && it.passed_over + 1 >= PROBE_INTERVAL);
+        let chosen = best.max(due);
+        for (index, rung) in self.ladder.iter_mut().enumerate() {
+            let is_passed_over = Some(index) > best && Some(index) != chosen;
+            rung.passed_over = if is_passed_over { rung.passed_over.saturating_add(1) } else { 0 };
         }
-        chosen
+        chosen.map(|index| self.ladder[index].level)
     }
 
-    /// Whether a longer backlog would bring a stronger codec than `chosen`.
-    pub fn has_stronger_than(&self, chosen: Option<Codec>) -> bool {
-        self.ladder.last().copied() != chosen
+    /// Whether a longer backlog would bring a stronger level than `chosen`.
+    pub fn has_stronger_than(&self, chosen: Option<Level>) -> bool {
+        self.ladder.last().map(|it| it.level) != chosen
     }
 
-    pub fn on_compressed(&mut self, codec: Codec, saved_bytes: usize, cpu_time: Duration) {
-        if self.ladder.first() == Some(&codec) {
-            self.saving.add(saved_bytes, cpu_time);
+    pub fn on_compressed(&mut self, level: Level, saved_bytes: usize, cpu_time: Duration) {
+        if let Some(rung) = self.ladder.iter_mut().find(|it| it.level == level) {
+            rung.saving.add(saved_bytes, cpu_time);
         }
     }
 
@@ -86,9 +98,8 @@ impl CodecChoice {
     }
 
     /// True until both costs have a sample.
-    fn does_fastest_pay(&self) -> bool {
-        let Self { saving, writing, .. } = self;
-        saving.seconds * writing.bytes <= TCP_OVERHEAD * writing.seconds * saving.bytes
+    fn pays(&self, saving: &Cost) -> bool {
+        saving.seconds * self.writing.bytes <= TCP_OVERHEAD * self.writing.seconds * saving.bytes
     }
 }
 
@@ -99,22 +110,24 @@ impl Cost {
     }
 }
 
-/// Two to three times what a core takes, since the backlog is a rough figure and the core may be slow.
-fn slack_needed(codec: Codec, body_bytes: usize) -> Duration {
-    let nanos_per_kib = match codec {
-        Codec::WordLz => 600,
-        Codec::WordLzZstd => 1800,
-        Codec::Lz4 => 3000,
-        Codec::Zstd => 6000,
+/// It allows two to three times what a core takes, since the backlog is a rough figure and the core may be slow.
+fn has_time(level: Level, body_bytes: usize, Queues { link, destination }: Queues) -> bool {
+    let (nanos_per_kib, slack) = match level {
+        Level::WideLz(Effort::Least) => (500, link),
+        Level::WideLz(Effort::Low) => (900, link),
+        Level::WideLz(Effort::Medium) => (1600, link),
+        Level::WideLz(Effort::High) => (3000, link),
+        Level::Zstd => (7000, link.saturating_sub(destination)),
     };
-    Duration::from_nanos(nanos_per_kib * body_bytes.div_ceil(1024) as u64)
+    slack >= Duration::from_nanos(nanos_per_kib * body_bytes.div_ceil(1024) as u64)
 }
 
 #[cfg(test)]
 mod tests {
     use decant_protocol::handshake::{Format, ZeroPages};
 
-    use super::Codec::*;
+    use super::Effort::*;
+    use super::Level::*;
     use super::*;
 
     const FRAME: usize = 512 << 10;
@@ -123,12 +136,13 @@ mod tests {
         CodecChoice::new(&Format::ours(ZeroPages::Markers).features())
     }
 
-    /// One that has found a written byte to cost 1 ns, and a saved one `saving_ns`.
-    fn with_costs(saving_ns: u64) -> CodecChoice {
+    /// One that has found a written byte to cost 1 ns, and one that each fast level saves `saving_ns`.
+    fn with_costs(saving_ns: [u64; 2]) -> CodecChoice {
         let mut choice = ours();
         choice.on_written(1000, Duration::from_micros(1));
-        choice.on_compressed(WordLz, 1000, Duration::from_micros(saving_ns));
-        choice.on_compressed(Zstd, 1, Duration::from_secs(1));
+        for (level, nanos) in FAST_LEVELS.into_iter().zip(saving_ns) {
+            choice.on_compressed(level, 1000, Duration::from_micros(nanos));
+        }
         choice
     }
 
@@ -139,34 +153,45 @@ mod tests {
 
     #[test]
     fn a_longer_backlog_or_a_shorter_frame_brings_a_stronger_codec() {
-        let chosen = [0, 500, 2000, 5000].map(|us| with_costs(3).choose(FRAME, queues(us, 0)));
-        assert_eq!(chosen, [None, Some(WordLz), Some(WordLzZstd), Some(Zstd)]);
+        let chosen = [0, 300, 500, 1000, 2000, 5000]
+            .map(|us| with_costs([3, 3]).choose(FRAME, queues(us, 0)));
+        assert!(
+            chosen.into_iter().eq([None].into_iter().chain(Level::all().map(Some))),
+            "{chosen:?}"
+        );
         assert_eq!(ours().choose(FRAME / 16, queues(500, 0)), Some(Zstd));
     }
 
     #[test]
-    fn sockets_that_are_full_because_the_destination_is_behind_are_no_backlog() {
-        assert_eq!(with_costs(3).choose(FRAME, queues(5000, 20_000)), None);
+    fn a_destination_that_is_behind_gets_the_fewest_bytes_that_it_can_decode_quickly() {
+        assert_eq!(with_costs([3, 3]).choose(FRAME, queues(5000, 20_000)), Some(WideLz(High)));
     }
 
     #[test]
-    fn with_no_backlog_the_fastest_codec_is_used_if_it_saves_cpu_and_otherwise_only_probed() {
-        let compressed = |mut choice: CodecChoice| {
-            let frames = 0..2 * PROBE_INTERVAL;
-            frames.filter(|_| choice.choose(FRAME, queues(0, 0)) == Some(WordLz)).count()
+    fn with_no_backlog_a_fast_level_is_used_if_it_saves_cpu_and_otherwise_only_probed() {
+        let uses = |mut choice: CodecChoice| {
+            let frames = (0..2 * PROBE_INTERVAL).filter_map(|_| choice.choose(FRAME, queues(0, 0)));
+            let chosen = Vec::from_iter(frames);
+            FAST_LEVELS.map(|level| chosen.iter().filter(|&&it| it == level).count())
         };
-        assert_eq!([ours(), with_costs(2), with_costs(3)].map(compressed), [128, 128, 2]);
+        let choices = [ours(), with_costs([3, 2]), with_costs([2, 3]), with_costs([3, 3])];
+        assert_eq!(choices.map(uses), [[0, 128], [0, 128], [126, 2], [1, 2]]);
     }
 
     #[test]
-    fn only_codecs_that_both_hosts_have_are_chosen() {
+    fn only_levels_that_both_hosts_have_are_chosen() {
         let choose = |features: &[&str]| {
             let mut choice = CodecChoice::new(&features.iter().map(|&it| it.into()).collect());
             let chosen = choice.choose(FRAME, queues(50_000, 0));
             assert!(!choice.has_stronger_than(chosen));
             chosen
         };
-        assert_eq!([choose(&["lz4", "deltas"]), choose(&["deltas"])], [Some(Lz4), None]);
+        let features: [&[_]; 4] =
+            [&["zstd"], &["widelz"], &["widelz", "widelz-classes"], &["widelz-classes"]];
+        assert_eq!(
+            features.map(choose),
+            [Some(Zstd), Some(WideLz(Least)), Some(WideLz(High)), None]
+        );
     }
 
     /// The seconds that `cores` take to send a GB of a database's memory, if a written byte costs
@@ -178,9 +203,11 @@ mod tests {
             let codec = choice.choose(FRAME, Queues { link, ..Queues::default() });
             let (share, codec_ns) = match codec {
                 None => (1.0, 0.0),
-                Some(WordLz) => (0.62, 0.22),
-                Some(WordLzZstd) => (0.46, 0.71),
-                Some(Lz4 | Zstd) => (0.33, 1.9),
+                Some(WideLz(Least)) => (0.70, 0.15),
+                Some(WideLz(Low)) => (0.52, 0.25),
+                Some(WideLz(Medium)) => (0.46, 0.37),
+                Some(WideLz(High)) => (0.43, 0.55),
+                Some(Zstd) => (0.33, 1.9),
             };
             let bytes = share * FRAME as f64;
             let [compressing, writing] = [codec_ns * FRAME as f64, write_ns * bytes]

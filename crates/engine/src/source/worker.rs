@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use decant_protocol::backlog::Batch;
 use decant_protocol::cast::narrow;
-use decant_protocol::compression::{Codec, Compressor, looks_compressible};
+use decant_protocol::compression::{Compressor, Level, looks_compressible};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
 use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
@@ -65,7 +65,6 @@ pub struct Workers {
 }
 
 /// One worker's buffers.
-#[derive(Default)]
 struct Buffers {
     builder: Builder,
     compressor: Compressor,
@@ -131,7 +130,8 @@ impl Workers {
 
     /// Runs one worker until the session ends.
     pub fn run(&self) {
-        let mut buffers = Buffers::default();
+        let compressor = Compressor::new(decant_memory::fastest_widelz());
+        let mut buffers = Buffers { builder: Builder::default(), compressor };
         loop {
             let epoch = self.outbox().parking.epoch();
             if self.is_stopped.load(Relaxed) {
@@ -212,7 +212,7 @@ impl Workers {
         let is_candidate = lease.is_bulk && looks_compressible(plain);
         let codec = is_candidate.then(|| self.choose_codec(backpressure, plain.len())).flatten();
         let compressed =
-            codec.and_then(|it| Some((it.kind(), self.compress(it, plain, compressor)?)));
+            codec.and_then(|it| Some((it.codec().kind(), self.compress(it, plain, compressor)?)));
         let (kind, body) = compressed.unwrap_or((Kind::Pages, plain));
         let bytes = HEADER_BYTES + body.len();
         self.on_encoded(batch, body.len());
@@ -235,7 +235,7 @@ impl Workers {
         }
     }
 
-    fn choose_codec(&self, sockets: Backpressure, bytes: usize) -> Option<Codec> {
+    fn choose_codec(&self, sockets: Backpressure, bytes: usize) -> Option<Level> {
         let link = self.dialer.flow.slack(sockets.full * self.frame_bytes());
         let destination = *self.destination_queue.lock();
         let mut choice = self.codec_choice.lock();
@@ -252,15 +252,15 @@ impl Workers {
 
     fn compress<'b>(
         &self,
-        codec: Codec,
+        level: Level,
         plain: &[u8],
         compressor: &'b mut Compressor,
     ) -> Option<&'b mut Buffer> {
         let began = thread_cpu_time();
-        let body = compressor.compress(codec, plain);
+        let body = compressor.compress(level, plain);
         let saved_bytes = body.as_ref().map_or(0, |body| plain.len() - body.len());
         let cpu_time = thread_cpu_time() - began;
-        self.codec_choice.lock().on_compressed(codec, saved_bytes, cpu_time);
+        self.codec_choice.lock().on_compressed(level, saved_bytes, cpu_time);
         self.dialer.this.count_compressed(saved_bytes);
         body
     }

@@ -60,10 +60,8 @@ fn malformed_frames(peer: &Peer) -> Vec<Vec<u8>> {
         pages(never_staged.finish()),
         pages(unagreed.finish()),
         peer.seal(Kind::Pages, Round(Round::LAST.0 + 1), &poison(1)),
-        peer.seal(Kind::Lz4Pages, Round::FINAL, &[0xff; 99]),
         peer.seal(Kind::ZstdPages, Round::FINAL, &[0xff; 99]),
-        peer.seal(Kind::WordLzPages, Round::FINAL, &[0xff; 99]),
-        peer.seal(Kind::WordLzZstdPages, Round::FINAL, &[0xff; 99]),
+        peer.seal(Kind::WideLzPages, Round::FINAL, &[0xff; 99]),
         peer.seal(Kind::Message, Round(0), &[0xff; 9]),
         peer.seal(Kind::Handshake, Round(0), b"{}"),
     ]

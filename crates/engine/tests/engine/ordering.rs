@@ -166,8 +166,8 @@ fn is_replaced_before_the_pause(harm: fn(&mut Frame) -> Fate) {
 
 /// In a page's contents, so that even a compressed frame stays well formed, and only its checksum tells.
 fn flip_a_bit(frame: &mut Frame) {
-    // Huffman coding leaves no byte of a page in plain sight.
-    if frame.header.kind == decant_protocol::frame::Kind::WordLzZstdPages {
+    // Entropy coding leaves no byte of a page in plain sight.
+    if frame.header.kind == decant_protocol::frame::Kind::WideLzPages {
         frame.decompress();
     }
     *frame.body.iter_mut().find(|byte| **byte == INITIAL).unwrap() ^= 1;

@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
+use decant_memory::fastest_widelz;
 use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::handshake::{self, Hello, Lane, Reply};
@@ -51,7 +52,7 @@ impl Frame {
 
     /// Each page that it carries a copy of, with that byte.
     pub fn copies(&self) -> Vec<(Page, u8)> {
-        let mut decompressor = Decompressor::default();
+        let mut decompressor = Decompressor::new(fastest_widelz());
         let body = match self.codec() {
             Some(codec) => decompressor.decompress(codec, &self.body).unwrap(),
             None if self.header.kind == Kind::Pages => &self.body,
@@ -76,7 +77,8 @@ impl Frame {
     /// Has it go on as the source would have sent it without compression.
     pub fn decompress(&mut self) {
         if let Some(codec) = self.codec() {
-            self.body = Decompressor::default().decompress(codec, &self.body).unwrap().to_vec();
+            self.body =
+                Decompressor::new(fastest_widelz()).decompress(codec, &self.body).unwrap().to_vec();
             self.header.kind = Kind::Pages;
             self.sealed = self.header.seal(&self.body);
         }

@@ -1,41 +1,58 @@
-//! Compressed bodies: bounded, and showing nothing of the body that was in the buffer before.
-//! The first byte names the codec. The rest is decompressed, and is also a body to compress.
+//! Compressed bodies: bounded, showing nothing of the body that was in the buffer before, and the same
+//! in each of WideLZ's variants. The first byte names the level. The rest is decompressed, and is also a
+//! body to compress.
 
 use std::sync::LazyLock;
 
-use decant_protocol::PAGE_BYTES;
-use decant_protocol::compression::{Codec, Compressor, Decompressor};
+use decant_memory::widelz_variants;
+use decant_protocol::compression::widelz::Portable;
+use decant_protocol::compression::{Codec, Compressor, Decompressor, Level};
 use decant_protocol::pages::MAX_BODY_BYTES;
 
-static EARLIER: LazyLock<[Vec<u8>; Codec::ALL.len()]> =
-    LazyLock::new(|| Codec::ALL.map(|codec| compress(codec, &[0xee; 4 * PAGE_BYTES])));
+/// Each level, with a body that leaves something in a decompressor's buffers.
+static LEVELS: LazyLock<Vec<(Level, Vec<u8>)>> =
+    LazyLock::new(|| Level::all().map(|level| (level, compress(level, &squares(1000)))).collect());
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let bodies = [b"so much of the same".repeat(500), vec![0; MAX_BODY_BYTES]];
-    let of_codec = |(index, codec): (usize, Codec)| {
-        bodies.each_ref().map(|body| [vec![index as u8], compress(codec, body)].concat())
+    let bodies = [b"so much of the same".repeat(500), squares(400), vec![0; MAX_BODY_BYTES]];
+    let of_level = |(index, level): (usize, Level)| {
+        bodies.each_ref().map(|body| [vec![index as u8], compress(level, body)].concat())
     };
-    Codec::ALL.into_iter().enumerate().flat_map(of_codec).collect()
+    Level::all().enumerate().flat_map(of_level).collect()
 }
 
 pub fn feed(input: &[u8]) -> Option<()> {
     let (&index, input) = input.split_first()?;
-    let index = usize::from(index) % Codec::ALL.len();
-    let (codec, [mut fresh, mut used]) = (Codec::ALL[index], <[Decompressor; 2]>::default());
-    used.decompress(codec, &EARLIER[index]).unwrap();
+    let (level, earlier) = &LEVELS[usize::from(index) % LEVELS.len()];
+    let (codec, mut fresh) = (level.codec(), Decompressor::new(&Portable));
     let body = fresh.decompress(codec, input).ok();
-    assert!(body == used.decompress(codec, input).ok());
     assert!(body.is_none_or(|body| body.len() <= MAX_BODY_BYTES));
-    for body in body.into_iter().chain(Some(input).filter(|it| it.len() <= MAX_BODY_BYTES)) {
-        if let Some(compressed) = Compressor::default().compress(codec, body) {
+    let bodies = body.into_iter().chain(Some(input).filter(|it| it.len() <= MAX_BODY_BYTES));
+    let variants = widelz_variants().take(if codec == Codec::WideLz { usize::MAX } else { 1 });
+    let mut outputs = Vec::from_iter(variants.map(|variant| {
+        let (mut used, mut compressor) = (Decompressor::new(variant), Compressor::new(variant));
+        used.decompress(codec, earlier).unwrap();
+        assert!(body == used.decompress(codec, input).ok());
+        Vec::from_iter(bodies.clone().map(|body| {
+            let compressed = compressor.compress(*level, body)?;
             assert!(
                 compressed.len() < body.len() && used.decompress(codec, compressed) == Ok(body)
             );
-        }
-    }
+            Some(compressed.to_vec())
+        }))
+    }));
+    outputs.dedup();
+    assert!(outputs.len() == 1);
     body.map(drop)
 }
 
-fn compress(codec: Codec, body: &[u8]) -> Vec<u8> {
-    Compressor::default().compress(codec, body).expect("it is repetitive").to_vec()
+/// Text that has both matches and literals.
+fn squares(count: u32) -> Vec<u8> {
+    (0..count)
+        .flat_map(|it| format!("the square of {it:8} is {:21}\n", it * it).into_bytes())
+        .collect()
+}
+
+fn compress(level: Level, body: &[u8]) -> Vec<u8> {
+    Compressor::new(&Portable).compress(level, body).expect("it is repetitive").to_vec()
 }

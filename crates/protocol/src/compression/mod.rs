@@ -1,10 +1,13 @@
 //! Compresses the bodies of frames of pages. Each body stands alone: no dictionary outlives a frame,
 //! so the length of one frame says nothing of another's contents.
 
-mod wordlz;
+pub mod widelz;
 
-use zstd_safe::{CCtx, CParameter, DCtx, ParamSwitch};
+use std::collections::BTreeSet;
 
+use zstd_safe::{CCtx, DCtx};
+
+use self::widelz::{Effort, Scratch, Variant};
 use crate::Buffer;
 use crate::frame::{Kind, Malformed};
 use crate::pages::MAX_BODY_BYTES;
@@ -12,8 +15,9 @@ use crate::pages::MAX_BODY_BYTES;
 /// Level 3 saves another 2% of real memory, in half as much time again.
 const ZSTD_LEVEL: i32 = 1;
 
-/// At this level Zstandard looks for next to no matches.
-const HUFFMAN_ONLY_LEVEL: i32 = -10_000;
+/// The feature that lets WideLZ use its entropy coder. A host does not offer it if its CPU would decode
+/// that more slowly than Zstandard.
+pub const WIDELZ_CLASSES: &str = "widelz-classes";
 
 /// How many places of a body [`looks_compressible`] samples, and how many bytes at each.
 const SAMPLES: usize = 16;
@@ -26,25 +30,19 @@ const MAX_DISTINCT_BYTES: u32 = 44;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Codec {
     /// Our own LZ77, for fast links.
-    WordLz,
-    /// The same, and then Zstandard's Huffman coder.
-    WordLzZstd,
-    /// One LZ4 block.
-    Lz4,
+    WideLz,
     /// One Zstandard frame.
     Zstd,
 }
 
 impl Codec {
     /// Every codec, fastest first.
-    pub const ALL: [Self; 4] = [Self::WordLz, Self::WordLzZstd, Self::Lz4, Self::Zstd];
+    pub const ALL: [Self; 2] = [Self::WideLz, Self::Zstd];
 
     /// Its name in the handshake.
     pub const fn feature(self) -> &'static str {
         match self {
-            Self::WordLz => "wordlz",
-            Self::WordLzZstd => "wordlz-zstd",
-            Self::Lz4 => "lz4",
+            Self::WideLz => "widelz",
             Self::Zstd => "zstd",
         }
     }
@@ -52,9 +50,7 @@ impl Codec {
     /// The kind of its frames.
     pub const fn kind(self) -> Kind {
         match self {
-            Self::WordLz => Kind::WordLzPages,
-            Self::WordLzZstd => Kind::WordLzZstdPages,
-            Self::Lz4 => Kind::Lz4Pages,
+            Self::WideLz => Kind::WideLzPages,
             Self::Zstd => Kind::ZstdPages,
         }
     }
@@ -62,6 +58,37 @@ impl Codec {
     /// The codec of a kind of frame, if that is compressed.
     pub fn of(kind: Kind) -> Option<Self> {
         Self::ALL.into_iter().find(|codec| codec.kind() == kind)
+    }
+}
+
+/// A codec, and how hard it tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    /// See [`Codec::WideLz`].
+    WideLz(Effort),
+    /// See [`Codec::Zstd`].
+    Zstd,
+}
+
+impl Level {
+    /// Every level, fastest first.
+    pub fn all() -> impl Iterator<Item = Self> {
+        Effort::ALL.into_iter().map(Self::WideLz).chain([Self::Zstd])
+    }
+
+    /// The codec that reads what it writes.
+    pub const fn codec(self) -> Codec {
+        match self {
+            Self::WideLz(_) => Codec::WideLz,
+            Self::Zstd => Codec::Zstd,
+        }
+    }
+
+    /// Whether a session with these features may use it.
+    pub fn is_agreed(self, features: &BTreeSet<String>) -> bool {
+        let has_classes = matches!(self, Self::WideLz(effort) if effort != Effort::Least);
+        features.contains(self.codec().feature())
+            && (!has_classes || features.contains(WIDELZ_CLASSES))
     }
 }
 
@@ -81,66 +108,56 @@ pub fn looks_compressible(body: &[u8]) -> bool {
 }
 
 /// Compresses bodies, one after another, in the same buffers.
-#[derive(Default)]
 pub struct Compressor {
     output: Buffer,
-    between_stages: Buffer,
+    widelz: &'static dyn Variant,
+    scratch: Option<Box<Scratch>>,
     zstd: Option<CCtx<'static>>,
 }
 
 impl Compressor {
+    /// It allocates nothing until it is used.
+    pub fn new(widelz: &'static dyn Variant) -> Self {
+        Self { output: Buffer::default(), widelz, scratch: None, zstd: None }
+    }
+
     /// The compressed `body`, unless that saves too little to be worth the destination's work.
-    pub fn compress(&mut self, codec: Codec, body: &[u8]) -> Option<&mut Buffer> {
-        let Self { output, between_stages, zstd } = self;
-        match codec {
-            Codec::WordLz => wordlz::compress(body, output),
-            Codec::WordLzZstd => {
-                wordlz::compress(body, between_stages);
-                let stream = Some(between_stages).filter(|it| it.len() <= MAX_BODY_BYTES)?;
-                compress_zstd(zstd.get_or_insert_default(), HUFFMAN_ONLY_LEVEL, stream, output)?;
+    pub fn compress(&mut self, level: Level, body: &[u8]) -> Option<&mut Buffer> {
+        let Self { output, widelz, scratch, zstd } = self;
+        match level {
+            Level::WideLz(effort) => {
+                widelz.compress(body, effort, scratch.get_or_insert_default(), output)
             }
-            Codec::Lz4 => {
-                let room = output.refill(0, lz4_flex::block::get_maximum_output_size(body.len()));
-                let len = lz4_flex::compress_into(body, room).ok()?;
+            Level::Zstd => {
+                let room = output.refill(0, zstd_safe::compress_bound(body.len()));
+                let len = zstd.get_or_insert_default().compress(room, body, ZSTD_LEVEL).ok()?;
                 output.truncate(len);
             }
-            Codec::Zstd => compress_zstd(zstd.get_or_insert_default(), ZSTD_LEVEL, body, output)?,
         }
         (output.len() <= body.len() / 16 * 15).then_some(output)
     }
 }
 
-fn compress_zstd(context: &mut CCtx, level: i32, input: &[u8], output: &mut Buffer) -> Option<()> {
-    context.set_parameter(CParameter::CompressionLevel(level)).ok()?;
-    context.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable)).ok()?;
-    let room = output.refill(0, zstd_safe::compress_bound(input.len()));
-    let len = context.compress2(room, input).ok()?;
-    output.truncate(len);
-    Some(())
-}
-
 /// Decompresses bodies, one after another, in the same buffers.
-#[derive(Default)]
 pub struct Decompressor {
     output: Buffer,
-    between_stages: Buffer,
+    widelz: &'static dyn Variant,
+    scratch: Option<Box<Scratch>>,
     zstd: Option<DCtx<'static>>,
 }
 
 impl Decompressor {
+    /// It allocates nothing until it is used.
+    pub fn new(widelz: &'static dyn Variant) -> Self {
+        Self { output: Buffer::default(), widelz, scratch: None, zstd: None }
+    }
+
     /// The body that was compressed. It must have the size that it states, and fit in a frame.
     pub fn decompress(&mut self, codec: Codec, input: &[u8]) -> Result<&[u8], Malformed> {
-        let Self { output, between_stages, zstd } = self;
+        let Self { output, widelz, scratch, zstd } = self;
         let body = match codec {
-            Codec::WordLz => wordlz::decompress(input, MAX_BODY_BYTES, output),
-            Codec::WordLzZstd => {
-                decompress_zstd(zstd.get_or_insert_default(), input, between_stages)
-                    .and_then(|stream| wordlz::decompress(stream, MAX_BODY_BYTES, output))
-            }
-            // An LZ4 block states no size, so the limit alone bounds it.
-            Codec::Lz4 => {
-                let room = output.refill(0, MAX_BODY_BYTES);
-                lz4_flex::decompress_into(input, room).ok().map(|len| &room[..len])
+            Codec::WideLz => {
+                widelz.decompress(input, MAX_BODY_BYTES, scratch.get_or_insert_default(), output)
             }
             Codec::Zstd => decompress_zstd(zstd.get_or_insert_default(), input, output),
         };
@@ -163,6 +180,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
     use rand_xoshiro::Xoshiro256PlusPlus;
 
+    use super::widelz::Portable;
     use super::*;
     use crate::PAGE_BYTES;
 
@@ -172,28 +190,28 @@ mod tests {
         bytes
     }
 
-    fn compress(codec: Codec, body: &[u8]) -> Option<Vec<u8>> {
-        Compressor::default().compress(codec, body).map(|it| it.to_vec())
+    fn compress(level: Level, body: &[u8]) -> Option<Vec<u8>> {
+        Compressor::new(&Portable).compress(level, body).map(|it| it.to_vec())
     }
 
     fn decompress(codec: Codec, compressed: &[u8]) -> Result<Vec<u8>, Malformed> {
-        Decompressor::default().decompress(codec, compressed).map(Vec::from)
+        Decompressor::new(&Portable).decompress(codec, compressed).map(Vec::from)
     }
 
     #[test]
     fn only_what_shrinks_is_compressed() {
         let body = noise(96).repeat(PAGE_BYTES);
-        for codec in Codec::ALL {
-            assert_eq!(decompress(codec, &compress(codec, &body).unwrap()).as_ref(), Ok(&body));
-            assert_eq!(compress(codec, &noise(body.len())), None);
+        for (level, codec) in Level::all().map(|it| (it, it.codec())) {
+            assert_eq!(decompress(codec, &compress(level, &body).unwrap()).as_ref(), Ok(&body));
+            assert_eq!(compress(level, &noise(body.len())), None);
         }
     }
 
     #[test]
     fn a_body_that_expands_past_the_limit_is_refused() {
-        for codec in Codec::ALL {
+        for (level, codec) in Level::all().map(|it| (it, it.codec())) {
             let [largest, bomb] =
-                [0, 1].map(|more| compress(codec, &vec![0; MAX_BODY_BYTES + more]));
+                [0, 1].map(|more| compress(level, &vec![0; MAX_BODY_BYTES + more]));
             assert!(decompress(codec, &largest.unwrap()).is_ok());
             assert!(decompress(codec, &bomb.unwrap()).is_err());
         }

@@ -1,0 +1,83 @@
+//! WideLZ's operations in AVX-512 with VBMI2, as on Ice Lake, Zen 4 and later.
+
+use std::arch::x86_64::*;
+
+use decant_protocol::compression::widelz::{Simd, Vector};
+use zerocopy::transmute;
+
+instruction_set!(Avx512: "avx512f", "avx512bw", "avx512vl", "avx512vbmi", "avx512vbmi2", "bmi1", "bmi2", "lzcnt", "popcnt");
+
+#[inline(always)]
+fn load(bytes: &Vector) -> __m512i {
+    transmute!(*bytes)
+}
+
+impl Simd for Avx512 {
+    const NAME: &str = "avx512vbmi2";
+
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        self.with_instructions(work)
+    }
+
+    #[inline(always)]
+    fn equal(self, one: &Vector, other: &Vector) -> u64 {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        unsafe { _mm512_cmpeq_epi8_mask(load(one), load(other)) }
+    }
+
+    #[inline(always)]
+    fn below(self, bytes: &Vector, limit: u8) -> u64 {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        unsafe { _mm512_cmplt_epu8_mask(load(bytes), _mm512_set1_epi8(limit.cast_signed())) }
+    }
+
+    #[inline(always)]
+    fn plane(self, bytes: &Vector, bit: u8) -> u64 {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        unsafe { _mm512_test_epi8_mask(load(bytes), _mm512_set1_epi8(1 << bit)) }
+    }
+
+    #[inline(always)]
+    fn push_plane(self, bytes: &Vector, plane: u64) -> Vector {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let pushed = unsafe {
+            let doubled = _mm512_add_epi8(load(bytes), load(bytes));
+            _mm512_mask_add_epi8(doubled, plane, doubled, _mm512_set1_epi8(1))
+        };
+        transmute!(pushed)
+    }
+
+    #[inline(always)]
+    fn translate(self, bytes: &Vector, table: &[u8; 256], bits: u8) -> Vector {
+        let (bytes, table): (_, [__m512i; 4]) = (load(bytes), transmute!(*table));
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let entries = unsafe {
+            if bits <= 6 {
+                _mm512_permutexvar_epi8(bytes, table[0])
+            } else {
+                let low = _mm512_permutex2var_epi8(table[0], bytes, table[1]);
+                let high = _mm512_permutex2var_epi8(table[2], bytes, table[3]);
+                _mm512_mask_blend_epi8(_mm512_movepi8_mask(bytes), low, high)
+            }
+        };
+        transmute!(entries)
+    }
+
+    #[inline(always)]
+    fn pack(self, bytes: &Vector, mask: u64, packed: &mut Vector) {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let selected = unsafe { _mm512_mask_compress_epi8(load(bytes), mask, load(bytes)) };
+        *packed = transmute!(selected);
+    }
+
+    #[inline(always)]
+    fn merge(self, mask: u64, ones: &Vector, zeros: &Vector, merged: &mut Vector) {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let both = unsafe {
+            let spread = _mm512_mask_expand_epi8(load(zeros), !mask, load(zeros));
+            _mm512_mask_expand_epi8(spread, mask, load(ones))
+        };
+        *merged = transmute!(both);
+    }
+}
