@@ -21,6 +21,7 @@ mod drain;
 mod end_tests;
 mod ends;
 mod event_recorder;
+mod hooks;
 mod host;
 #[cfg(test)]
 mod index_tests;
@@ -52,6 +53,7 @@ mod rivals;
 mod rollout;
 #[cfg(test)]
 mod rollout_tests;
+mod rollout_view;
 mod rules;
 #[cfg(test)]
 mod script;
@@ -81,6 +83,7 @@ use backoff::Backoff;
 pub use compute_host::{DISABLED_REASON, NovaServer, NovaService};
 use ends::ToldEnds;
 pub use event_recorder::EventRecorder;
+pub use hooks::{HookEnd, HookRun, Hooks};
 use host::HostRecord;
 use intent::Changes;
 pub use intent::{
@@ -96,7 +99,6 @@ use pace::Curfew;
 pub use repairs::Repair;
 pub use requests::Error;
 use rivals::Rivals;
-pub use rollout::{HookEnd, HookRun, Hooks};
 use snapshot::TraitSets;
 pub(crate) use validation::make_printable;
 use vm_index::VmIndex;

@@ -15,16 +15,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use decant_api::Migration;
-use decant_api::controller::Blocker;
-use decant_api::rollout::{
-    Checks, Member, Policy, Rollout, Skipped, Stage, StartRollout, State, Turn, Unmovable,
-};
-use rand::RngExt;
-use serde::{Deserialize, Serialize};
+use decant_api::rollout::{Checks, Policy, StartRollout, State, Turn, Unmovable};
 
 use super::calendar::Calendar;
 use super::host::{Probation, Setback};
 use super::intent::{RolloutIntent, RolloutStep};
+use super::rollout_view::describe;
 use super::{Change, Error, Fleet, HostRecord, Order, pace};
 use crate::planner::{Limits, Patch};
 
@@ -37,45 +33,6 @@ const SETBACK_MS: u64 = 60_000;
 /// How long a turn may stand still. A move may wait minutes for a link that others fill.
 const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
-/// The status of ssh itself, which says nothing of the command that it ran.
-const SSH_FAILED: u8 = 255;
-
-/// Which hooks a controller has.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Hooks {
-    /// One that installs the patch before a host's drain.
-    pub installs: bool,
-    /// One that patches and reboots the hosts that are handed over.
-    pub patches: bool,
-    /// One that checks a host before it returns to service.
-    pub checks: bool,
-}
-
-/// One order to run the patch hook or the install hook. Its end may come late, and must not count for another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HookRun {
-    /// Drawn at random.
-    pub id: u64,
-    /// The host to patch.
-    pub host: String,
-    /// When its rollout started.
-    pub rollout_ms: u64,
-    /// Whether it is the install hook.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_install: bool,
-}
-
-/// How a run of a hook ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum HookEnd {
-    /// Its controller died or lost the lead first. It never began, and now never will.
-    Withdrawn,
-    /// With this status.
-    Exited(u8),
-    /// By a signal, which need not end what it began on the host.
-    Killed,
-}
 
 impl Fleet {
     /// Starts a rollout, unless the last one is still at work.
@@ -183,64 +140,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// Hands over the runs that the unsaved changes order. Record each before those are saved, so
-    /// that it can be [withdrawn](HookEnd::Withdrawn) if this controller dies.
-    pub fn take_due_hooks(&mut self) -> Vec<HookRun> {
-        std::mem::take(&mut self.due_hooks)
-    }
-
-    /// The run that a host's hook was last ordered in.
-    pub fn hook_run(&self, host: &str) -> Option<u64> {
-        self.hosts.get(host)?.intent.hook_run
-    }
-
-    /// Takes in the end of a hook, whichever controller ordered it. It may be told more than once.
-    pub fn handle_hook_end(&mut self, run: &HookRun, end: HookEnd) {
-        let HookRun { id, host, rollout_ms, is_install } = run;
-        if self.rollout_started_ms() != Some(*rollout_ms) || !self.hosts.contains_key(host) {
-            return;
-        }
-        match end {
-            _ if *is_install => self.handle_install_end(run, end),
-            HookEnd::Withdrawn if self.hook_run(host) != Some(*id) => {}
-            HookEnd::Withdrawn => {
-                let is_patching = self.hosts[host].is_patching();
-                let record = self.host_mut(host);
-                (record.progress, record.patch_order_pending) = (None, false);
-                self.amend(host, |it| {
-                    (it.unfinished_hook, it.hook_run) = (None, None);
-                    if is_patching {
-                        it.rollout_step = Some(RolloutStep::Draining);
-                    }
-                });
-            }
-            HookEnd::Killed => {
-                let reason = "the patch hook was killed, as it is when it takes too long";
-                self.patch_failed(host, reason.into());
-            }
-            HookEnd::Exited(SSH_FAILED) => {
-                let reason = "the patch hook ended with exit status 255, as ssh does when it loses \
-                              its connection; what it began on the host may go on";
-                self.patch_failed(host, reason.into());
-            }
-            HookEnd::Exited(status) => {
-                let awaits_reboot =
-                    status == 0 && self.policy().reboot && self.hosts[host].is_patching();
-                self.amend(host, |it| {
-                    it.may_reboot_again |= it.unfinished_hook.take().is_some() && awaits_reboot;
-                });
-                match status {
-                    0 => self.await_return(host),
-                    _ => self.patch_failed(
-                        host,
-                        format!("the patch hook ended with exit status: {status}"),
-                    ),
-                }
-            }
-        }
-    }
-
-    fn await_return(&mut self, name: &str) {
+    pub(super) fn await_return(&mut self, name: &str) {
         let now_ms = self.time_of_day_ms();
         self.amend(name, |intent| {
             if let Some(RolloutStep::Patching { done, .. }) = &mut intent.rollout_step {
@@ -248,13 +148,6 @@ impl Fleet {
                 intent.turn.patched_ms.get_or_insert(now_ms);
             }
         });
-    }
-
-    pub(super) fn check_no_hook(&self, name: &str) -> Result<(), Error> {
-        match self.known(name)?.intent.unfinished_hook {
-            Some(_) => Err(Error::UnfinishedHook(name.into())),
-            None => Ok(()),
-        }
     }
 
     /// A host that is removed and added again must not be due for a second hook.
@@ -278,100 +171,6 @@ impl Fleet {
                 (it.is_handover_unchecked, it.may_reboot_again) = (false, false);
                 it.fail(reason);
             });
-        }
-    }
-
-    /// Notes that there is a patch hook.
-    ///
-    /// Unless it is withdrawn, a hook is never ordered again: its first run might still be going, and
-    /// reboot the host when VMs are back on it.
-    pub fn use_hook(&mut self) {
-        self.hooks.patches = true;
-    }
-
-    /// The same, for all the hooks.
-    pub fn use_hooks(&mut self, hooks: Hooks) {
-        self.hooks = hooks;
-    }
-
-    /// The latest rollout.
-    pub fn rollout(&self) -> Result<Rollout, Error> {
-        let rollout = self.rollout.as_ref().ok_or(Error::NoRollout)?;
-        let members = rollout.hosts.iter().filter_map(|name| Some((name, self.hosts.get(name)?)));
-        let hosts: Vec<_> = members.map(|(name, host)| self.member(name, host)).collect();
-        let hindered = |member: &Member| match &member.stage {
-            Stage::Waiting { blockers } => Some(!blockers.is_empty()),
-            Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
-            Stage::Patched | Stage::Failed { .. } => None,
-        };
-        let blocked = hosts.iter().filter_map(hindered).min() == Some(true)
-            || self.curfew.is_endless() && self.hosts_out() == 0;
-        let state = match &rollout.state {
-            State::Running if blocked => State::Blocked,
-            state => state.clone(),
-        };
-        let RolloutIntent { started_ms, ended_ms, failures, .. } = *rollout;
-        let skipped = rollout.skipped.clone().into_iter();
-        let canaries = || (self.canaries_left() > 0).then(|| "the canaries go first".into());
-        let curfew = Some(self.curfew).filter(|_| rollout.state == State::Running);
-        Ok(Rollout {
-            expected_end_ms: (state == State::Running).then(|| self.expected_end_ms()).flatten(),
-            state,
-            policy: rollout.policy.clone(),
-            started_ms,
-            ended_ms,
-            failures,
-            hosts,
-            skipped: skipped.map(|(name, blocked_by)| Skipped { name, blocked_by }).collect(),
-            waits_for: curfew.and_then(|it| it.explanation().or_else(canaries)),
-            window: curfew.and_then(|it| it.window),
-        })
-    }
-
-    fn member(&self, name: &str, host: &HostRecord) -> Member {
-        let stage = self.stage(name, host);
-        let waits_for = match stage {
-            Stage::Draining if host.power.wanted.is_some() => {
-                Some("the domains that cannot move are shutting down".into())
-            }
-            _ if host.is_installing() => Some("its patch is being installed".into()),
-            Stage::Patching | Stage::Returning => Some(match self.wait_of(host) {
-                Some(wait) => wait.to_string(),
-                None => host.probation.explanation(),
-            }),
-            Stage::Draining if self.rollout_state() != Some(&State::Running) && host.is_empty() => {
-                Some("it is empty, and is handed over once the rollout is resumed".into())
-            }
-            Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
-            _ => None,
-        };
-        Member { name: name.into(), stage, waits_for, turn: host.intent.turn.clone() }
-    }
-
-    pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {
-        match &host.intent.rollout_step {
-            None => {
-                let mut blockers = self.plan.held_back.get(name).cloned().unwrap_or_default();
-                if !blockers.is_empty() {
-                    blockers.extend(
-                        self.room_advice.clone().map(|reason| Blocker { vm: None, reason }),
-                    );
-                }
-                Stage::Waiting { blockers }
-            }
-            Some(RolloutStep::Patching { done: true, .. }) => Stage::Returning,
-            Some(RolloutStep::Patching { .. }) if !host.is_handover_untold() => {
-                match doubt_about_reboot(host) {
-                    Some(why) => {
-                        let reason = format!("it was handed over, but {why}; do not reboot it");
-                        Stage::Waiting { blockers: vec![Blocker { vm: None, reason }] }
-                    }
-                    None => Stage::Patching,
-                }
-            }
-            Some(RolloutStep::Patching { .. } | RolloutStep::Draining) => Stage::Draining,
-            Some(RolloutStep::Patched) => Stage::Patched,
-            Some(RolloutStep::Failed { reason }) => Stage::Failed { reason: reason.clone() },
         }
     }
 
@@ -464,15 +263,6 @@ impl Fleet {
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
         });
-    }
-
-    /// Makes a run of a hook [due](Self::take_due_hooks), and gives its ID.
-    pub(super) fn order_hook(&mut self, host: &str, is_install: bool) -> u64 {
-        // Below 2^52, so that any reader of JSON keeps it exact.
-        let id = self.random.random::<u64>() >> 12;
-        let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
-        self.due_hooks.push(HookRun { id, host: host.into(), rollout_ms, is_install });
-        id
     }
 
     /// For a handover that nobody has been told of.
@@ -758,10 +548,6 @@ fn check_policy(policy: &Policy) -> Result<(), Error> {
     Err(Error::Invalid(complaint.into()))
 }
 
-fn describe(Blocker { vm, reason }: &Blocker) -> String {
-    vm.as_ref().map_or_else(|| reason.clone(), |vm| format!("{vm} cannot leave: {reason}"))
-}
-
 /// `is_listed` says that a rollout which has not ended names the host.
 fn patch_status(host: &HostRecord, is_listed: bool) -> Patch {
     match host.intent.rollout_step {
@@ -769,12 +555,4 @@ fn patch_status(host: &HostRecord, is_listed: bool) -> Patch {
         _ if host.is_out() => Patch::Out,
         _ => Patch::Done,
     }
-}
-
-/// Operators reboot what is shown as `patching`, so the record of a handover is not enough.
-fn doubt_about_reboot(host: &HostRecord) -> Option<&'static str> {
-    if host.intent.outdated {
-        return Some("the store is old, and it has not answered since");
-    }
-    (host.live_copies().next().is_some() || host.is_unknown()).then_some("it has VMs again")
 }
