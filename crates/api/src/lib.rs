@@ -11,6 +11,7 @@ mod migration;
 pub mod overview;
 mod problem;
 pub mod proxy;
+pub mod report;
 mod revocation;
 pub mod rollout;
 pub mod rules;

@@ -49,6 +49,8 @@ list_query! {
     VmQuery {
         /// Only the VMs of this name.
         name: String,
+        /// Only the VMs that have this in their name, their host's or their UUID, in either case.
+        search: String,
         /// Only the VMs on this host.
         host: String,
         /// Only the VMs in this state.
@@ -78,6 +80,18 @@ list_query! {
         /// Only the migrations in this phase.
         #[param(inline)]
         phase: Phase,
+    }
+}
+
+list_query! {
+    /// Which of the moves that have ended to list: those of [a report](crate::report).
+    PastMoveQuery {
+        /// The period is this many milliseconds up to now, and not the latest rollout's.
+        last_ms: u64,
+        /// Only the moves that left this host.
+        host: String,
+        /// Only the moves of VMs of this name.
+        vm: String,
     }
 }
 
@@ -124,7 +138,12 @@ impl HostState {
 impl VmQuery {
     /// Whether a VM passes the filters.
     pub fn matches(&self, vm: &Vm) -> bool {
+        let has = |words: String| {
+            let uuid = vm.spec.settings["uuid"].as_str().unwrap_or_default();
+            [&vm.spec.name, &vm.host, uuid].iter().any(|it| it.to_lowercase().contains(&words))
+        };
         self.name.as_ref().is_none_or(|name| *name == vm.spec.name)
+            && self.search.as_deref().map(str::to_lowercase).is_none_or(has)
             && self.host.as_ref().is_none_or(|host| *host == vm.host)
             && self.state.is_none_or(|state| state == vm.state)
     }

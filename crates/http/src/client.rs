@@ -191,16 +191,26 @@ fn to_query(value: &impl Serialize) -> String {
     if query.is_empty() { query } else { format!("?{query}") }
 }
 
-/// What a response is read as: one JSON value, a [`Page`] or a [`Watch`].
+/// What a response is read as: one JSON value, a [`RawBody`], a [`Page`] or a [`Watch`].
 pub(crate) trait Answer: Sized {
     async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error>;
 }
 
 impl<T: DeserializeOwned> Answer for T {
     async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error> {
-        let whole = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await;
-        let bytes = whole.map_err(|error| client.unanswered(&*error))?.to_bytes();
+        let RawBody(bytes) = RawBody::read(client, response).await?;
         client.parse(if bytes.is_empty() { b"null" } else { &bytes })
+    }
+}
+
+/// An answer's bytes, which are not parsed.
+#[derive(Debug)]
+pub struct RawBody(pub hyper::body::Bytes);
+
+impl Answer for RawBody {
+    async fn read(client: &Client, response: Response<Incoming>) -> Result<Self, Error> {
+        let whole = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await;
+        Ok(Self(whole.map_err(|error| client.unanswered(&*error))?.to_bytes()))
     }
 }
 

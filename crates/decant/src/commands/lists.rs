@@ -29,6 +29,9 @@ pub struct Vms {
     /// Only the VMs of this name
     #[arg(long)]
     name: Option<String>,
+    /// Only the VMs that have this in their name, their host's or their UUID
+    #[arg(long, value_name = "TEXT")]
+    search: Option<String>,
     /// Only the VMs on this host
     #[arg(long)]
     host: Option<String>,
@@ -82,8 +85,8 @@ impl Vms {
     }
 
     pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Vm>, Error> {
-        let Self { name, host, state, limit } = self;
-        let query = VmQuery { name, host, state, limit, cursor: None };
+        let Self { name, search, host, state, limit } = self;
+        let query = VmQuery { name, search, host, state, limit, cursor: None };
         let all = controller.vms_where(query.clone()).await?;
         let vms = first(limit, all.into_iter().filter(|vm| query.matches(vm)));
         // A misspelt host must not pass for an empty one.

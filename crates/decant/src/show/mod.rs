@@ -2,6 +2,7 @@
 
 pub mod migration;
 pub mod progress;
+pub mod report;
 pub mod rollout;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,8 @@ use comfy_table::{Table, presets::NOTHING};
 use decant_api::MigrationEngine;
 use decant_api::controller::{Blocker, Host, ProposedMove, Refusal};
 pub use decant_api::word;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use serde::Serialize;
 
 use crate::{Error, units};
@@ -40,6 +43,25 @@ impl Output {
     /// Prints the result of a command that has nothing to tell but that it worked.
     pub fn done(self, text: String) {
         self.result(&serde_json::Map::new(), |_| text);
+    }
+}
+
+/// Shows times that are given in milliseconds since 1970.
+pub struct Clock(TimeZone);
+
+impl Clock {
+    /// In the time zone of this name, or else in UTC.
+    pub fn in_zone(name: Option<&str>) -> Self {
+        Self(name.and_then(|it| TimeZone::get(it).ok()).unwrap_or(TimeZone::UTC))
+    }
+
+    pub fn show(&self, ms: u64, format: &str) -> String {
+        let instant = Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
+        instant.to_zoned_datetime(self.0.clone()).strftime(format).to_string()
+    }
+
+    pub fn minute(&self, ms: u64) -> String {
+        self.show(ms, "%a %F %H:%M %Z")
     }
 }
 

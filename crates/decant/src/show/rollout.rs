@@ -4,10 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
-use jiff::Timestamp;
-use jiff::tz::TimeZone;
 
-use super::{blockers, doubts, refusals, table};
+use super::{Clock, blockers, doubts, refusals, table};
 use crate::units;
 
 pub fn headline(rollout: &Rollout) -> String {
@@ -40,12 +38,8 @@ pub fn status(rollout: &Rollout) -> String {
 
 /// A line each for what the rollout waits for, its window and its forecast.
 pub fn outlook(Rollout { policy, waits_for, window, expected_end_ms, .. }: &Rollout) -> String {
-    let zone = policy.schedule.as_ref().and_then(|it| TimeZone::get(&it.time_zone).ok());
-    let zone = zone.unwrap_or(TimeZone::UTC);
-    let clock = |ms: u64| {
-        let instant = Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
-        instant.to_zoned_datetime(zone.clone()).strftime("%a %F %H:%M %Z").to_string()
-    };
+    let zone = Clock::in_zone(policy.schedule.as_ref().map(|it| &*it.time_zone));
+    let clock = |ms| zone.minute(ms);
     let lines = [
         waits_for.clone(),
         window.map(|it| format!("window: {} to {}", clock(it.start_ms), clock(it.end_ms))),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use decant_api::events::{Event, EventKind};
 use decant_api::overview::MigrationSummary;
 use decant_api::word;
+use decant_http::ErrorResponse;
 use futures_util::{Stream, StreamExt, stream};
 use prometheus::{IntCounterVec, opts};
 use tokio::sync::watch;
@@ -18,6 +19,8 @@ use crate::state::Fleet;
 const MAX_EVENTS: usize = 4096;
 /// The time between polls of the fleet, which is how often an agent reports on a migration.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a report waits for the records of the moves that have just ended.
+const TELL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Events {
@@ -85,6 +88,15 @@ impl Leader {
             stream::iter(self.read(|fleet| fleet.events_after(cursor.get_or_insert(start), batch)))
         });
         events.take_until(term_ended)
+    }
+
+    /// Reads the fleet once each move that has ended by now is in its history, and holds the view back
+    /// until the store has those.
+    pub async fn once_told<T>(&self, read: impl FnOnce(&Fleet) -> T) -> Result<T, ErrorResponse> {
+        let ended = self.read(Fleet::untold_moves);
+        let are_told = |fleet: &Fleet| fleet.untold_moves().is_disjoint(&ended).then_some(());
+        _ = tokio::time::timeout(TELL_TIMEOUT, self.until(POLL_INTERVAL, are_told)).await;
+        self.once_durable(self.read(read)).await
     }
 
     pub async fn keep_publishing(self: Arc<Self>) {

@@ -13,7 +13,7 @@ use decant_http::{ErrorResponse, Json};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::state::VmList;
+use crate::state::{MoveList, VmList};
 
 /// A snapshot is kept for this long after a page of it was last asked for.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,6 +55,20 @@ impl Snapshot for VmList {
 
     fn page(&self, places: Range<usize>) -> Response {
         Json(self.page(places)).into_response()
+    }
+}
+
+impl Snapshot for MoveList {
+    fn count(&self) -> usize {
+        self.count()
+    }
+
+    fn bytes(&self) -> usize {
+        self.count() * size_of::<usize>()
+    }
+
+    fn page(&self, places: Range<usize>) -> Response {
+        Json(Vec::from_iter(self.page(places))).into_response()
     }
 }
 

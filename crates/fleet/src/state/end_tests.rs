@@ -3,6 +3,8 @@
 use decant_api::VmState::{Held, Incoming, Running};
 use decant_api::agent::Attempt;
 use decant_api::events::{Event, EventKind};
+use decant_api::report::{NightReport, PastMove, ReportQuery};
+use decant_api::rollout::StartRollout;
 
 use super::script::{Script, failed, going};
 use super::*;
@@ -146,13 +148,86 @@ fn the_proxys_move_that_stays_in_doubt_gives_one_event_under_any_number_of_leade
     }
 }
 
+fn report(script: &Script) -> (NightReport, Vec<PastMove>) {
+    let (report, moves) = script.fleet.report(&ReportQuery::default()).unwrap();
+    let list = moves.select();
+    (NightReport { totals: list.totals(), ..report }, list.page(0..list.count()).collect())
+}
+
+/// Tells the ends of moves like `view`, and gives how many records that removes from the store.
+fn tell_many(
+    script: &mut Script,
+    view: &Migration,
+    ids: std::ops::Range<u64>,
+    at_ms: u64,
+) -> usize {
+    let end = |id| EventKind::Migration(Migration { id, ..view.clone() }.into());
+    let before = script.fleet.changes.unwritten.len();
+    script.fleet.tell(ids.map(MigrationId).map(end).collect(), at_ms);
+    let changes = &script.fleet.changes.unwritten[before..];
+    changes.iter().filter(|it| matches!(it, Change::ToldEnd(_, None))).count()
+}
+
 #[test]
-fn the_store_keeps_a_thousand_ends_and_one_for_each_host() {
+fn a_reader_catches_up_on_a_thousand_ends_and_one_for_each_host() {
+    let (mut script, attempt) = Script::draining();
+    tell_many(&mut script, &going(&attempt, Phase::Completed), 0..3000, 0);
+    let script = script.with_a_new_controller();
+    let kind = EventKind::Leading { term: 2 };
+    let leading = Event { number: 1, cursor: script.fleet.event_cursor(), at_ms: 0, kind };
+    let events = script.fleet.events_after(&mut 0, vec![leading]);
+    let ends = events.iter().filter_map(|it| it.kind.as_end());
+    assert!(ends.map(|it| it.migration.0).eq(3000 - 1002..3000));
+}
+
+#[test]
+fn the_ends_in_the_store_are_bounded_in_bytes_and_the_report_says_what_it_lacks() {
+    let (mut script, attempt) = Script::draining();
+    tell_many(&mut script, &going(&attempt, Phase::Completed), 0..9000, 1000);
+    assert_eq!((report(&script).0.dropped_until_ms, report(&script).1.len()), (None, 9000));
+
+    let mut wordy = failed(&attempt, VmOutcome::Stayed).unwrap();
+    wordy.failure.as_mut().unwrap().message = "€".repeat(1000);
+    tell_many(&mut script, &wordy, 9000..12_000, 2000);
+    let (report, moves) = report(&script.with_a_new_controller());
+    assert!((3 << 20..4 << 20).contains(&serde_json::to_vec(&moves).unwrap().len()));
+    assert!(moves.iter().map(|it| it.summary.migration.0).eq(12_000 - moves.len() as u64..12_000));
+    assert_eq!((report.dropped_until_ms, report.totals.stayed), (Some(2001), moves.len()));
+}
+
+#[test]
+fn a_rollout_pushes_the_moves_before_it_out_of_the_store_a_few_at_a_time() {
     let (mut script, attempt) = Script::draining();
     let completed = going(&attempt, Phase::Completed);
-    let end = |id| EventKind::Migration(Migration { id, ..completed.clone() }.into());
-    script.fleet.tell((0..3000).map(MigrationId).map(end).collect(), 0);
-    let mut store = Intent::default();
-    script.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
-    assert!(store.told_ends.values().map(|end| end.0.migration.0).eq(3000 - 1002..3000));
+    tell_many(&mut script, &completed, 0..5000, 1000);
+    script.fleet.start_rollout(StartRollout::default(), 2000).unwrap();
+    assert_eq!(tell_many(&mut script, &completed, 5000..5001, 3000), 2);
+    assert_eq!(tell_many(&mut script, &completed, 5001..9000, 3000), 4998);
+    let (report, moves) = report(&script.with_a_new_controller());
+    assert!(moves.iter().map(|it| it.summary.migration.0).eq(5000..9000));
+    assert_eq!((report.dropped_until_ms, report.totals.completed), (None, 4000));
+}
+
+#[test]
+fn a_report_lists_a_move_that_was_in_doubt_once_by_its_latest_outcome() {
+    let (mut script, attempt) = Script::draining();
+    let outcomes = |script: &mut Script| {
+        publish(script);
+        Vec::from_iter(report(script).1.iter().filter_map(|it| it.summary.outcome()))
+    };
+    script.fleet.handle_unreachable("b", "cut off");
+    script.says("a", Some((Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+    assert_eq!(outcomes(&mut script), ["in-doubt"]);
+    script.says("b", None, failed(&attempt, VmOutcome::Stayed));
+    assert_eq!(outcomes(&mut script), ["stayed"]);
+}
+
+#[test]
+fn a_report_has_a_moves_downtime_after_its_hosts_and_its_leader_have_forgotten_it() {
+    let (script, attempt) = Script::draining();
+    let mut script = take_over_after(script, &attempt).with_a_new_controller();
+    ["a", "b"].into_iter().for_each(|host| script.reboots(host));
+    publish(&mut script);
+    let (report, moves) = report(&script.with_a_new_controller());
+    assert_eq!((moves[0].downtime_us, report.totals.longest_downtime_us), (Some(1), Some(1)));
 }

@@ -3,29 +3,41 @@
 //! Publishing and storing cannot be one step, so the event *is* a record in the store, under a cursor
 //! that only rises. No reader sees it before it is safe there, and no later leader makes it again. A
 //! reader that has missed it, as when its leader died just then, gets it from the store by the cursor.
+//!
+//! The same records make up [the report](super::report), so a move costs no further write for that.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use decant_api::events::{Event, EventKind};
 use decant_api::overview::MigrationSummary;
 use decant_api::{Migration, MigrationId, VmOutcome};
 
-use super::{Change, Fleet, ToldEnd};
+use super::history::History;
+use super::{Change, Fleet, Summary, ToldEnd};
 
-/// The store keeps this many events, and one more for each host, which covers a change of leader.
-const KEPT: usize = 1000;
+/// A reader can catch up on this many ends, and one more for each host, which covers a change of
+/// leader. The store always keeps those.
+const REPLAYED: usize = 1000;
+/// Beyond those, the ends may take this much of the store, and so much more for each VM: about three
+/// moves. A zone's night has 1.1 for each.
+const BASE_BYTES: usize = 4 << 20;
+const BYTES_PER_VM: usize = 1 << 10;
+/// How many records a new one pushes out at most: of those from before the latest rollout, and of any
+/// while they take too much. Dropping a whole night at once would hold up the next one's handovers.
+const OUTDATED_PER_END: usize = 2;
+const EXCESS_PER_END: usize = 32;
 
 /// See [`Intent::told_ends`](super::Intent::told_ends).
 #[derive(Debug)]
 pub(super) struct ToldEnds {
-    by_cursor: BTreeMap<u64, ToldEnd>,
+    pub history: History,
     names: HashSet<(MigrationId, bool)>,
 }
 
 impl ToldEnds {
     pub fn new(by_cursor: BTreeMap<u64, ToldEnd>) -> Self {
-        Self { names: by_cursor.values().map(|it| end_of(&it.0)).collect(), by_cursor }
+        let names = by_cursor.values().map(|it| end_of(&it.summary)).collect();
+        Self { names, history: History::new(by_cursor) }
     }
 }
 
@@ -44,6 +56,11 @@ impl Fleet {
         };
         let ends = self.moves.untold.iter().filter_map(|&id| self.migration(id).ok());
         ends.filter(move |it| it.phase.is_over() && !is_early(it)).map(Into::into)
+    }
+
+    /// The moves that have ended, and that a report would not have yet.
+    pub fn untold_moves(&self) -> HashSet<MigrationId> {
+        self.untold_ends().map(|it| it.migration).collect()
     }
 
     /// Gives events their cursors, queues the ends among them for the store, and leaves out those
@@ -67,18 +84,19 @@ impl Fleet {
 
     /// The cursor of the latest end.
     pub fn event_cursor(&self) -> u64 {
-        self.told_ends.by_cursor.last_key_value().map_or(0, |(&cursor, _)| cursor)
+        self.told_ends.history.from(0).next_back().map_or(0, |&(cursor, _)| cursor)
     }
 
     /// The `published` events as a reader is to get them who has had each end up to `cursor`.
     pub fn events_after(&self, cursor: &mut u64, published: Vec<Event>) -> Vec<Event> {
-        let mut events = Vec::new();
+        let (mut events, history) = (Vec::new(), &self.told_ends.history);
+        let oldest = history.len.saturating_sub(REPLAYED + self.hosts.len());
         for event in published {
             let is_end = event.kind.as_end().is_some();
-            let missed = (self.told_ends.by_cursor.range((Excluded(*cursor), Unbounded)))
-                .take_while(|&(&at, _)| at < event.cursor || at == event.cursor && !is_end);
-            events.extend(missed.map(|(&cursor, ToldEnd(end))| {
-                let kind = EventKind::Migration(end.clone());
+            let missed = (history.from(history.place_of(cursor.saturating_add(1)).max(oldest)))
+                .take_while(|&&(at, _)| at < event.cursor || at == event.cursor && !is_end);
+            events.extend(missed.map(|&(cursor, ref end)| {
+                let kind = EventKind::Migration(end.summary.clone());
                 Event { number: 0, cursor, at_ms: cursor / 1000, kind }
             }));
             if !is_end || event.cursor > *cursor {
@@ -90,18 +108,44 @@ impl Fleet {
     }
 
     fn store_end(&mut self, end: &MigrationSummary, now_ms: u64) {
+        let (previous_cursor, (id, is_final)) = (self.event_cursor(), end_of(end));
         // Cursors follow the clock, so that they rise even if the store was lost or put back.
-        let cursor = (self.event_cursor() + 1).max(now_ms * 1000);
-        let (ToldEnds { by_cursor, names }, (id, is_final)) = (&mut self.told_ends, end_of(end));
-        by_cursor.insert(cursor, ToldEnd(end.clone()));
+        let cursor = (previous_cursor + 1).max(now_ms * 1000);
+        let migration = self.migration(id).ok();
+        let times = migration.as_ref().map(Summary::of).unwrap_or_default();
+        let ended_ms = times.ended_us.map_or(now_ms, |us| us / 1000);
+        let record = ToldEnd {
+            summary: end.clone(),
+            started_ms: times.started_us.map_or(ended_ms, |us| us / 1000),
+            ended_ms,
+            downtime_us: migration.and_then(|it| it.stats.downtime_us),
+            previous_cursor,
+            is_hearsay: match self.moves.get(id) {
+                Some(record) => record.is_hearsay(),
+                None => self.moves.inherited().get(&id).is_some_and(|it| it.is_hearsay),
+            },
+        };
         // In this order, since a leader may die between any two changes.
-        self.changes.record(Change::ToldEnd(cursor, Some(ToldEnd(end.clone()))));
+        self.changes.record(Change::ToldEnd(cursor, Some(record.clone())));
         self.moves.mark_told(id, is_final, &mut self.changes);
-        while by_cursor.len() > KEPT + self.hosts.len()
-            && let Some((cursor, ToldEnd(oldest))) = by_cursor.pop_first()
+        self.told_ends.history.push((cursor, record));
+        self.drop_old_ends();
+    }
+
+    fn drop_old_ends(&mut self) {
+        let rollout_ms = self.rollout_started_ms().unwrap_or(0);
+        let max_bytes = BASE_BYTES + BYTES_PER_VM * self.registry.len();
+        let ToldEnds { history, names } = &mut self.told_ends;
+        for count in 0..history.len.saturating_sub(REPLAYED + self.hosts.len()).min(EXCESS_PER_END)
         {
-            names.remove(&end_of(&oldest));
-            self.changes.record(Change::ToldEnd(cursor, None));
+            let (cursor, oldest) = history.at(0);
+            let is_outdated = count < OUTDATED_PER_END && cursor / 1000 < rollout_ms;
+            if !is_outdated && history.bytes <= max_bytes {
+                break;
+            }
+            names.remove(&end_of(&oldest.summary));
+            self.changes.record(Change::ToldEnd(*cursor, None));
+            history.drop_oldest();
         }
     }
 }

@@ -81,9 +81,20 @@ pub struct Outcome {
     pub is_untold: bool,
 }
 
-/// The event of a move's end.
+/// The event of a move's end, and what a report says of that move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ToldEnd(#[serde(with = "StoredSummary")] pub MigrationSummary);
+pub struct ToldEnd {
+    #[serde(rename = "move", with = "StoredSummary")]
+    pub(super) summary: MigrationSummary,
+    pub(super) started_ms: u64,
+    pub(super) ended_ms: u64,
+    pub(super) downtime_us: Option<u64>,
+    /// The cursor of the end before this one, or 0. The oldest record thus tells what was dropped.
+    pub(super) previous_cursor: u64,
+    /// See [`Outcome::is_hearsay`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_hearsay: bool,
+}
 
 /// The on-disk format, by the rules of [`decant_api::stored`].
 #[derive(Serialize, Deserialize)]
@@ -141,7 +152,7 @@ pub struct Summary {
     #[serde(with = "decant_api::stored")]
     engine: MigrationEngine,
     pub(super) started_us: Option<u64>,
-    ended_us: Option<u64>,
+    pub(super) ended_us: Option<u64>,
     total_bytes: u64,
     sent_bytes: u64,
 }
@@ -229,6 +240,9 @@ pub struct HostIntent {
     pub cordoned: bool,
     /// The host's VMs must leave.
     pub drain: bool,
+    /// When an operator last began a drain of the host. It outlasts that drain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain_started_ms: Option<u64>,
     /// The host's VMs are leaving to gather spare memory. It then opens again, so it is never drained.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_consolidating: bool,
@@ -300,6 +314,7 @@ impl HostIntent {
             capacity_mib: None,
             cordoned: false,
             drain: false,
+            drain_started_ms: None,
             is_consolidating: false,
             max_brownout_ms: None,
             rollout_step: None,

@@ -9,8 +9,9 @@ use decant_api::controller::{
     StartDrain, StartVm,
 };
 use decant_api::events::{Event, Resume};
-use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, VmQuery};
+use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, PastMoveQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
+use decant_api::report::{NightReport, PastMove, ReportQuery};
 use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
 use decant_api::rules::{LabelHost, SetVmRules, VmRules};
 use decant_api::{Console, Migration, MigrationId, ProblemKind, RevocationList, Vm};
@@ -76,6 +77,11 @@ impl ControllerClient {
     /// Lists migrations, page after page, up to the query's `limit`.
     pub async fn migrations_where(&self, query: MigrationQuery) -> Result<Vec<Migration>, Error> {
         self.list(MIGRATIONS, query).await
+    }
+
+    /// Lists a report's moves, page after page, up to the query's `limit`.
+    pub async fn past_moves(&self, query: PastMoveQuery) -> Result<Vec<PastMove>, Error> {
+        self.list(PAST_MOVES, query).await
     }
 
     async fn list<T: DeserializeOwned>(
@@ -212,6 +218,15 @@ routes! {
     ABORT_ROLLOUT = POST "/v2/rollout/abort", fn abort_rollout() gives Rollout;
     /// Say that a host is patched
     PATCH_DONE = POST "/v2/rollout/done/{host}", fn patch_done(host: &str) gives_nothing;
+
+    /// Report on the latest rollout, or on another period
+    REPORT = GET "/v2/report", fn report(; asks ReportQuery) gives NightReport;
+    /// List a report's moves, in the order of their ends
+    PAST_MOVES = GET "/v2/report/moves", fn page_of_past_moves(; asks PastMoveQuery) pages PastMove;
+    /// Export a report's hosts
+    HOSTS_CSV = GET "/v2/report/hosts.csv", fn hosts_csv(; asks ReportQuery) gives_csv;
+    /// Export a report's moves
+    MOVES_CSV = GET "/v2/report/moves.csv", fn moves_csv(; asks ReportQuery) gives_csv;
 
     /// Show the fleet at a glance
     OVERVIEW = GET "/v2/overview", fn overview() gives Overview;

@@ -66,6 +66,7 @@ macro_rules! routes {
     (@lists $answer:ty) => { Vec<$answer> };
     (@pages $answer:ty) => { crate::Page<$answer> };
     (@streams $answer:ty) => { crate::Watch<$answer> };
+    (@gives_csv) => { crate::RawBody };
     (@gives_nothing) => { () };
 }
 

@@ -118,6 +118,10 @@ impl Operation<'_> {
         self.answers("One of these a line: at once, and whenever there is news.", lines);
     }
 
+    pub fn gives_csv(self) {
+        self.answers("A table with a head.", content("text/csv", json!({ "type": "string" })));
+    }
+
     pub fn gives_nothing(self) {
         self.answers("Done. There is no body.", json!({}));
     }

@@ -16,7 +16,7 @@ use crate::controller::pages::{Cursor, Snapshot};
 /// Work on more entries than this gets a thread, so that it holds up no order.
 const MAX_INLINE: usize = 10_000;
 
-type Answer = Result<Response, ErrorResponse>;
+pub(super) type Answer = Result<Response, ErrorResponse>;
 
 pub(super) fn router() -> Router<CurrentLeader> {
     Router::new().on(route::HOSTS, hosts).on(route::VMS, vms).on(route::MIGRATIONS, migrations)
@@ -46,7 +46,7 @@ async fn migrations(Leading(leader): Leading, Query(query): Query<MigrationQuery
 }
 
 /// The page that `query` asks for. `snapshot` is awaited only for the first.
-async fn page<T: Snapshot + 'static>(
+pub(super) async fn page<T: Snapshot + 'static>(
     leader: &Arc<Leader>,
     list: &'static str,
     mut query: impl ListQuery,
@@ -61,7 +61,7 @@ async fn page<T: Snapshot + 'static>(
     work_on(cursor.places(limit).len(), move || leader.pages.read(cursor, limit)).await
 }
 
-async fn work_on<T: Send + 'static>(
+pub(super) async fn work_on<T: Send + 'static>(
     entries: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, ErrorResponse> {

@@ -3,6 +3,7 @@
 mod lists;
 mod metrics;
 mod placement;
+mod report;
 mod rollout;
 mod status;
 
@@ -65,6 +66,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .on(route::POSTCOPY, postcopy)
         .merge(lists::router())
         .merge(placement::router())
+        .merge(report::router())
         .merge(rollout::router())
         .merge(status::router(setup.clone()))
         .with_state(current_leader)

@@ -1,0 +1,83 @@
+//! The ends of moves that the store keeps, oldest first. Events, reports and rebalancing read them.
+//!
+//! A clone shares the records, so a zone's night is read with no lock on the fleet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::intent::ToldEnd;
+
+const CHUNK: usize = 512;
+/// About what a record takes in the store, besides its names and its message.
+const RECORD_BYTES: usize = 280;
+
+/// An end, after its cursor: the controller's time in microseconds, or just above the last cursor.
+pub(super) type Entry = (u64, ToldEnd);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    /// Each but the last is full.
+    chunks: VecDeque<Arc<Vec<Entry>>>,
+    /// How many entries of the first chunk have been dropped.
+    dropped: usize,
+    pub len: usize,
+    /// About what the entries take in the store.
+    pub bytes: usize,
+}
+
+impl History {
+    pub fn new(by_cursor: BTreeMap<u64, ToldEnd>) -> Self {
+        let mut this = Self::default();
+        by_cursor.into_iter().for_each(|entry| this.push(entry));
+        this
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        (self.len, self.bytes) = (self.len + 1, self.bytes + bytes_of(&entry.1));
+        match self.chunks.back_mut().filter(|last| last.len() < CHUNK) {
+            Some(last) => Arc::make_mut(last).push(entry),
+            None => self.chunks.push_back(vec![entry].into()),
+        }
+    }
+
+    pub fn drop_oldest(&mut self) {
+        self.bytes -= bytes_of(&self.at(0).1);
+        (self.len, self.dropped) = (self.len - 1, (self.dropped + 1) % CHUNK);
+        if self.dropped == 0 {
+            self.chunks.pop_front();
+        }
+    }
+
+    pub fn at(&self, place: usize) -> &Entry {
+        let index = self.dropped + place;
+        &self.chunks[index / CHUNK][index % CHUNK]
+    }
+
+    /// The entries from `place` on.
+    pub fn from(&self, place: usize) -> impl DoubleEndedIterator<Item = &Entry> {
+        (place..self.len).map(|place| self.at(place))
+    }
+
+    /// The place of the first entry whose cursor is at least this.
+    pub fn place_of(&self, cursor: u64) -> usize {
+        let whole = self.chunks.partition_point(|it| it.len() == CHUNK && it[CHUNK - 1].0 < cursor);
+        let rest = self.chunks.get(whole).map_or(0, |it| it.partition_point(|it| it.0 < cursor));
+        (whole * CHUNK + rest).saturating_sub(self.dropped)
+    }
+
+    /// The place of the first entry that was made at this time or later.
+    pub fn place_of_ms(&self, ms: u64) -> usize {
+        self.place_of(ms.saturating_mul(1000))
+    }
+
+    /// When the latest entry that has been dropped was made, if that is at `since_ms` or later.
+    pub fn dropped_until_ms(&self, since_ms: u64) -> Option<u64> {
+        let previous = self.from(0).next()?.1.previous_cursor;
+        Some(previous / 1000).filter(|&ms| previous > 0 && ms >= since_ms)
+    }
+}
+
+fn bytes_of(ToldEnd { summary: it, .. }: &ToldEnd) -> usize {
+    let message = it.failure.as_ref().map_or(0, |failure| failure.message.len());
+    RECORD_BYTES + it.vm.len() + it.source.len() + it.destination.len() + message
+}
