@@ -11,6 +11,7 @@ mod migration;
 pub mod overview;
 mod problem;
 pub mod proxy;
+pub mod rebalance;
 pub mod report;
 mod revocation;
 pub mod rollout;

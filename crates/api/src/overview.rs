@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::controller::Blocker;
+use crate::rebalance::Rebalance;
 use crate::rollout::Rollout;
 use crate::{Failure, Migration, MigrationEngine, MigrationId, Phase, VmOutcome, VmState};
 
@@ -21,6 +22,9 @@ pub struct Overview {
     pub migrations: Vec<MigrationSummary>,
     /// The latest rollout.
     pub rollout: Option<Rollout>,
+    /// The latest rebalance.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rebalance: Option<Rebalance>,
 }
 
 /// A host in brief.

@@ -15,8 +15,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::agent::Attempt;
-use crate::controller::{Unmovable, is_default};
+use crate::controller::{Blocker, Unmovable, is_default};
 use crate::migration::{is_default_brownout, is_default_throttle};
+use crate::rebalance::Stranded;
 use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn};
 use crate::rules::{Labels, VmRules};
 use crate::{
@@ -113,6 +114,23 @@ storable! {
     Turn => StoredTurn,
     State => StoredState,
     VmRules => StoredVmRules,
+    Stranded => StoredStranded,
+    Blocker => StoredBlocker,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Stranded")]
+struct StoredStranded {
+    count: usize,
+    #[serde(with = "self")]
+    blockers: Vec<Blocker>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Blocker")]
+struct StoredBlocker {
+    vm: Option<String>,
+    reason: String,
 }
 
 /// The goals that the first release does not know.

@@ -18,7 +18,7 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller, post_hook_ends};
 
-use commands::{certs, events, host, migration, report, rollout, vm};
+use commands::{certs, events, host, migration, rebalance, report, rollout, vm};
 use error::Error;
 use session::SessionArgs;
 
@@ -58,6 +58,9 @@ enum Command {
     /// Patch a fleet, host by host
     #[command(subcommand)]
     Rollout(rollout::Command),
+    /// Send VMs back to where they were, or spread them evenly
+    #[command(subcommand)]
+    Rebalance(rebalance::Command),
     /// Report on the night: each host's times and kernel, and each VM's moves
     Report(report::Args),
     /// Show what has happened, and who asked for what
@@ -163,6 +166,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Vm(command) => command.run(&session).await,
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
+        Command::Rebalance(command) => command.run(&session.open()?).await,
         Command::Report(args) => args.run(&session.open()?).await,
         Command::Doctor(args) => args.run(&session).await,
         Command::CheckHost { config } => {

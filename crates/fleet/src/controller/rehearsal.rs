@@ -8,6 +8,7 @@ use std::time::Duration;
 use decant_api::agent::Rehearsal;
 use decant_api::controller::{DrainPlan, ProposedMove, Refusal};
 use decant_api::disks::{Expected, Image};
+use decant_api::rebalance::{RebalancePlan, StartRebalance};
 use decant_api::rollout::{DryRun, DryRunProgress, Forecast};
 use decant_api::{MigrationId, ProblemKind, VmSpec};
 use decant_http::{Error, ErrorResponse};
@@ -82,6 +83,25 @@ impl Leader {
         }
     }
 
+    pub(super) async fn rehearse_rebalance(
+        self: &Arc<Self>,
+        request: &StartRebalance,
+    ) -> Result<RebalancePlan, ErrorResponse> {
+        let mut inquiry = Inquiry::new(self);
+        loop {
+            let mut plan =
+                self.once_told(|it| it.rebalance_plan(request, &inquiry.refusals)).await??;
+            let questions = from_present_hosts(plan.moves.iter().map(question));
+            if inquiry.finds_refusals(questions.iter().cloned().collect()).await {
+                continue;
+            }
+            for (planned, question) in plan.moves.iter_mut().zip(&questions) {
+                planned.doubt = inquiry.doubt(question);
+            }
+            return Ok(RebalancePlan { refusals: inquiry.into_refusals(), ..plan });
+        }
+    }
+
     /// Unlike a drain, a single move tries no second destination.
     pub async fn rehearse_move(
         self: &Arc<Self>,
@@ -117,13 +137,10 @@ impl Leader {
             let mut forecast = (decant_http::blocking("dry-run", simulate).await)
                 .map_err(|error| ErrorResponse::new(ProblemKind::Unavailable, error))??;
             inquiry.deadline = (inquiry.deadline + began.elapsed()).min(end);
-            // For a VM's second move, only the host that it is on now can be asked.
-            let mut origins = BTreeMap::new();
-            let questions = Vec::from_iter(forecast.moves.iter().map(|it| {
-                let origin = origins.remove(&(&it.vm, &it.source)).unwrap_or(&it.source);
-                origins.insert((&it.vm, &it.destination), origin);
-                (it.vm.clone(), origin.clone(), it.destination.clone())
-            }));
+            let moves = forecast.moves.iter();
+            let questions = from_present_hosts(
+                moves.map(|it| (it.vm.clone(), it.source.clone(), it.destination.clone())),
+            );
             if inquiry.finds_refusals(questions.iter().cloned().collect()).await {
                 continue;
             }
@@ -309,6 +326,16 @@ fn by_turns(questions: BTreeSet<Question>) -> (Vec<Question>, usize) {
     questions
         .sort_by_cached_key(|it| *turns.entry(it.1.clone()).and_modify(|it| *it += 1).or_default());
     (questions, turns.len())
+}
+
+/// For a VM's second move, only the host that it is on now can be asked.
+fn from_present_hosts(moves: impl Iterator<Item = Question>) -> Vec<Question> {
+    let mut origins = BTreeMap::new();
+    Vec::from_iter(moves.map(|(vm, source, destination)| {
+        let origin = origins.remove(&(vm.clone(), source.clone())).unwrap_or(source);
+        origins.insert((vm.clone(), destination.clone()), origin.clone());
+        (vm, origin, destination)
+    }))
 }
 
 fn question(planned: &ProposedMove) -> Question {

@@ -43,6 +43,13 @@ pub(super) struct Assignment<'a> {
     pub purpose: usize,
 }
 
+impl<'a> Assignment<'a> {
+    pub fn of(subject: VmToPlace<'a>, destination: usize) -> Self {
+        let source = subject.source();
+        Self { vm: subject.vm, source, destination, purpose: source }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct HostCapacity<'a> {
     /// Memory that is neither used nor reserved. Negative if a reservation counts on memory that is
@@ -129,6 +136,8 @@ pub(super) struct CapacityTable<'a> {
     reserved_vms: FxHashSet<*const Vm>,
     /// The reservations whose purpose is to measure a path's rate.
     pub probes: Vec<Assignment<'a>>,
+    /// Each reserved move waits for the earlier ones, so a VM that they take away is in nobody's way.
+    pub is_sequence: bool,
 }
 
 impl<'a> CapacityTable<'a> {
@@ -150,6 +159,7 @@ impl<'a> CapacityTable<'a> {
             reservations,
             reserved_vms,
             probes,
+            is_sequence: false,
         };
         for transfer in &snapshot.transfers {
             let Some(route) = this.route_of(transfer) else { continue };

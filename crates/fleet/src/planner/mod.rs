@@ -15,6 +15,7 @@ mod occupancy;
 mod pack;
 mod probes;
 mod rates;
+mod rebalance;
 mod snapshot;
 mod starts;
 mod suitability;
@@ -33,6 +34,7 @@ pub use blockers::why_pinned;
 use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
 pub use occupancy::{Key, Mobility, Occupancy, Vm};
 pub use rates::{PathRates, Reading, rates_differ};
+pub use rebalance::{Goal, MoveQueue, Origins, rebalance};
 pub use snapshot::{
     Compatibility, Engines, FailedMoves, Host, Limits, NovaHost, Patch, Refusals, Service,
     Snapshot, Transfer, fall_back,
@@ -382,13 +384,19 @@ impl<'a> CapacityTable<'a> {
         let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
         let started: FxHashSet<_> = starts.iter().map(|it| from_ref(it.vm)).collect();
         let later = self.reservations().iter().filter(|it| !started.contains(&from_ref(it.vm)));
-        let start = |assignment: &Assignment| Start {
+        (
+            starts.iter().map(|it| self.start(it)).collect(),
+            later.map(|it| self.reservation(it)).collect(),
+        )
+    }
+
+    fn start(&self, assignment: &Assignment) -> Start {
+        Start {
             vm: assignment.vm.name.clone(),
             source: self.snapshot.hosts[assignment.source].name.into(),
             destination: self.snapshot.hosts[assignment.destination].name.into(),
             reservation: self.reservation(assignment),
-        };
-        (starts.iter().map(start).collect(), later.map(|it| self.reservation(it)).collect())
+        }
     }
 
     fn reservation(&self, assignment: &Assignment) -> Reservation {

@@ -200,11 +200,11 @@ impl Occupancy {
         self.leaving.count + self.arriving.count > 0
     }
 
-    /// A VM here that `vm` cannot share a host with.
-    pub(super) fn clash(&self, vm: &Vm) -> Option<&Vm> {
+    /// A VM that `stays` here, and that `vm` cannot share a host with.
+    pub(super) fn clash(&self, vm: &Vm, stays: impl Fn(&Vm) -> bool) -> Option<&Vm> {
         let may_clash = self.keys.contains(&vm.key)
             || vm.group_key.is_some_and(|it| self.group_keys.contains(&it));
-        may_clash.then(|| self.vms.iter().find(|it| vm.clashes_with(it)))?
+        may_clash.then(|| self.vms.iter().find(|it| vm.clashes_with(it) && stays(it)))?
     }
 }
 

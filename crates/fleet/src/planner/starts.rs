@@ -94,7 +94,7 @@ impl<'a> CapacityTable<'a> {
     }
 
     /// The load of the moves under way, if uplinks are limited.
-    fn uplinks(&self) -> Option<Uplinks> {
+    pub(super) fn uplinks(&self) -> Option<Uplinks> {
         let mut uplinks = Uplinks::new(self.racks, self.snapshot.limits.links_per_uplink?);
         for (route, _) in self.transfers().filter(|it| self.is_connected(&it.0)) {
             uplinks.add(self.crossing(&route));
@@ -102,7 +102,10 @@ impl<'a> CapacityTable<'a> {
         Some(uplinks)
     }
 
-    fn crossing(&self, &Assignment { source, destination, .. }: &Assignment) -> Crossing {
+    pub(super) fn crossing(
+        &self,
+        &Assignment { source, destination, .. }: &Assignment,
+    ) -> Crossing {
         Crossing { source, from: self.capacity(source).rack, to: self.capacity(destination).rack }
     }
 

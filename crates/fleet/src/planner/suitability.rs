@@ -123,7 +123,9 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::NoLabel(key, value));
         }
         let mut reserved_in = self.capacity(to).reserved_in.iter().copied();
-        match host.occupancy.clash(vm).or_else(|| reserved_in.find(|it| vm.clashes_with(it))) {
+        let stays = |it: &Vm| !(self.is_sequence && self.is_reserved(it));
+        match host.occupancy.clash(vm, stays).or_else(|| reserved_in.find(|it| vm.clashes_with(it)))
+        {
             Some(Vm { name, group: Some(group), .. }) if *name != vm.name => {
                 return Err(Unsuitable::SameGroup(name, group));
             }

@@ -14,6 +14,8 @@ mod network_tests;
 #[cfg(test)]
 mod placement_tests;
 #[cfg(test)]
+mod rebalance_tests;
+#[cfg(test)]
 mod shutdown_tests;
 #[cfg(test)]
 mod tests;

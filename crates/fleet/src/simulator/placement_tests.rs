@@ -41,7 +41,7 @@ impl FleetSimulator<'_> {
         self.copies().filter(|it| it.spec.name.starts_with(prefix)).map(|it| &*it.host).collect()
     }
 
-    fn label(&mut self, host: &str, key: &str, value: Option<&str>) {
+    pub(super) fn label(&mut self, host: &str, key: &str, value: Option<&str>) {
         let labels = [(key.into(), value.map(String::from))].into();
         self.fleet.label_host(host, LabelHost { labels }).unwrap();
     }

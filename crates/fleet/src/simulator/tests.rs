@@ -60,7 +60,7 @@ impl FleetSimulator<'_> {
             .collect()
     }
 
-    fn patch(&mut self, host: &str) {
+    pub(super) fn patch(&mut self, host: &str) {
         assert!(
             self.copies().all(|copy| copy.host != host),
             "{host} was handed over with a VM on it"

@@ -12,6 +12,7 @@ impl Fleet {
     /// Starts to empty as many hosts as the gaps on the others allow.
     pub fn consolidate(&mut self, request: Consolidate) -> Result<Consolidation, Error> {
         let (plan, reservations) = self.consolidation(request)?;
+        self.end_rebalance(true);
         plan.hosts.iter().for_each(|name| self.amend(name, |it| it.is_consolidating = true));
         self.plan.reservations = reservations;
         Ok(plan)

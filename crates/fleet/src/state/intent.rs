@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use decant_api::agent::Attempt;
 use decant_api::overview::MigrationSummary;
+use decant_api::rebalance::Stranded;
 use decant_api::rollout::{Policy, State, Turn};
 use decant_api::rules::{Labels, VmRules};
 use decant_api::{
@@ -25,6 +26,8 @@ pub struct Intent {
     pub rules: BTreeMap<String, VmRules>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
+    /// The latest rebalance.
+    pub rebalance: Option<RebalanceIntent>,
     /// The final outcomes of the migrations that an agent may still report.
     pub outcomes: BTreeMap<MigrationId, Outcome>,
     /// The moves that were ordered, and have no final outcome yet.
@@ -47,6 +50,7 @@ impl Intent {
             Change::Order(id, order) => set_or_remove(&mut self.orders, id, order),
             Change::ToldEnd(cursor, end) => set_or_remove(&mut self.told_ends, cursor, end),
             Change::Rollout(rollout) => self.rollout = Some(rollout),
+            Change::Rebalance(rebalance) => self.rebalance = Some(rebalance),
             Change::Witnesses(witnesses) => self.witnesses = witnesses,
         }
     }
@@ -396,6 +400,23 @@ pub struct RolloutIntent {
     pub has_check_hook: bool,
 }
 
+/// A rebalance. Its plan is not stored: each leader makes its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebalanceIntent {
+    /// VMs go back to where they were at this time. With `None`, they are spread.
+    pub(super) back_to_ms: Option<u64>,
+    /// Only the VMs that were on this host go back.
+    pub(super) host: Option<String>,
+    pub(super) max_concurrent: Option<usize>,
+    pub(super) started_ms: u64,
+    pub(super) ended_ms: Option<u64>,
+    pub(super) is_aborted: bool,
+    /// The moves that were given up at the end.
+    pub(super) moves_left: usize,
+    #[serde(with = "decant_api::stored")]
+    pub(super) stranded: Stranded,
+}
+
 /// One write to the store. Each stands alone, so a batch need not be atomic as long as it keeps its
 /// order.
 #[derive(Clone, Debug, PartialEq)]
@@ -414,6 +435,8 @@ pub enum Change {
     ToldEnd(u64, Option<ToldEnd>),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
+    /// Replaces the rebalance.
+    Rebalance(RebalanceIntent),
     /// Replaces [`Intent::witnesses`].
     Witnesses(BTreeMap<String, u64>),
 }

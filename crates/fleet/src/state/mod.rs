@@ -46,6 +46,7 @@ mod paused_postcopy;
 mod quota;
 #[cfg(test)]
 mod random_tests;
+mod rebalance;
 mod registry;
 mod repairs;
 mod report;
@@ -80,7 +81,7 @@ use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
 use indexmap::IndexMap;
 use rand::rngs::StdRng;
 
-use crate::planner::{self, PathRates, Plan, Refusals};
+use crate::planner::{self, PathRates, Plan, Refusals, Start};
 use backoff::Backoff;
 pub use compute_host::{DISABLED_REASON, NovaServer, NovaService};
 use ends::ToldEnds;
@@ -89,7 +90,8 @@ pub use hooks::{HookEnd, HookRun, Hooks};
 use host::HostRecord;
 use intent::Changes;
 pub use intent::{
-    Change, HostIntent, Intent, MoveOrder, Outcome, RolloutIntent, RolloutStep, Summary, ToldEnd,
+    Change, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent, RolloutIntent, RolloutStep,
+    Summary, ToldEnd,
 };
 use move_records::MoveRecords;
 use moves::MoveRecord;
@@ -124,6 +126,8 @@ pub struct Fleet {
     /// By `NAME/UUID`.
     rivals: BTreeMap<String, Rivals>,
     rollout: Option<RolloutIntent>,
+    rebalance: Option<RebalanceIntent>,
+    rebalancing: rebalance::Progress,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
     /// See [`Self::handle_repeated_claim`].
@@ -175,6 +179,8 @@ impl Fleet {
             trait_sets: TraitSets::default(),
             rivals: BTreeMap::new(),
             rollout: intent.rollout,
+            rebalance: intent.rebalance,
+            rebalancing: rebalance::Progress::default(),
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             hooks: Hooks::default(),
@@ -368,21 +374,26 @@ impl Fleet {
         orders.extend(handovers.into_iter().chain(shutdowns));
         self.mark_redirects();
         for start in std::mem::take(&mut self.plan.starts) {
-            if self.hosts[&start.source].refusal_quota.is_exceeded(now_ms) {
+            if !self.order_start(&start, &mut orders) {
                 self.plan.reservations.push(start.reservation);
-                continue;
             }
-            if self.nova.is_some() && self.is_moved_by_nova(&start.vm, &start.source) {
-                if !self.order_live_migration(&start.vm, [&start.source, &start.destination]) {
-                    self.plan.reservations.push(start.reservation);
-                }
-                continue;
-            }
-            let outgoing = self.order_move(&start.vm, &start.source, &start.destination, None);
-            self.moves.get_mut(outgoing.attempt.id).expect("it was just ordered").planned = true;
-            orders.push(Order::Move(outgoing.into()));
         }
+        self.advance_rebalance(&mut orders);
         orders
+    }
+
+    /// Orders a move that the planner chose, or returns `false` if it has to wait.
+    fn order_start(&mut self, start: &Start, orders: &mut Vec<Order>) -> bool {
+        let Start { vm, source, destination, .. } = start;
+        if self.hosts[source].refusal_quota.is_exceeded(self.now_ms) {
+            return false;
+        } else if self.nova.is_some() && self.is_moved_by_nova(vm, source) {
+            return self.order_live_migration(vm, [source, destination]);
+        }
+        let outgoing = self.order_move(vm, source, destination, None);
+        self.moves.get_mut(outgoing.attempt.id).expect("it was just ordered").planned = true;
+        orders.push(Order::Move(outgoing.into()));
+        true
     }
 
     /// Hands over the changes of intent to write, and the count to pass to [`Self::handle_saved`]

@@ -26,6 +26,7 @@ impl Fleet {
             unhealthy_vms: self.unhealthy_vms(),
             migrations: self.latest_migrations(),
             rollout,
+            rebalance: self.rebalance().ok(),
         }
     }
 

@@ -60,6 +60,8 @@ pub enum Error {
     SecondCopy { vm: String, host: String },
     #[error("no rollout is under way; see `decant rollout start`")]
     NoRollout,
+    #[error("no rebalance is under way; see `decant rebalance --help`")]
+    NoRebalance,
     #[error(
         "the last rollout is still at work; see `decant rollout status`. Abort it or wait; \
          even after an abort, the hosts that are being patched must return or time out"
@@ -113,7 +115,9 @@ impl From<Error> for Problem {
         use Error::*;
         let kind = match error {
             Invalid(_) => ProblemKind::Invalid,
-            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout => ProblemKind::NotFound,
+            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout | NoRebalance => {
+                ProblemKind::NotFound
+            }
             NoRoom { .. } => ProblemKind::NoRoom,
             Silent { .. } | Unknown { .. } | NotDestroyed { .. } | Unheard(_) | Unreachable(_) => {
                 ProblemKind::Unavailable

@@ -73,6 +73,7 @@ impl Script {
             orders,
             told_ends,
             witnesses,
+            rebalance: self.fleet.rebalance,
             rules: (*self.fleet.rules).clone(),
         };
         Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }

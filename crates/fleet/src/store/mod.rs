@@ -1,7 +1,7 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`,
-//! `hosts/NAME`, `vms/NAME`, `rules/UUID-OR-NAME`, `orders/ID` and `outcomes/ID`.
+//! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`, `rebalance`,
+//! `hosts/NAME`, `vms/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and `told-ends/CURSOR`.
 
 mod embedded;
 mod etcd;
@@ -36,6 +36,7 @@ const STORE_REVISION: &str = "saves";
 const GAPS: &str = "gaps";
 const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
+const REBALANCE: &str = "rebalance";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
 const RULES: &str = "rules/";
@@ -258,6 +259,7 @@ fn record(change: Change) -> Record {
         Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
         Change::ToldEnd(cursor, it) => (format!("{TOLD_ENDS}{cursor}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
+        Change::Rebalance(it) => (REBALANCE.into(), Some(encode(&it))),
         Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
     }
 }
@@ -294,6 +296,7 @@ impl Contents {
             GAPS => self.gaps = from_slice(json)?,
             WITNESSES => intent.apply(Change::Witnesses(from_slice(json)?)),
             ROLLOUT => intent.apply(Change::Rollout(from_slice(json)?)),
+            REBALANCE => intent.apply(Change::Rebalance(from_slice(json)?)),
             HOSTS => intent.apply(Change::Host(name.into(), from_slice(json)?)),
             VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),
             RULES => intent.apply(Change::Rules(name.into(), boxed(from_slice(json)?))),
@@ -410,8 +413,17 @@ mod tests {
             ..Default::default()
         }));
 
-        let Intent { hosts, vms, rollout, outcomes, orders, witnesses: _, rules: _, told_ends: _ } =
-            intent;
+        let Intent {
+            hosts,
+            vms,
+            rollout,
+            outcomes,
+            orders,
+            witnesses: _,
+            rules: _,
+            told_ends: _,
+            rebalance: _,
+        } = intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))

@@ -11,6 +11,7 @@ use decant_api::controller::{
 use decant_api::events::{Event, Resume};
 use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, PastMoveQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
+use decant_api::rebalance::{Rebalance, RebalancePlan, StartRebalance};
 use decant_api::report::{NightReport, PastMove, ReportQuery};
 use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
 use decant_api::rules::{LabelHost, SetVmRules, VmRules};
@@ -218,6 +219,17 @@ routes! {
     ABORT_ROLLOUT = POST "/v2/rollout/abort", fn abort_rollout() gives Rollout;
     /// Say that a host is patched
     PATCH_DONE = POST "/v2/rollout/done/{host}", fn patch_done(host: &str) gives_nothing;
+
+    /// Show the latest rebalance
+    REBALANCE = GET "/v2/rebalance", fn rebalance() gives Rebalance;
+    /// Start to send VMs back to where they were, or to spread them evenly
+    START_REBALANCE = POST "/v2/rebalance",
+        fn start_rebalance(; takes StartRebalance) gives Rebalance;
+    /// Show what a rebalance would do
+    PLAN_REBALANCE = POST "/v2/rebalance/dry-run",
+        fn plan_rebalance(; takes StartRebalance) gives RebalancePlan;
+    /// Abort the rebalance
+    ABORT_REBALANCE = POST "/v2/rebalance/abort", fn abort_rebalance() gives Rebalance;
 
     /// Report on the latest rollout, or on another period
     REPORT = GET "/v2/report", fn report(; asks ReportQuery) gives NightReport;

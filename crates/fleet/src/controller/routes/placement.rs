@@ -2,6 +2,7 @@
 
 use axum::Router;
 use decant_api::controller::{Consolidate, Consolidation, Host};
+use decant_api::rebalance::{Rebalance, RebalancePlan, StartRebalance};
 use decant_api::rules::{LabelHost, SetVmRules, VmRules};
 use decant_http::routes::controller as route;
 use decant_http::{Json, Path, Reply, RouterExt};
@@ -16,6 +17,10 @@ pub(super) fn router() -> Router<CurrentLeader> {
         .on(route::VM_RULES, vm_rules)
         .on(route::CONSOLIDATE, consolidate)
         .on(route::PLAN_CONSOLIDATION, plan_consolidation)
+        .on(route::REBALANCE, rebalance)
+        .on(route::START_REBALANCE, start_rebalance)
+        .on(route::PLAN_REBALANCE, plan_rebalance)
+        .on(route::ABORT_REBALANCE, abort_rebalance)
 }
 
 async fn label_host(
@@ -54,4 +59,26 @@ async fn plan_consolidation(
     Json(request): Json<Consolidate>,
 ) -> Reply<Consolidation> {
     Ok(Json(leader.read(|fleet| fleet.plan_consolidation(request))?))
+}
+
+async fn rebalance(Leading(leader): Leading) -> Reply<Rebalance> {
+    let rebalance = leader.read(Fleet::rebalance)?;
+    leader.saved().await.map(|()| Json(rebalance))
+}
+
+async fn start_rebalance(at: Leading, Json(request): Json<StartRebalance>) -> Reply<Rebalance> {
+    at.0.update(|fleet| fleet.start_rebalance(&request))?;
+    rebalance(at).await
+}
+
+async fn plan_rebalance(
+    Leading(leader): Leading,
+    Json(request): Json<StartRebalance>,
+) -> Reply<RebalancePlan> {
+    Ok(Json(leader.rehearse_rebalance(&request).await?))
+}
+
+async fn abort_rebalance(at: Leading) -> Reply<Rebalance> {
+    at.0.update(Fleet::abort_rebalance)?;
+    rebalance(at).await
 }

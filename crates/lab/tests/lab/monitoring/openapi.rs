@@ -139,6 +139,11 @@ fn the_controller_is_as_its_document_says() {
         for path in ["consolidate/dry-run", "consolidate"] {
             api.call(&format!("POST /v2/{path}"), json!({ "max_hosts": 1 }));
         }
+        api.exchange("POST /v2/rebalance/abort", NONE, 404);
+        for path in ["rebalance/dry-run", "rebalance"] {
+            api.call(&format!("POST /v2/{path}"), json!({ "goal": "back", "ago_ms": 1 }));
+        }
+        eventually("its end", || api.call("GET /v2/rebalance", NONE)["state"] == "finished");
         api.exchange("GET /v2/hosts/c", NONE, 404);
         api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
         api.exchange("POST /v2/vms/vm/resolve", json!({ "resume": true }), 409);
@@ -171,7 +176,8 @@ fn the_controller_is_as_its_document_says() {
         }
         let hosts = ["hosts", "hosts/b/watch", "hosts/b/drain", "hosts/b/migrations"];
         let others = ["migrations", "rollout/watch", "overview", "events", "events/watch"];
-        for path in hosts.into_iter().chain(others) {
+        let report = ["report", "report/moves", "report/hosts.csv", "report/moves.csv"];
+        for path in hosts.into_iter().chain(others).chain(report) {
             api.call(&format!("GET /v2/{path}"), NONE);
         }
         api.call("DELETE /v2/vms/vm", NONE);

@@ -1,0 +1,143 @@
+//! `decant rebalance`.
+
+use std::time::{Duration, Instant};
+
+use decant_api::controller::Blocker;
+use decant_api::rebalance::{
+    Rebalance, RebalanceGoal, RebalancePlan, RebalanceState, StartRebalance, Stranded,
+};
+use decant_fleet::export::printable;
+
+use crate::session::{Session, Wait};
+use crate::show::{self, word};
+use crate::{Error, units};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Send VMs back to the hosts that they were on before the latest rollout
+    #[command(after_help = "Examples:
+  decant rebalance back --dry-run
+  decant rebalance back --to a")]
+    Back {
+        /// Only the VMs that were on this host: before its latest drain, if that came after the rollout
+        #[arg(long, value_name = "HOST")]
+        to: Option<String>,
+        /// Where they were this long ago instead, such as 12h
+        #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
+        ago: Option<u64>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Move VMs from the fullest hosts to the emptiest, until all are about as full
+    #[command(after_help = "Example:\n  decant rebalance spread --max-concurrent 10")]
+    Spread(Options),
+    /// Show how far the latest rebalance has come
+    Status,
+    /// Start no further move; those under way finish
+    Abort,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The most moves at once; by default one for every ten hosts, and four at least
+    #[arg(long, value_name = "N")]
+    max_concurrent: Option<usize>,
+    /// Show the moves, and change nothing; exit code 3 if a VM could not go back
+    // Off by default, as for `host drain`: see host.rs.
+    #[arg(long, conflicts_with_all = ["wait", "no_wait", "timeout"])]
+    dry_run: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        let (goal, host, ago_ms, Options { max_concurrent, dry_run, wait }) = match self {
+            Self::Back { to, ago, options } => (RebalanceGoal::Back, to, ago, options),
+            Self::Spread(options) => (RebalanceGoal::Spread, None, None, options),
+            Self::Status => {
+                output.result(&controller.rebalance().await?, status);
+                return Ok(());
+            }
+            Self::Abort => {
+                output.result(&controller.abort_rebalance().await?, status);
+                return Ok(());
+            }
+        };
+        let request = StartRebalance { goal, host, ago_ms, max_concurrent };
+        match dry_run {
+            true => rehearse(session, &request).await,
+            false => start(session, &request, wait).await,
+        }
+    }
+}
+
+async fn rehearse(session: &Session, request: &StartRebalance) -> Result<(), Error> {
+    let plan = session.controller.plan_rebalance(request).await?;
+    session.output.result(&plan, proposal);
+    match plan.stranded.count {
+        0 => show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
+        count => Err(Error::Blocked(format!("{count} of the VMs would not go back"))),
+    }
+}
+
+async fn start(session: &Session, request: &StartRebalance, wait: Wait) -> Result<(), Error> {
+    let Session { controller, output } = session;
+    let mut rebalance = controller.start_rebalance(request).await?;
+    if wait.no_wait {
+        output.result(&rebalance, |_| "rebalance started; see `decant rebalance status`".into());
+        return Ok(());
+    }
+    let ended = async {
+        let mut noted = Instant::now();
+        while rebalance.state == RebalanceState::Running {
+            if noted.elapsed() >= PROGRESS_INTERVAL {
+                show::note(format!("moves left: {}", rebalance.moves_left));
+                noted = Instant::now();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            rebalance = controller.rebalance().await?;
+        }
+        Ok(rebalance)
+    };
+    let goes_on = "it goes on by itself; `decant rebalance abort` ends it".into();
+    let last = wait.on(ended, goes_on).await?;
+    output.result(&last, status);
+    match (last.state, last.moves_left + last.stranded.count) {
+        (RebalanceState::Finished, 0) => Ok(()),
+        _ => Err(Error::Failed("not every VM was moved; see `decant migration list`".into())),
+    }
+}
+
+fn proposal(plan: &RebalancePlan) -> String {
+    let RebalancePlan { move_count, moved_mib, moves, refusals, .. } = plan;
+    let totals = format!("Moves: {move_count}, of {} in all.", units::mib(*moved_mib));
+    let moves = match moves.len() {
+        0 => "No VM would move.".into(),
+        all if all == *move_count => format!("{}\n{totals}", show::planned(moves)),
+        some => {
+            format!("{}\n{totals} The first {some} were listed and checked.", show::planned(moves))
+        }
+    };
+    moves + &show::refusals(refusals) + &stranded(&plan.stranded)
+}
+
+fn status(it: &Rebalance) -> String {
+    let left = match it.moves_left {
+        0 => String::new(),
+        count => format!("; moves left: {count}"),
+    };
+    format!("rebalance {}: {}{left}{}", word(it.goal), word(it.state), stranded(&it.stranded))
+}
+
+fn stranded(Stranded { count, blockers }: &Stranded) -> String {
+    let line = |Blocker { vm, reason }: &Blocker| {
+        printable(&format!("{} cannot go back: {reason}", vm.as_deref().unwrap_or_default()))
+    };
+    let more = (*count > blockers.len()).then(|| format!("and {} more", count - blockers.len()));
+    blockers.iter().map(line).chain(more).map(|line| format!("\n{line}")).collect()
+}

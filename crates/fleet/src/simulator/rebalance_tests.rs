@@ -1,0 +1,217 @@
+//! Sending VMs back, and spreading them.
+
+use std::collections::BTreeMap;
+
+use decant_api::controller::MigrateVm;
+use decant_api::rebalance::{Rebalance, RebalanceGoal, RebalanceState, StartRebalance};
+use decant_api::rollout::{StartRollout, State};
+use decant_api::rules::SetVmRules;
+use proptest::prelude::*;
+
+use super::tests::{TICK_MS, at_rest, fleet};
+use super::*;
+use crate::planner::Refusals;
+use crate::state::{Error, EventRecorder};
+
+const BACK: StartRebalance =
+    StartRebalance { goal: RebalanceGoal::Back, host: None, ago_ms: None, max_concurrent: None };
+
+fn spread() -> StartRebalance {
+    StartRebalance { goal: RebalanceGoal::Spread, ..BACK }
+}
+
+fn to_the_start() -> StartRebalance {
+    StartRebalance { ago_ms: Some(u64::MAX), ..BACK }
+}
+
+impl FleetSimulator<'_> {
+    /// A tick in which the ends of moves are stored, and hosts are patched. No rule may be broken.
+    fn tick_and_tell(&mut self) -> usize {
+        let events = EventRecorder::default().poll(&self.fleet);
+        self.fleet.tell(events, self.now_ms);
+        let orders = self.tick(TICK_MS);
+        for order in &orders {
+            if let Order::Patch { host } = order {
+                self.patch(host);
+            }
+        }
+        assert!(self.now_ms < 3000 * TICK_MS, "it never ends");
+        assert_eq!(self.refused_moves(), 0);
+        let mut groups = BTreeSet::new();
+        for it in self.copies().filter(|it| it.spec.anti_affinity_group.is_some()) {
+            assert!(groups.insert((&it.host, &it.spec.anti_affinity_group)), "{it:?}");
+        }
+        orders.iter().filter(|it| matches!(it, Order::Move(_))).count()
+    }
+
+    fn settle(&mut self) {
+        (0..20).for_each(|_| _ = self.tick_and_tell());
+    }
+
+    fn places(&self) -> BTreeMap<String, String> {
+        self.copies().map(|it| (it.spec.name.clone(), it.host.clone())).collect()
+    }
+
+    fn counts(&self) -> Vec<usize> {
+        self.fleet.hosts().iter().map(|it| it.vms).collect()
+    }
+
+    fn migrate(&mut self, vm: &str, to: &str) {
+        let request = MigrateVm { destination: Some(to.into()), parameters: None };
+        let outgoing = self.fleet.migrate_vm(vm, request).unwrap();
+        self.hosts.start(&outgoing.attempt).unwrap();
+        self.deliver_reports();
+        self.fleet.finished(&Order::Move(outgoing.into()), None);
+        self.settle();
+    }
+
+    /// Returns the end, and how many moves were ordered. `meddle` comes after every tick.
+    fn rebalance(
+        &mut self,
+        request: &StartRebalance,
+        mut meddle: impl FnMut(&mut Self),
+    ) -> (Rebalance, usize) {
+        self.fleet.start_rebalance(request).unwrap();
+        let mut moves = 0;
+        while self.fleet.rebalance().unwrap().state == RebalanceState::Running {
+            moves += self.tick_and_tell();
+            meddle(self);
+        }
+        (self.fleet.rebalance().unwrap(), moves)
+    }
+}
+
+/// `a0` and `a1` have been drained to `b`, and `a` is open again.
+fn after_a_drain() -> (FleetSimulator<'static>, StartRebalance) {
+    let mut simulator = at_rest(fleet(&[(9, &[3, 3]), (9, &[1])]));
+    simulator.fleet.drain("a").unwrap();
+    simulator.settle();
+    simulator.fleet.uncordon("a").unwrap();
+    (simulator, StartRebalance { host: Some("a".into()), ..BACK })
+}
+
+#[test]
+fn vms_that_have_swapped_hosts_go_back_by_a_detour_if_room_or_their_group_is_in_the_way() {
+    for (capacity_mib, group) in [(4, None), (9, Some("db"))] {
+        let (intent, mut reports) = fleet(&[(capacity_mib, &[4]), (capacity_mib, &[4]), (4, &[])]);
+        let vms = reports.iter_mut().flat_map(|it| &mut it.vms);
+        vms.for_each(|it| it.spec.anti_affinity_group = group.map(Into::into));
+        let mut simulator = at_rest((intent, reports));
+        let before = simulator.places();
+        for (vm, to) in [("a0", "c"), ("b0", "a"), ("a0", "b")] {
+            simulator.migrate(vm, to);
+        }
+        let plan = simulator.fleet.rebalance_plan(&to_the_start(), &Refusals::new()).unwrap();
+        let moves = plan.moves.iter().map(|it| [&*it.vm, &it.source, &it.destination].join(" "));
+        assert_eq!(Vec::from_iter(moves), ["b0 a c", "a0 b a", "b0 c b"]);
+        assert_eq!(simulator.rebalance(&to_the_start(), |it| it.elect_leader()).1, 3);
+        assert_eq!(simulator.places(), before);
+    }
+}
+
+#[test]
+fn a_vm_that_a_rule_keeps_from_going_back_is_named_with_that_rule_whenever_it_was_made() {
+    fn set(simulator: &mut FleetSimulator, rules: SetVmRules) {
+        let both = ["a0", "a1"].map(|vm| simulator.fleet.set_vm_rules(vm, rules.clone()));
+        assert!(both.iter().all(Result::is_ok));
+    }
+    let rules: [(_, fn(&mut FleetSimulator)); 5] = [
+        ("is cordoned", |it| it.fleet.cordon("a").unwrap()),
+        ("is in pool `x`", |it| it.label("a", "pool", Some("x"))),
+        ("is pinned", |it| set(it, SetVmRules { pinned: Some(true), ..Default::default() })),
+        ("no label `disk=ssd`", |it| {
+            let host_selector = Some([("disk".into(), "ssd".into())].into());
+            set(it, SetVmRules { host_selector, ..Default::default() })
+        }),
+        ("anti-affinity", |it| {
+            set(it, SetVmRules { anti_affinity_group: Some("db".into()), ..Default::default() })
+        }),
+    ];
+    for (words, make_rule) in rules {
+        let (mut simulator, request) = after_a_drain();
+        let request = StartRebalance { max_concurrent: Some(1), ..request };
+        let (end, moves) = simulator.rebalance(&request, make_rule);
+        assert_eq!((moves, end.stranded.count), (1, 1), "{words}");
+        assert!(end.stranded.blockers[0].reason.contains(words), "{end:?}");
+        let plan = simulator.fleet.rebalance_plan(&request, &Refusals::new()).unwrap();
+        assert_eq!((plan.move_count, plan.stranded), (0, end.stranded));
+    }
+}
+
+#[test]
+fn only_the_vms_that_a_hosts_latest_drain_found_there_go_back_to_it() {
+    let (mut simulator, request) = after_a_drain();
+    simulator.migrate("b0", "a");
+    simulator.fleet.drain("a").unwrap();
+    simulator.settle();
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.rebalance(&request, |_| ());
+    assert_eq!(String::from_iter(simulator.places().into_values()), "bba");
+}
+
+#[test]
+fn a_rebalance_whose_moves_keep_failing_ends_with_moves_left() {
+    let (mut simulator, request) = after_a_drain();
+    let (end, moves) = simulator.rebalance(&request, |it| it.break_precopies("b"));
+    assert_eq!((end.state, end.moves_left + end.stranded.count), (RebalanceState::Finished, 2));
+    assert!((3..=16).contains(&moves), "{moves}");
+    assert_eq!(simulator.rebalance(&request, |_| ()).1, 2, "a new request waits for no backoff");
+}
+
+#[test]
+fn a_rollout_ends_a_rebalance_and_allows_none() {
+    let (mut simulator, request) = after_a_drain();
+    let start =
+        |it: &mut FleetSimulator| it.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+    assert_eq!(simulator.rebalance(&request, start).0.state, RebalanceState::Aborted);
+    assert_eq!(simulator.fleet.start_rebalance(&spread()), Err(Error::RolloutAtWork));
+}
+
+#[test]
+fn a_spread_evens_out_each_pools_shares_of_memory_and_then_has_nothing_to_do() {
+    let hosts: [(u64, &[u64]); 5] = [(10, &[1; 8]), (10, &[]), (20, &[]), (10, &[]), (10, &[])];
+    let mut simulator = at_rest(fleet(&hosts));
+    simulator.label("d", "pool", Some("other"));
+    simulator.fleet.cordon("e").unwrap();
+    let pin = SetVmRules { pinned: Some(true), ..Default::default() };
+    simulator.fleet.set_vm_rules("a0", pin).unwrap();
+    assert_eq!(simulator.rebalance(&spread(), |it| it.elect_leader()).1, 6);
+    assert_eq!((simulator.counts(), &*simulator.places()["a0"]), (vec![2, 2, 4, 0, 0], "a"));
+    assert_eq!(simulator.rebalance(&spread(), |_| ()).1, 0);
+}
+
+proptest! {
+    #[test]
+    fn after_any_rollout_each_vm_goes_back_or_is_named_and_the_dry_run_foretells_it(
+        hosts in prop::collection::vec((0..8u64, prop::collection::vec(1..6u64, 0..5)), 3..8),
+        term_ticks in prop::option::of(1..9u64),
+    ) {
+        let hosts = Vec::from_iter(hosts.iter().map(|it| (it.0 + it.1.iter().sum::<u64>(), &*it.1)));
+        let (intent, mut reports) = fleet(&hosts);
+        for first in reports.iter_mut().take(2).filter_map(|it| it.vms.first_mut()) {
+            first.spec.anti_affinity_group = Some("db".into());
+        }
+        let mut simulator = at_rest((intent, reports));
+        let before = simulator.places();
+        simulator.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+        while simulator.state() == State::Running {
+            simulator.tick_and_tell();
+        }
+        _ = simulator.fleet.abort_rollout(simulator.now_ms);
+        simulator.settle();
+
+        let plan = simulator.fleet.rebalance_plan(&BACK, &Refusals::new()).unwrap();
+        let (end, moves) = simulator.rebalance(&BACK, |it| {
+            if term_ticks.is_some_and(|ticks| it.now_ms % (ticks * TICK_MS) == 0) {
+                it.elect_leader();
+            }
+        });
+        let away = simulator.places().into_iter().filter(|(vm, host)| before[vm] != *host);
+        let named = BTreeSet::from_iter(end.stranded.blockers.into_iter().filter_map(|it| it.vm));
+        prop_assert_eq!((&named, end.moves_left), (&away.map(|it| it.0).collect(), 0));
+        if term_ticks.is_none() && plan.stranded.count == 0 {
+            prop_assert_eq!((moves, named.len()), (plan.move_count, 0));
+        }
+        prop_assert_eq!(simulator.rebalance(&spread(), |_| ()).0.moves_left, 0);
+    }
+}
