@@ -1,13 +1,25 @@
 // Asks the controller how things stand, again and again. The page only reads.
 
+import { showDrain } from "./drain.js";
 import { showFleet } from "./fleet.js";
 import { showMigration, showMigrations } from "./migration.js";
+import { showRebalance, showReport } from "./report.js";
 import { showRollout } from "./rollout.js";
+import { MAX_ROWS, faint, show } from "./show.js";
+import { showVms } from "./vms.js";
 
 const INTERVAL_MS = 500;
 // A big fleet takes long to draw, so the page then rests this many times as long as a refresh took.
 const REST_FACTOR = 4;
 const PATIENCE_MS = 5000;
+// The report and the list of VMs cost the controller a pass over every move or VM, so they come less often.
+const LISTS_MS_PER_HOST = 5;
+
+const search = document.getElementById("search");
+let clickedHost;
+let listsDue = 0;
+let searched;
+let wake;
 
 async function get(path) {
   const response = await fetch(`v2/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
@@ -22,22 +34,54 @@ async function refresh() {
   const id = location.hash.slice(1) || overview.migrations[0]?.migration;
   showFleet(overview);
   showRollout(overview);
+  showRebalance(overview);
   showMigrations(overview.migrations, id);
-  showMigration(...(id ? await story(`migrations/${encodeURIComponent(id)}`) : []));
+  const path = `migrations/${encodeURIComponent(id)}`;
+  showMigration(...(id ? await all(path, `${path}/samples`) : []));
+  const areListsDue = performance.now() >= listsDue;
+  await Promise.all([
+    refreshDrain(overview),
+    (areListsDue || search.value !== searched) && refreshVms(search.value),
+    areListsDue && get("report").then(showReport),
+  ]);
+  if (areListsDue) listsDue = performance.now() + LISTS_MS_PER_HOST * overview.hosts.length;
 }
 
-async function story(path) {
+// Until a host is clicked on, it is one that drains, or else the source of the newest move.
+async function refreshDrain({ hosts, migrations, now_ms }) {
+  const named = (name) => hosts.find((it) => it.host === name);
+  const { host } = named(clickedHost) ?? hosts.find((it) => it.condition === "draining") ?? named(migrations[0]?.source) ?? {};
+  const name = encodeURIComponent(host);
+  const parts = host ? await all(`report?host=${name}`, `report/moves?host=${name}`, `hosts/${name}/migrations`) : [];
+  if (parts.length) showDrain(host, ...parts, now_ms);
+  else show("drain", faint("Click on a host to see its latest drain."));
+}
+
+async function refreshVms(text) {
+  showVms(await get(`vms?${new URLSearchParams({ search: text.trim(), limit: MAX_ROWS + 1 })}`), text);
+  searched = text;
+}
+
+// Gives nothing if what the paths name is not there.
+async function all(...paths) {
   try {
-    return await Promise.all([get(path), get(`${path}/samples`)]);
+    return await Promise.all(paths.map(get));
   } catch (error) {
     if (["not-found", "invalid"].includes(error.kind)) return [];
     throw error;
   }
 }
 
+search.addEventListener("input", () => wake?.());
+document.getElementById("grid").addEventListener("click", ({ target }) => {
+  clickedHost = target.dataset.host ?? clickedHost;
+  wake?.();
+});
+
 const outage = document.getElementById("outage");
 for (;;) {
   const started = performance.now();
+  const woken = new Promise((resolve) => (wake = resolve));
   try {
     if (!document.hidden) await refresh();
     outage.hidden = true;
@@ -48,5 +92,6 @@ for (;;) {
     if (!error.kind) console.warn(error);
   }
   const rest = Math.min(REST_FACTOR * (performance.now() - started), PATIENCE_MS);
-  await new Promise((resolve) => setTimeout(resolve, Math.max(INTERVAL_MS, rest)));
+  setTimeout(wake, Math.max(INTERVAL_MS, rest));
+  await woken;
 }

@@ -1,6 +1,6 @@
 // The rollout's progress, against its window.
 
-import { count, faint, make, row, show, table, time, word } from "./show.js";
+import { clockOf, count, faint, make, row, show, table, time, word } from "./show.js";
 
 // From done to not begun.
 const STAGES = ["patched", "failed", "returning", "patching", "draining"];
@@ -10,7 +10,7 @@ export function showRollout({ rollout, now_ms }) {
   if (!rollout) return show("rollout", faint("None yet. `decant rollout start` begins one."));
   const { state, hosts } = rollout;
   const at = (...stages) => hosts.filter((host) => stages.includes(host.stage)).length;
-  const [reason, clock] = [rollout.reason ?? rollout.waits_for, clockOf(rollout.policy.schedule)];
+  const [reason, clock] = [rollout.reason ?? rollout.waits_for, clockOf(rollout.policy.schedule?.time_zone)];
   const out = at("draining", "patching", "returning");
   show(
     "rollout",
@@ -49,16 +49,6 @@ function windowMeter({ window, started_ms, ended_ms, policy: { window_ms, schedu
   }
   if (!window_ms) return faint(`${time(elapsed)} since its start.${schedule ? "" : " It was given no window."}`);
   return meter("window", [[elapsed > window_ms ? "late" : "elapsed", elapsed / window_ms]], `${time(elapsed)} of ${time(window_ms)}`);
-}
-
-// Formats times in the schedule's zone; in the browser's if there is none, or the browser does not know it.
-function clockOf(schedule) {
-  const style = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
-  try {
-    return new Intl.DateTimeFormat("en-GB", { ...style, timeZone: schedule?.time_zone }).format;
-  } catch {
-    return new Intl.DateTimeFormat("en-GB", style).format;
-  }
 }
 
 // What the rollout asks of its hosts beyond the defaults, and which it has left out.

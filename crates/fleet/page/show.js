@@ -1,6 +1,8 @@
 // Elements and units. Text only ever enters the page as text nodes.
 
-const MAX_ROWS = 200;
+export const MAX_ROWS = 200;
+// The latest time that a date can have.
+const MAX_MS = 8.64e15;
 const SVG = new Set(["svg", "line", "polyline", "rect", "text"]);
 
 export function make(tag, { style = {}, ...attributes }, ...children) {
@@ -60,4 +62,15 @@ export function time(ms) {
   if (ms < 180_000) return `${digits(ms / 1000)} s`;
   const parts = [[Math.floor(minutes / 60), "h"], [minutes % 60, "min"]];
   return parts.filter(([number]) => number).flat().join(" ");
+}
+
+// Formats times in this zone; in the browser's if there is none, or the browser does not know it.
+export function clockOf(zone) {
+  const style = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
+  try {
+    const { format } = new Intl.DateTimeFormat("en-GB", { ...style, timeZone: zone ?? undefined });
+    return (ms) => format(Math.min(ms, MAX_MS));
+  } catch {
+    return clockOf();
+  }
 }

@@ -22,13 +22,16 @@ macro_rules! asset {
     };
 }
 
-const PAGE: [(&str, &str, &str); 7] = [
+const PAGE: [(&str, &str, &str); 10] = [
     ("/", "text/html", include_str!("../../../page/index.html")),
     asset!("style.css", "text/css"),
     asset!("main.js", "text/javascript"),
     asset!("fleet.js", "text/javascript"),
     asset!("rollout.js", "text/javascript"),
     asset!("migration.js", "text/javascript"),
+    asset!("drain.js", "text/javascript"),
+    asset!("report.js", "text/javascript"),
+    asset!("vms.js", "text/javascript"),
     asset!("show.js", "text/javascript"),
 ];
 
