@@ -44,7 +44,7 @@ export function showDrain(name, report, ended, remembered, now_ms) {
 function steps(host, now_ms) {
   return STEPS.flatMap(([tone, label, first, last]) => {
     const [from, to] = [host?.turn[first], host?.turn[last] ?? (host?.stage === tone ? now_ms : null)];
-    return from && to ? [{ label: word(tone, label), tone, from, to, note: "" }] : [];
+    return from != null && to != null ? [{ label: word(tone, label), tone, from, to, note: "" }] : [];
   });
 }
 

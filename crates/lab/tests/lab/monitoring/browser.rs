@@ -67,6 +67,13 @@ impl Browser {
         self.post("execute/sync", json!({ "script": script, "args": [] }))
     }
 
+    /// Presses the keys of `text` in an element.
+    pub fn type_into(&self, selector: &str, text: &str) {
+        let found = self.post("element", json!({ "using": "css selector", "value": selector }));
+        let id = found.as_object().unwrap().values().next().unwrap().as_str().unwrap();
+        self.post(&format!("element/{id}/value"), json!({ "text": text }));
+    }
+
     pub fn await_true(&self, expression: &str) {
         eventually(expression, || self.evaluate(expression) == true);
     }

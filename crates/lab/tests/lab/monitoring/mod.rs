@@ -3,6 +3,7 @@
 mod browser;
 mod events;
 mod metrics;
+mod morning;
 mod openapi;
 mod page;
 mod stopped;

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 
 use decant_api::agent::Report;
-use decant_api::controller::AddHost;
-use decant_api::overview::{Condition, Overview};
+use decant_api::controller::{AddHost, ComputeService, ComputeStatus};
+use decant_api::overview::Condition;
+use decant_api::report::ReportQuery;
 use decant_api::rollout::{
     Checks, DailyWindow, Policy, Schedule, Skipped, StartRollout, Unmovable,
 };
 use decant_api::{Parameters, Vm, VmSpec, VmState};
 use decant_fleet::simulator::{FleetSimulator, Work};
-use decant_fleet::state::{HostIntent, Intent, Order};
+use decant_fleet::state::{EventRecorder, HostIntent, Intent, Order};
 use decant_lab::testbed::Testbed;
 use decant_lab::{clock, run};
 use serde_json::json;
@@ -53,7 +54,9 @@ fn follow_a_move(testbed: &Testbed, browser: &Browser) {
     browser.await_true(&format!("{} > 2", points("transfer")));
     let at_first = browser.evaluate(&points("transfer"));
     browser.await_true(&format!("{} != {at_first}", points("transfer")));
+    browser.await_text("#drain .active", "active");
     testbed.insist(async |api| api.cancel(id).await).unwrap();
+    browser.await_text("#drain .cancelled", "cancelled");
     browser.await_text("#migration", "The VM stayed on its source.");
     assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);
 
@@ -121,18 +124,37 @@ fn show_a_rollouts_terms(testbed: &Testbed, browser: &Browser) {
     browser.screenshot("page-window");
 }
 
-/// The page gets its overview from a simulated night, and the rest from the controller.
+/// The page gets its overview and a drain from a simulated night, and the rest from the controller.
 fn show_400_hosts(browser: &Browser) {
-    let mut night = simulated_night();
+    let simulator = simulated_night();
+    let mut night = simulator.fleet.overview(simulator.now_ms());
+    let patched = night.hosts.iter().find(|it| it.condition == Condition::Patched);
+    let drained = patched.unwrap().host.clone();
+    let query = ReportQuery { host: Some(drained.clone()), ..ReportQuery::default() };
+    let (report, ended) = simulator.fleet.report(&query).unwrap();
+    let ended = ended.select();
+    let moves = ended.count();
     let skipped =
         [Some(MARKUP.into()), None].map(|blocked_by| Skipped { name: MARKUP.into(), blocked_by });
     (night.hosts[0].shut_off, night.hosts[0].to_restart) =
         (vec![MARKUP.into()], vec![MARKUP.into()]);
     night.rollout.as_mut().unwrap().skipped = skipped.into();
+    for (host, status) in [(0, ComputeStatus::Disabled), (1, ComputeStatus::Unknown)] {
+        let service = ComputeService { status, reason: Some(MARKUP.into()) };
+        (night.hosts[host].compute_service, night.hosts[host].blockers) = (Some(service), vec![]);
+    }
     let count = |condition| night.hosts.iter().filter(|it| it.condition == condition).count();
-    let stand_in = "(real, night) => (path, options) =>
-        path == 'v2/overview' ? Promise.resolve(Response.json(night)) : real(path, options)";
-    browser.evaluate(&format!("void (fetch = ({stand_in})(fetch.bind(window), {}))", json!(night)));
+    let answers = json!([
+        ["v2/overview", night],
+        ["v2/report?", report],
+        ["v2/report/moves?", Vec::from_iter(ended.page(0..moves))],
+        ["v2/hosts/", []],
+    ]);
+    let stand_in = "(real, answers) => (path, options) => {
+        const answer = answers.find(([start]) => path.startsWith(start));
+        return answer ? Promise.resolve(Response.json(answer[1])) : real(path, options);
+    }";
+    browser.evaluate(&format!("void (fetch = ({stand_in})(fetch.bind(window), {answers}))"));
     browser.await_text("#rollout", &format!("{} of 400 patched", count(Condition::Patched)));
     browser.await_text("#rollout", "1 h 40 min of 5 h");
     browser.await_text("#trouble", "the patch hook ended with exit status: 1");
@@ -142,6 +164,11 @@ fn show_400_hosts(browser: &Browser) {
     browser.await_text("#trouble", &format!("VM {MARKUP} on h0"));
     browser.evaluate("$$('[data-host=h0]')[0].focus()");
     browser.await_text("#host", &format!("shut off, and left there: {MARKUP}"));
+    browser.await_text("#host", &format!("its compute service is disabled ({MARKUP})"));
+    browser.await_text("#trouble tr", &format!("compute service of h1unknown{MARKUP}"));
+    browser.evaluate(&format!("$$('[data-host={drained}]')[0].click()"));
+    browser.await_text("#drain", &format!("{drained}: {moves} moves"));
+    browser.await_text("#drain tr", "patch15 min");
     browser.await_text("#rollout table", &format!("host {MARKUP}"));
     assert_eq!(browser.evaluate("$$('img').length"), 0);
     browser.screenshot("page-400");
@@ -153,7 +180,7 @@ fn show_400_hosts(browser: &Browser) {
 }
 
 /// 100 minutes into a rollout over 20 racks, in which one host has failed and one is cut off.
-fn simulated_night() -> Overview {
+fn simulated_night() -> FleetSimulator<'static> {
     let names = || (0..400).map(|index| (index, format!("h{index}")));
     let intent = |(index, name): (usize, String)| {
         (name, HostIntent::new(([0, 0, 0, 0], 0).into(), Some(format!("rack {}", index / 20 + 1))))
@@ -175,6 +202,7 @@ fn simulated_night() -> Overview {
     night.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
     let mut rebooting = VecDeque::new();
     while night.now_ms() < 100 * MINUTE_MS {
+        night.fleet.tell(EventRecorder::default().poll(&night.fleet), night.now_ms());
         for order in night.tick(10_000) {
             if let Order::Patch { host } = order {
                 night.power_off(&host);
@@ -190,7 +218,7 @@ fn simulated_night() -> Overview {
     let overview = night.fleet.overview(night.now_ms());
     let waiting = overview.hosts.iter().find(|host| host.condition == Condition::InService);
     night.set_reachable(&waiting.unwrap().host, false);
-    night.fleet.overview(night.now_ms())
+    night
 }
 
 /// The browser shows its certificate whichever site is asking.
