@@ -44,13 +44,18 @@ impl Leader {
         }
     }
 
+    /// Nova has no conditional write, and a wave's last switch comes long after the list. So each
+    /// service is read again just before its write, and left to the next round if it has changed.
     async fn switch(&self, nova: &Nova, switch: Switch) {
-        if self.may_command_nova() {
-            let error = nova.switch(&switch).await.err().map(|it| it.to_string());
-            let Switch { host, disables, .. } = &switch;
-            tracing::info!(host, disables, error, "switching a compute service");
-            self.update(|fleet| fleet.handle_switch(&switch, error));
-        }
+        let outcome = match nova.is_unchanged(&switch.service).await {
+            Ok(true) if self.may_command_nova() => nova.switch(&switch).await,
+            Ok(_) => return,
+            Err(error) => Err(error),
+        };
+        let (Switch { host, disables, .. }, error) =
+            (&switch, outcome.err().map(|it| it.to_string()));
+        tracing::info!(host, disables, error, "switching a compute service");
+        self.update(|fleet| fleet.handle_switch(&switch, error));
     }
 
     async fn survey(&self, nova: &Nova, survey: Survey) {

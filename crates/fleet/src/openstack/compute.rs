@@ -11,6 +11,7 @@ use super::session::{Session, items, text};
 use super::{Config, Error};
 use crate::state::{DISABLED_REASON, LiveMigration, NotMoved, NovaServer, NovaService, Switch};
 
+const COMPUTE: (&str, &str) = ("binary", "nova-compute");
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one server is polled, before its move is left to the surveys of its host.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(600);
@@ -37,7 +38,17 @@ impl Nova {
 
     /// Every compute service, but for those of a cell that is down.
     pub async fn services(&self) -> Result<Vec<NovaService>, Error> {
-        let answer = self.get(&["os-services"], &[("binary", "nova-compute")]).await?;
+        self.services_where(&[COMPUTE]).await
+    }
+
+    /// Whether nobody has disabled or enabled a service since it was `listed`.
+    pub async fn is_unchanged(&self, listed: &NovaService) -> Result<bool, Error> {
+        let now = self.services_where(&[COMPUTE, ("host", &listed.host)]).await?;
+        Ok(now.iter().any(|it| (&it.id, &it.disabled) == (&listed.id, &listed.disabled)))
+    }
+
+    async fn services_where(&self, query: &[(&str, &str)]) -> Result<Vec<NovaService>, Error> {
+        let answer = self.get(&["os-services"], query).await?;
         let service = |it: &Value| {
             let reason = || text(&it["disabled_reason"]).unwrap_or_default();
             Some(NovaService {
@@ -57,7 +68,10 @@ impl Nova {
             true => json!({ "status": "disabled", "disabled_reason": DISABLED_REASON }),
             false => json!({ "status": "enabled" }),
         };
-        self.0.call(Method::PUT, &["os-services", &switch.service], &[], Some(body)).await.map(drop)
+        self.0
+            .call(Method::PUT, &["os-services", &switch.service.id], &[], Some(body))
+            .await
+            .map(drop)
     }
 
     /// The servers that are on a host, or on their way to or from it.

@@ -37,8 +37,8 @@ pub(super) struct Nova {
 pub struct Switch {
     /// decant's name for the host.
     pub host: String,
-    /// The service's ID.
-    pub service: String,
+    /// The service, as it was listed.
+    pub service: NovaService,
     /// Whether to disable it.
     pub disables: bool,
 }
@@ -156,7 +156,7 @@ impl Fleet {
         // Were an uncordon lost in a crash, the next leader would find new servers on a drained host.
         (is_due && host.last_change <= self.changes.saved).then(|| Switch {
             host: name.into(),
-            service: service.id.clone(),
+            service: service.clone(),
             disables,
         })
     }

@@ -45,6 +45,12 @@ pub struct Cloud {
     /// Host `a` has yet to finish its part of server `2`'s migration.
     pub is_tidying: bool,
     pub forbids_switches: bool,
+    /// Someone disables the service of `c`, just after the next list of all has been made.
+    pub is_c_about_to_be_disabled: bool,
+    /// How many such lists have been made.
+    pub listings: usize,
+    /// While this is set, such lists fail.
+    pub refuses_listings: bool,
     pub logins: usize,
     /// Raising this expires every token.
     pub token: usize,
@@ -142,7 +148,9 @@ impl Cloud {
         query: &BTreeMap<String, String>,
         body: &Value,
     ) -> Response {
+        let is_listing = path == ["os-services"] && !query.contains_key("host");
         let answer = match (method, path) {
+            _ if is_listing && self.refuses_listings => return refusal(503, "Try again."),
             ("GET", ["os-services"]) => json!({ "services": HOSTS.map(|host| json!({
                 "id": host, "host": format!("{host}.example"), "zone": "nova",
                 "state": if self.down == Some(host) { "down" } else { "up" },
@@ -212,6 +220,10 @@ impl Cloud {
             }
             _ => return refusal(404, "It could not be found."),
         };
+        self.listings += usize::from(is_listing);
+        if is_listing && std::mem::take(&mut self.is_c_about_to_be_disabled) {
+            self.disabled.insert("c".into(), "bad DIMM".into());
+        }
         Json(answer).into_response()
     }
 }

@@ -119,6 +119,25 @@ async fn a_drain_outlives_its_token_and_an_uncordon_enables_the_service() {
 }
 
 #[tokio::test]
+async fn a_service_that_someone_disables_just_after_it_was_listed_is_not_switched() {
+    for is_cordoned in [true, false] {
+        let site = Site::start(|cloud| cloud.refuses_listings = true).await;
+        if is_cordoned {
+            site.api.cordon("c").await.unwrap();
+        } else {
+            site.cloud.lock().disabled.insert("c".into(), DISABLED_REASON.into());
+            site.api.uncordon("c").await.unwrap();
+        }
+        {
+            let mut it = site.cloud.lock();
+            (it.refuses_listings, it.is_c_about_to_be_disabled, it.listings) = (false, true, 0);
+        }
+        eventually(async || site.cloud.lock().listings > 1).await;
+        assert_eq!(site.cloud.lock().disabled.get("c").unwrap(), "bad DIMM");
+    }
+}
+
+#[tokio::test]
 async fn a_rollout_enables_every_service_but_one_that_someone_else_had_disabled() {
     let site = Site::start(|cloud| _ = cloud.disabled.insert("c".into(), "bad DIMM".into())).await;
     site.start_rollout().await;
