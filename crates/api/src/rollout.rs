@@ -34,8 +34,8 @@ pub struct Policy {
     /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any
     /// drain.
     pub moves_per_host: Option<usize>,
-    /// The rollout pauses at more failed hosts and lost VMs than this. With `null`, one for every
-    /// 20 hosts.
+    /// The rollout pauses at more failed hosts and lost VMs than this. With `null`, that is 10 and
+    /// one for every 50 patched hosts, but at most one for every 20 hosts.
     pub max_failures: Option<usize>,
     /// A host has failed if it is not back this long after it was handed over.
     pub patch_timeout_ms: u64,

@@ -68,7 +68,7 @@ pub struct Start {
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "SIZE", value_parser = units::parse_mib)]
     headroom: Option<u64>,
-    /// Pause at more failed hosts and lost VMs than this; by default one for every 20 hosts
+    /// Pause at more failed hosts and lost VMs than this; by default 10 and 2% of those patched, but at most 5% of all
     #[arg(long, value_name = "N")]
     max_failures: Option<usize>,
     /// Give up on a host that is not back this long after its handover [default: 30m]

@@ -264,3 +264,20 @@ fn a_host_goes_back_to_waiting_when_the_moves_that_make_room_for_it_cannot_start
     let drain = simulator.fleet.host("a").unwrap().drain;
     assert_eq!((simulator.state(), drain), (State::Blocked, None), "an hour later");
 }
+
+#[test]
+fn a_big_rollout_pauses_after_ten_failures_and_one_more_for_every_fifty_patched_hosts() {
+    for (good_hosts, failures) in [(0, 11), (100, 13)] {
+        let policy = Policy { max_unavailable: Some(1), ..Policy::default() };
+        let (mut simulator, mut turns) = (start(fleet(&[(1, &[][..]); 400]), policy), 0..);
+        while simulator.state() == State::Running {
+            for host in simulator.handovers(1) {
+                match turns.next() < Some(good_hosts) {
+                    true => simulator.patch(&host),
+                    false => simulator.fleet.patch_failed(&host, "it is bad".into()),
+                }
+            }
+        }
+        assert_eq!(simulator.fleet.rollout().unwrap().failures, failures);
+    }
+}

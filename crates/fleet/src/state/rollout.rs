@@ -24,7 +24,11 @@ use super::rollout_view::describe;
 use super::{Change, Error, Fleet, HostRecord, Order, pace};
 use crate::planner::{Limits, Patch};
 
-/// By default, a rollout tolerates one failure for this many hosts.
+/// By default a rollout tolerates so many failures, and one more for so many patched hosts. A bad patch
+/// thus stops it early, and the 1% of a zone's hosts that never return do not.
+const FIRST_FAILURES: usize = 10;
+const PATCHED_PER_FAILURE: usize = 50;
+/// It never tolerates more than one for this many hosts.
 const HOSTS_PER_FAILURE: usize = 20;
 /// How long a blocked host stays draining, with its reservations. Transient failures are shorter.
 const BLOCKED_TIMEOUT_MS: u64 = 30_000;
@@ -426,9 +430,12 @@ impl Fleet {
 
     pub(super) fn count_failure(&mut self) {
         let has_canaries = self.canaries_left() > 0;
+        let steps = self.hosts.values().map(|host| &host.intent.rollout_step);
+        let patched = steps.filter(|step| **step == Some(RolloutStep::Patched)).count();
         let _ = self.amend_rollout(|rollout| {
             rollout.failures += 1;
-            let default = rollout.hosts.len() / HOSTS_PER_FAILURE;
+            let earned = FIRST_FAILURES + patched / PATCHED_PER_FAILURE;
+            let default = earned.min(rollout.hosts.len() / HOSTS_PER_FAILURE);
             if has_canaries {
                 rollout.state =
                     State::Paused { reason: "there was a failure in the canary wave".into() };
