@@ -137,7 +137,8 @@ impl Command {
                 return drain(session, &name, request, wait_blocked, wait).await;
             }
         };
-        output.result(&host, |host| format!("host {}: {}", host.name, state(host)));
+        output
+            .result(&host, |host| format!("host {}: {}", host.name, state(host)) + &shut_off(host));
         Ok(())
     }
 }
@@ -168,14 +169,18 @@ async fn drain(
     let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
     let host = wait.on(follow(session, name, wait_blocked, stale), goes_on.clone()).await?;
 
-    session.output.result(&host, |host| match &host.drain {
-        Some(Drain::Drained) => {
-            format!("host {name} drained in {}; it may be rebooted", units::time(started.elapsed()))
-                + &domains(LEFT, &host.shut_off)
-                + &domains(TO_RESTART, &host.to_restart)
-        }
-        Some(Drain::Blocked { blockers }) => show::blockers(blockers, "\n"),
-        _ => format!("host {name}: {}", state(host)),
+    session.output.result(&host, |host| {
+        let outcome = match &host.drain {
+            Some(Drain::Drained) => {
+                format!(
+                    "host {name} drained in {}; it may be rebooted",
+                    units::time(started.elapsed())
+                )
+            }
+            Some(Drain::Blocked { blockers }) => show::blockers(blockers, "\n"),
+            _ => format!("host {name}: {}", state(host)),
+        };
+        outcome + &shut_off(host)
     });
     match host.drain {
         Some(Drain::Drained) => Ok(()),
@@ -239,7 +244,7 @@ fn list(hosts: &[Host]) -> String {
             (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
                 .or(host.compute_service.as_ref().map(compute_service))
                 .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
-                .or(Some(domains(TO_RESTART, &host.to_restart).trim_start().to_owned())
+                .or(Some(shut_off(host).trim_start().replace('\n', "; "))
                     .filter(|it| !it.is_empty()))
                 .or(host.migration_address.map(|it| format!("VMs arrive at {it}")))
                 .unwrap_or_default(),
@@ -250,6 +255,11 @@ fn list(hosts: &[Host]) -> String {
         "NOTE",
     ];
     table(head, hosts.iter().map(row))
+}
+
+/// A line each for the domains that a drain has found shut off, and for those that it has shut down.
+fn shut_off(host: &Host) -> String {
+    domains(LEFT, &host.shut_off) + &domains(TO_RESTART, &host.to_restart)
 }
 
 /// A line that names the domains, if there are any.

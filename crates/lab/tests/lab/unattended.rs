@@ -227,7 +227,13 @@ fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down
         }
         let plan = decant(testbed, "host drain a --dry-run").unwrap_err().to_string();
         assert!(plan.contains("shut off, and left on the host: old"), "{plan}");
-        assert!(decant(testbed, "host drain a").unwrap_err().to_string().contains("it is pinned"));
+        let blocked = decant(testbed, "host drain a").unwrap_err().to_string();
+        assert!(blocked.contains("it is pinned"));
+        for shown in
+            [blocked, decant(testbed, "host drain a --no-wait")?, decant(testbed, "host list")?]
+        {
+            assert!(shown.contains("left on the host: old"), "{shown}");
+        }
 
         decant(testbed, "host drain a --unmovable shut-down --no-wait")?;
         for name in ["gone", "kept"] {
