@@ -1,6 +1,7 @@
 //! Three real controllers on etcd roll out over thousands of stand-ins for agents, while operators
 //! watch, a rack is cut off and the leader is killed. All is measured from outside the controllers.
 
+mod morning;
 mod report;
 mod routes;
 mod stand_in;
@@ -69,6 +70,11 @@ pub struct Settings {
     // after changing what is kept of a move. See journal/one-leader.md.
     #[arg(long)]
     whole: bool,
+    /// Afterwards send every VM back, with the leader killed half way, and then spread them
+    // Shows what a zone's rebalance costs. Off because it takes as long as the rollout. Use it after
+    // changing how one is planned. See journal/sending-vms-back.md.
+    #[arg(long, requires = "whole")]
+    rebalance: bool,
     /// Cut the rack off for half as long, and stop once it is heard again, before any host is patched
     // Gives each figure in a third of the time. Off because it checks no reboot, and not where the
     // VMs end up. Use it to time a change many times. See journal/one-leader.md.
@@ -129,7 +135,8 @@ pub fn run(settings: Settings, options: Options) -> Result<Report> {
 
 impl Run {
     async fn measure(mut self) -> Report {
-        let names = Vec::from_iter(self.watchers.zone.copies().into_iter().map(|copy| copy.0));
+        let (names, origins): (Vec<_>, Vec<_>) =
+            self.watchers.zone.copies().into_iter().map(|copy| (copy.0, copy.1)).unzip();
         (self.report.hosts, self.report.vms) = (self.watchers.zone.hosts.len(), names.len());
         let mut outcome = self.prepare().await;
         if outcome.is_ok() {
@@ -140,7 +147,10 @@ impl Run {
             self.report.controller_cores = (self.cpu() - cpu_before) / self.report.rollout_s;
         }
         if outcome.is_ok() && !self.settings.brief {
-            outcome = self.check_at_rest(&names).await;
+            outcome = self.check_at_rest(&names).await.and(self.check_report().await);
+        }
+        if outcome.is_ok() && self.settings.rebalance {
+            outcome = self.rebalance(&names, &origins).await;
         }
         self.report.problems.extend(outcome.err().map(|error| format!("{error:#}")));
         self.sum_up()

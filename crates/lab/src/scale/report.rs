@@ -26,6 +26,7 @@ pub struct Report {
     pub calls: BTreeMap<&'static str, Spread>,
     pub takeover_s: Option<Seconds>,
     pub dry_run_s: Option<Seconds>,
+    pub morning_s: BTreeMap<&'static str, Seconds>,
     pub controller_cores: f64,
     pub controller_peak_mib: f64,
     pub rollout_s: Seconds,
@@ -79,6 +80,9 @@ impl fmt::Display for Report {
         self.calls.iter().try_for_each(|(name, spread)| line(name, spread))?;
         for (name, seconds) in [("takeover", self.takeover_s), ("dry run", self.dry_run_s)] {
             seconds.iter().try_for_each(|it| line(name, &format_args!("{it:.1} s")))?;
+        }
+        for (command, seconds) in &self.morning_s {
+            line("afterwards", &format_args!("{seconds:.2} s for `{command}`"))?;
         }
         let Self { controller_cores: cores, controller_peak_mib: mib, .. } = self;
         line(
