@@ -62,7 +62,10 @@ impl Args {
                 return Err(Error::Usage("give only one of --csv and --json"));
             }
             Some(Table::Hosts) => print(export::hosts_csv(&report.await?.hosts)),
-            Some(Table::Moves) => print(export::moves_csv(moves.await?)),
+            Some(Table::Moves) => {
+                print(export::moves_csv(moves.await?));
+                show::report::gap(&report.await?).into_iter().for_each(show::note);
+            }
             None if summary => output.result(&report.await?, show::report::summary),
             None => {
                 let whole = WholeReport { report: report.await?, moves: moves.await? };

@@ -20,9 +20,7 @@ pub fn summary(report: &NightReport) -> String {
         since.as_deref().unwrap_or("the first move that is kept"),
         until.as_deref().unwrap_or("now")
     )];
-    lines.extend(report.dropped_until_ms.map(|ms| {
-        format!("INCOMPLETE: the store has dropped the moves that ended until {}", clock.minute(ms))
-    }));
+    lines.extend(gap(report));
     let mut stages = BTreeMap::<_, usize>::new();
     report.hosts.iter().for_each(|host| *stages.entry(&host.stage).or_default() += 1);
     if let Some(state) = report.rollout.as_ref().filter(|_| !stages.is_empty()) {
@@ -34,6 +32,12 @@ pub fn summary(report: &NightReport) -> String {
         Some(printable(&format!("Host {name}, {stage}: {}", reason.as_ref()?)))
     }));
     lines.join("\n")
+}
+
+/// A warning, if the report lacks moves.
+pub fn gap(report: &NightReport) -> Option<String> {
+    let until = Clock::in_zone(report.time_zone.as_deref()).minute(report.dropped_until_ms?);
+    Some(format!("INCOMPLETE: the store has dropped the moves that ended until {until}"))
 }
 
 /// The summary, the moves that did not complete, each host, and each VM's moves.
