@@ -180,6 +180,13 @@ fn a_spread_evens_out_each_pools_shares_of_memory_and_then_has_nothing_to_do() {
     assert_eq!(simulator.rebalance(&spread(), |_| ()).1, 0);
 }
 
+#[test]
+fn a_spread_plans_no_move_that_would_make_a_small_host_the_fullest() {
+    let mut simulator = at_rest(fleet(&[(9, &[4, 4]), (3, &[]), (4, &[])]));
+    let (end, moves) = simulator.rebalance(&spread(), |_| ());
+    assert_eq!((end.moves_left, moves), (0, 0));
+}
+
 proptest! {
     #[test]
     fn after_any_rollout_each_vm_goes_back_or_is_named_and_the_dry_run_foretells_it(

@@ -53,10 +53,12 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// The move that brings the two usages closest together, if any brings them closer.
+    /// The move that brings the two usages closest together, if any brings them closer and fits.
     fn best_move(&self, vms: &[VmToPlace<'a>], source: usize, to: usize) -> Option<Assignment<'a>> {
         let gap = |mib: i64| (self.usage_with(source, -mib) - self.usage_with(to, mib)).abs();
-        let mut useful = Vec::from_iter(vms.iter().filter(|it| gap(it.vm.mib()) < gap(0)));
+        let most = self.usage(source).min(FULL);
+        let is_useful = |mib| gap(mib) < gap(0) && self.usage_with(to, mib) < most;
+        let mut useful = Vec::from_iter(vms.iter().filter(|it| is_useful(it.vm.mib())));
         useful.sort_by_cached_key(|it| gap(it.vm.mib()));
         let suits = |it: &&VmToPlace<'a>| self.check_host(**it, to, Strictness::KnownGood).is_ok();
         useful.into_iter().find(suits).map(|&subject| Assignment::of(subject, to))
