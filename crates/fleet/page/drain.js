@@ -14,20 +14,13 @@ export function showDrain(name, report, ended, remembered, now_ms) {
   const host = report.hosts[0];
   const underWay = remembered.filter((it) => it.source === name && !ENDS.includes(it.phase) && !ended.some((end) => end.migration === it.id));
   const moves = [...ended.map(endedSpan), ...underWay.map((it) => openSpan(it, now_ms))].sort((a, b) => a.from - b.from);
-  const spans = [...steps(host, now_ms), ...moves];
-  if (!spans.length) return show("drain", faint(`No VM has left ${name} lately. Click on another host.`));
+  const turn = steps(host, now_ms);
+  if (!turn.length && !moves.length) return show("drain", faint(`No VM has left ${name} lately. Click on another host.`));
 
-  const start = spans.reduce((ms, it) => Math.min(ms, it.from), Infinity);
-  const length = spans.reduce((ms, it) => Math.max(ms, it.to - start), 1);
-  const percent = (ms) => `${(100 * Math.max(0, ms)) / length}%`;
-  const line = ({ label, tone, from, to, note }) => {
-    const piece = make("span", { class: tone, style: { "margin-left": percent(from - start), width: percent(to - from) } });
-    return row({}, label, make("div", { class: "bar" }, piece), time(Math.max(0, to - from)), note);
-  };
   const { kernel_before, kernel_after, installed_ms, is_canary } = host?.turn ?? {};
   const clock = clockOf(report.time_zone);
   const facts = [
-    `: ${count(moves.length, "move")}, from ${clock(start)}, over ${time(length)}.`,
+    `: ${count(moves.length, "move")}, from ${clock((turn[0] ?? moves[0]).from)}.`,
     is_canary && "It is a canary.",
     installed_ms && `Patch installed ${clock(installed_ms)}.`,
     kernel_after && `Kernel ${kernel_before ?? "unknown"} → ${kernel_after}.`,
@@ -37,8 +30,22 @@ export function showDrain(name, report, ended, remembered, now_ms) {
   show(
     "drain",
     make("p", {}, make("b", {}, name), facts.filter(Boolean).join(" ")),
-    make("div", { class: "list" }, table(spans, line, "`decant report`")),
+    ...chart("Its turn", turn),
+    ...chart("Its moves", moves),
   );
+}
+
+// Each chart has its own scale, since a patch takes many times as long as a move.
+function chart(title, spans) {
+  if (!spans.length) return [];
+  const start = spans.reduce((ms, it) => Math.min(ms, it.from), Infinity);
+  const length = spans.reduce((ms, it) => Math.max(ms, it.to - start), 1);
+  const percent = (ms) => `${(100 * Math.max(0, ms)) / length}%`;
+  const line = ({ label, destination, tone, from, to, note }) => {
+    const piece = make("span", { class: tone, style: { "margin-left": percent(from - start), width: percent(to - from) } });
+    return row({}, label, destination ? `→ ${destination}` : "", make("div", { class: "bar" }, piece), time(Math.max(0, to - from)), note);
+  };
+  return [faint(`${title}, over ${time(length)}:`), make("div", { class: "list" }, table(spans, line, "`decant report`"))];
 }
 
 function steps(host, now_ms) {
@@ -48,15 +55,15 @@ function steps(host, now_ms) {
   });
 }
 
-const link = (id, vm, destination) => make("a", { href: `#${id}`, title: vm }, make("bdi", {}, vm), ` → ${destination}`);
+const link = (id, vm) => make("a", { href: `#${id}`, title: vm }, vm);
 
 function endedSpan({ migration, vm, destination, phase, failure, engine, started_ms, ended_ms, downtime_us }) {
   const downtime = downtime_us ? `, downtime ${time(downtime_us / 1000)}` : "";
   const note = failure ? make("span", { title: failure.message }, word(phase), `: ${failure.message}`) : `by ${engine}${downtime}`;
-  return { label: link(migration, vm, destination), tone: phase, from: started_ms, to: ended_ms, note };
+  return { label: link(migration, vm), destination, tone: phase, from: started_ms, to: ended_ms, note };
 }
 
 function openSpan({ id, vm, destination, phase, timeline }, now_ms) {
   const from = timeline.length ? timeline[0].at_us / 1000 : now_ms;
-  return { label: link(id, vm, destination), tone: phase, from, to: now_ms, note: word(phase) };
+  return { label: link(id, vm), destination, tone: phase, from, to: now_ms, note: word(phase) };
 }

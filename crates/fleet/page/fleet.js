@@ -59,7 +59,7 @@ function showGrid(hosts) {
 }
 
 function showHost() {
-  const hint = descriptions.size ? "Point at a host to see its name and room." : "Add one with `decant host add`.";
+  const hint = descriptions.size ? "Point at a host to see its name and room, or click for its drain." : "Add one with `decant host add`.";
   show("host", descriptions.get(pointedAt) ?? hint);
 }
 

@@ -16,10 +16,10 @@ const PATIENCE_MS = 5000;
 const LISTS_MS_PER_HOST = 5;
 
 const search = document.getElementById("search");
+let overview;
 let clickedHost;
 let listsDue = 0;
 let searched;
-let wake;
 
 async function get(path) {
   const response = await fetch(`v2/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
@@ -29,7 +29,7 @@ async function get(path) {
 }
 
 async function refresh() {
-  const overview = await get("overview");
+  overview = await get("overview");
   // The address names the migration to plot. Without one, it is the newest.
   const id = location.hash.slice(1) || overview.migrations[0]?.migration;
   showFleet(overview);
@@ -38,6 +38,10 @@ async function refresh() {
   showMigrations(overview.migrations, id);
   const path = `migrations/${encodeURIComponent(id)}`;
   showMigration(...(id ? await all(path, `${path}/samples`) : []));
+}
+
+async function refreshDetails() {
+  if (!overview) return;
   const areListsDue = performance.now() >= listsDue;
   await Promise.all([
     refreshDrain(overview),
@@ -72,26 +76,45 @@ async function all(...paths) {
   }
 }
 
-search.addEventListener("input", () => wake?.());
-document.getElementById("grid").addEventListener("click", ({ target }) => {
-  clickedHost = target.dataset.host ?? clickedHost;
-  wake?.();
-});
-
 const outage = document.getElementById("outage");
-for (;;) {
-  const started = performance.now();
-  const woken = new Promise((resolve) => (wake = resolve));
+// The last error of each task that is failing.
+const errors = new Map();
+
+// Runs a task for ever. The function that is returned cuts its rest short.
+function repeat(task) {
+  let wake;
+  (async () => {
+    for (;;) {
+      const started = performance.now();
+      const woken = new Promise((resolve) => (wake = resolve));
+      if (!document.hidden) await attempt(task);
+      setTimeout(wake, Math.max(INTERVAL_MS, Math.min(REST_FACTOR * (performance.now() - started), PATIENCE_MS)));
+      await woken;
+    }
+  })();
+  return () => wake();
+}
+
+async function attempt(task) {
   try {
-    if (!document.hidden) await refresh();
-    outage.hidden = true;
+    await task();
+    errors.delete(task);
   } catch (error) {
-    const cause = error.kind ? error.message : "the controller does not answer";
-    outage.textContent = `This page is out of date: ${cause}. Migrations under way are not affected.`;
-    outage.hidden = false;
+    errors.set(task, error);
     if (!error.kind) console.warn(error);
   }
-  const rest = Math.min(REST_FACTOR * (performance.now() - started), PATIENCE_MS);
-  setTimeout(wake, Math.max(INTERVAL_MS, rest));
-  await woken;
+  const [error] = errors.values();
+  const cause = error?.kind ? error.message : "the controller does not answer";
+  outage.textContent = `This page is out of date: ${cause}. Migrations under way are not affected.`;
+  outage.hidden = !error;
 }
+
+repeat(refresh);
+const hurryDetails = repeat(refreshDetails);
+search.addEventListener("input", hurryDetails);
+document.getElementById("grid").addEventListener("click", ({ target }) => {
+  if (!target.dataset.host) return;
+  clickedHost = target.dataset.host;
+  document.getElementById("drain").scrollIntoView({ block: "nearest" });
+  hurryDetails();
+});

@@ -92,8 +92,9 @@ impl Browser {
 
     /// Saves `target/tmp/NAME.png`, for people to look at.
     pub fn screenshot(&self, name: &str) {
-        let shot =
-            self.post("goog/cdp/execute", json!({ "cmd": "Page.captureScreenshot", "params": {} }));
+        let whole = json!({ "captureBeyondViewport": true });
+        let shot = self
+            .post("goog/cdp/execute", json!({ "cmd": "Page.captureScreenshot", "params": whole }));
         let png = BASE64_STANDARD.decode(shot["data"].as_str().unwrap()).unwrap();
         fs::write(format!("{}/{name}.png", env!("CARGO_TARGET_TMPDIR")), png).unwrap();
     }

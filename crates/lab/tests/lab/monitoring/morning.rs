@@ -50,7 +50,9 @@ fn the_report_outlives_the_controller_and_vms_go_back_whatever_their_names() {
         assert_eq!(browser.complaints(), json!([]));
 
         decant(testbed, &format!("host uncordon {emptied}"), 0);
-        assert!(decant(testbed, "rebalance spread --dry-run", 0).contains("Moves: 1, "));
+        assert!(decant(testbed, "rebalance back --dry-run", 0).contains("MiB in all."));
+        // Both hosts are nearly empty.
+        assert_eq!(decant(testbed, "rebalance spread --dry-run", 0), "No VM would move.\n");
         decant(testbed, "rebalance back --max-concurrent 1 --no-wait", 0);
         testbed.control.kill_controllers()?;
         testbed.control.start_controllers()?;
@@ -124,11 +126,12 @@ fn check_page(browser: &Browser, moves: usize) {
         browser.evaluate(&format!("$$('[data-host={host}]')[0].click()"));
         browser.await_text("#drain b", host);
     }
-    browser.await_text("#drain", &format!("{MARKUP} → b"));
+    browser.await_text("#drain", &format!("{MARKUP}→ b"));
     browser.await_text("#drain", ", downtime ");
+    browser.await_text("#drain .draining", "drain");
     browser.await_true(
-        "((drain, ...moves) => moves.length > 1 &&
-            moves.every((it) => it.left >= drain.left && it.left < drain.right && it.width > 2))
-         (...$$('#drain .bar :is(.draining, .completed)').map((it) => it.getBoundingClientRect()))",
+        "((track, ...moves) => Math.abs(moves[0].left - track.left) < 1 &&
+            Math.abs(Math.max(...moves.map((it) => it.right)) - track.right) < 3)
+         (...[$$('#drain .bar').at(-1), ...$$('#drain .bar .completed')].map((it) => it.getBoundingClientRect()))",
     );
 }
