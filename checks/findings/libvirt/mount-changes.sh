@@ -40,7 +40,7 @@ else
 fi
 [ -e "$W/changed" ] || fail "the mount has not changed"
 if ! runs b web; then
-    grep -Eq 'its disks cannot go there|was replaced' "$W/outcome" "$W/b-agent.log" || fail "it stayed for another reason"
+    await 30 grep -Eq 'its disks cannot go there|was replaced' "$W/outcome" "$W/b-agent.log" || fail "it stayed for another reason"
     await 120 runs a web || bug "the guest runs nowhere"
     fine "it was not moved"
 fi

@@ -52,6 +52,7 @@ stuck-log)
     log=$W/a/var/log/audit; boot a web
     printf '%s\n' "audit_logging = 1" "log_level = 2" "log_filters = '2:audit 4:*'" "log_outputs = '2:file:/var/log/audit'" >>"$W/a/etc/libvirt/libvirtd.conf"
     mkfifo "$log"; exec 8<>"$log"; end "${LIBVIRTD[a]}"; start_libvirtd a
+    { await 60 v a qemu-monitor-command web query-status && await 60 advances a web; } || fail "it has not outlived the restart"
     dd if=/dev/zero of="$log" bs=1 oflag=nonblock 2>/dev/null
     on a timeout 10 virsh destroy web
     ! advances a web || bug "libvirt waits with a command that it cannot record"

@@ -24,7 +24,7 @@ def test():
         say(f"{vm}: {said or 'success'}; on b it is {b.state(vm)}")
         b.state(vm).startswith("running") or wrong.append(f"{vm} did not move: {said}")
     say(a.log("proxy"))
-    assert (a.log("agent").count("trying QEMU's own stream") if WAY == "stream" else a.log("proxy").count("leaving a migration to libvirt")) == 2, "decant did not decline both"
+    assert wait(lambda: (a.log("agent").count("trying QEMU's own stream") if WAY == "stream" else a.log("proxy").count("leaving a migration to libvirt")) == 2, 30), "decant did not decline both"
     return wrong
 
 main(test)

@@ -34,7 +34,7 @@ def test():
         flags, copies = flags | NON_SHARED_DISK, {"migrate_disks": "vdb"}
     nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", flags, migrate_uri="tcp://b", **WAY_PARAMETERS, **copies)
     wait(lambda: reached or nova.said, 60, "the last step")
-    assert reached and ("leaving a migration" in a.log("proxy")) == by_libvirt, nova
+    assert reached and wait(lambda: ("leaving a migration" in a.log("proxy")) == by_libvirt, 30), nova
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
     a.power_off()
     open(f"{a.dir}/agent.toml", "w").write(config)

@@ -70,9 +70,10 @@ pub fn start_bare(rig: &Rig, name: &str, carrier: MigrationEngine, devices: &str
         MigrationEngine::Decant => "",
         MigrationEngine::Libvirt => "<d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine>",
     };
+    let bios = if devices.contains("<serial") { "<bios useserial='yes'/>" } else { "" };
     let xml = format!(
         "<domain type='qemu'><name>{escaped}</name><metadata>{mark}</metadata><memory unit='MiB'>32</memory>\
-         <os><type arch='x86_64' machine='pc'>hvm</type></os><devices>{devices}</devices></domain>"
+         <os><type arch='x86_64' machine='pc'>hvm</type>{bios}</os><devices>{devices}</devices></domain>"
     );
     fs::write(&file, xml)?;
     virsh(rig, "a", &["define", &file])?;
@@ -165,7 +166,14 @@ fn drives_move_with_the_media_that_they_have_now() {
         let floppies = [drive("floppy", "fda", Some(&floppy)), drive("floppy", "fdb", None)];
         for carrier in CARRIERS {
             let name = &format!("media{}", carrier as u8);
-            start_bare(&rig, name, carrier, &(drives.concat() + &floppies.concat()))?;
+            let log = shared(&format!("{name}.console"));
+            let serial = format!("<serial type='pty'><log file='{log}' append='on'/></serial>");
+            start_bare(&rig, name, carrier, &(drives.concat() + &floppies.concat() + &serial))?;
+            // The BIOS resets each drive, which shuts a tray that libvirt has just opened.
+            rig.retry("the BIOS to finish", || {
+                ensure!(String::from_utf8_lossy(&fs::read(&log)?).contains("bootable"));
+                Ok(())
+            })?;
             virsh(&rig, "a", &["change-media", name, "hdb", "--eject", "--live"])?;
             virsh(&rig, "a", &["change-media", name, "hdc", &other, "--update", "--live"])?;
             virsh(&rig, "a", &["change-media", name, "hdd", &iso, "--insert", "--live"])?;
