@@ -186,7 +186,7 @@ fn a_paused_guest_takes_all_its_disks_along_on_any_bus() {
         }
         let sums = |host| rig.script(host, &format!("cd {LOCAL}; md5sum {}", buses.join(" ")));
         let (mut guest, before) = (Guest::boot_local(rig, "web", "", &devices)?, sums("a")?);
-        rig.virsh("a", "suspend web")?;
+        guest.suspend(rig)?;
         for to in ["b", "a", "b"] {
             let ended =
                 rig.retry("the order to be taken", || rig.send("web", to, Postcopy::Never))?;

@@ -17,7 +17,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use decant_api::{MigrationEngine, Postcopy, VmOutcome};
+use decant_api::{MigrationEngine, Postcopy, VmOutcome, VmState};
 use decant_lab::libvirt::Rig;
 use decant_lab::libvirt::strikes::Side::{self, Destination, Source};
 use decant_lab::testbed::{Injected, Libvirtd, Options};
@@ -197,6 +197,12 @@ impl Guest {
         })
     }
 
+    /// Returns once the controller knows. An order fails if its agent has seen a pause or a resume since.
+    fn suspend(&self, rig: &Rig) -> Result<()> {
+        rig.virsh(self.home, &format!("suspend {}", self.name))?;
+        rig.settle_as(&self.name, VmState::Paused)?.context("the guest is dead").map(drop)
+    }
+
     /// The hosts on which `virsh list` has it, with that filter.
     fn hosts_with(&self, rig: &Rig, filter: &str) -> Result<Vec<&'static str>> {
         let mut hosts = Vec::new();
@@ -219,7 +225,7 @@ impl Guest {
             self.local_disk.iter().try_for_each(|_| self.check_no_mirror(rig))
         })?;
         // A resume blocker that was left would refuse this.
-        rig.virsh(home, &format!("suspend {name}"))?;
+        self.suspend(rig)?;
         self.local_disk
             .iter()
             .try_for_each(|disk| self.check_image(rig, home, disk, self.ticks()?))?;

@@ -16,8 +16,7 @@ struct Paused {
 impl Paused {
     fn boot(Table { rig, carrier, .. }: &Table) -> Result<Self> {
         let guest = Guest::boot(rig, "web".into(), *carrier)?;
-        rig.virsh("a", "suspend web")?;
-        rig.settle_as("web", VmState::Paused)?;
+        guest.suspend(rig)?;
         Ok(Self { ticks: guest.ticks()?, guest })
     }
 
