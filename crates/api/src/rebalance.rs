@@ -46,13 +46,18 @@ pub struct RebalancePlan {
     pub refusals: Vec<Refusal>,
 }
 
-/// The VMs that cannot go back.
+/// The VMs that cannot go back; or in a spread, those whose moves have failed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stranded {
     /// How many there are.
     pub count: usize,
     /// The first 100 of them, each with the cause.
     pub blockers: Vec<Blocker>,
+}
+
+impl Stranded {
+    /// How many VMs are given a cause.
+    pub const MAX_BLOCKERS: usize = 100;
 }
 
 /// A rebalance, under way or ended. Times are in milliseconds since 1970.
@@ -68,7 +73,7 @@ pub struct Rebalance {
     pub ended_ms: Option<u64>,
     /// The moves that are under way or planned; at the end, those that were given up.
     pub moves_left: usize,
-    /// The VMs that cannot go back, by the latest plan.
+    /// The VMs that stay where they are, by the latest plan.
     pub stranded: Stranded,
 }
 

@@ -3,6 +3,7 @@
 import { clockOf, count, faint, make, row, show, table, time, word } from "./show.js";
 
 const GOALS = { back: "Sending VMs back", spread: "Spreading VMs" };
+const VERDICTS = { back: "cannot go back", spread: "did not move" };
 
 export function showReport({ since_ms, until_ms, dropped_until_ms, time_zone, totals }) {
   const clock = clockOf(time_zone);
@@ -30,7 +31,7 @@ export function showRebalance({ rebalance }) {
   show(
     "rebalance",
     make("p", {}, `${GOALS[goal]}, from ${clockOf()(started_ms)}: `, word(state), moves_left ? `, ${count(moves_left, "move")} left.` : "."),
-    table(stranded.blockers, ({ vm, reason }) => row({}, vm, word("blocked", "cannot go back"), reason)),
-    unnamed ? faint(`${unnamed} more cannot go back.`) : "",
+    table(stranded.blockers, ({ vm, reason }) => row({}, vm, word("blocked", VERDICTS[goal]), reason)),
+    unnamed ? faint(`${unnamed} more ${VERDICTS[goal]}.`) : "",
   );
 }

@@ -123,7 +123,7 @@ fn proposal(plan: &RebalancePlan) -> String {
             format!("{}\n{totals} The first {some} were listed and checked.", show::planned(moves))
         }
     };
-    moves + &show::refusals(refusals) + &stranded(&plan.stranded)
+    moves + &show::refusals(refusals) + &stranded(&plan.stranded, RebalanceGoal::Back)
 }
 
 fn status(it: &Rebalance) -> String {
@@ -131,12 +131,18 @@ fn status(it: &Rebalance) -> String {
         0 => String::new(),
         count => format!("; moves left: {count}"),
     };
-    format!("rebalance {}: {}{left}{}", word(it.goal), word(it.state), stranded(&it.stranded))
+    format!(
+        "rebalance {}: {}{left}{}",
+        word(it.goal),
+        word(it.state),
+        stranded(&it.stranded, it.goal)
+    )
 }
 
-fn stranded(Stranded { count, blockers }: &Stranded) -> String {
+fn stranded(Stranded { count, blockers }: &Stranded, goal: RebalanceGoal) -> String {
+    let verdict = if goal == RebalanceGoal::Back { "cannot go back" } else { "did not move" };
     let line = |Blocker { vm, reason }: &Blocker| {
-        printable(&format!("{} cannot go back: {reason}", vm.as_deref().unwrap_or_default()))
+        printable(&format!("{} {verdict}: {reason}", vm.as_deref().unwrap_or_default()))
     };
     let more = (*count > blockers.len()).then(|| format!("and {} more", count - blockers.len()));
     blockers.iter().map(line).chain(more).map(|line| format!("\n{line}")).collect()

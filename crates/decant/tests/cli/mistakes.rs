@@ -103,3 +103,15 @@ fn in_running_a_fleet() {
     site.kill("controller");
     check(&site, &[("host list", 4, "Connection refused", "systemctl status decant-controller")]);
 }
+
+#[test]
+fn a_wrong_report_or_rebalance_says_what_to_do() {
+    let site = Site::start();
+    site.expect("report", 0, "Moves: 0 completed");
+    site.expect("report --host ghost", 2, "there is no host `ghost`");
+    site.expect("--json report --csv moves", 2, "only one of --csv and --json");
+    site.expect("rebalance back", 2, "name a host that was drained");
+    site.expect("rebalance back --to ghost", 2, "there is no host `ghost`");
+    site.expect("rebalance spread --max-concurrent 0", 2, "no VM could move");
+    site.expect("rebalance abort", 2, "no rebalance is under way");
+}

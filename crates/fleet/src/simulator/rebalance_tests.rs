@@ -161,8 +161,7 @@ fn a_rebalance_whose_moves_keep_failing_ends_with_moves_left() {
 #[test]
 fn a_rollout_ends_a_rebalance_and_allows_none() {
     let (mut simulator, request) = after_a_drain();
-    let start =
-        |it: &mut FleetSimulator| it.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+    let start = |it: &mut FleetSimulator| _ = it.fleet.start_rollout(StartRollout::default(), 0);
     assert_eq!(simulator.rebalance(&request, start).0.state, RebalanceState::Aborted);
     assert_eq!(simulator.fleet.start_rebalance(&spread()), Err(Error::RolloutAtWork));
 }
@@ -185,6 +184,13 @@ fn a_spread_plans_no_move_that_would_make_a_small_host_the_fullest() {
     let mut simulator = at_rest(fleet(&[(9, &[4, 4]), (3, &[]), (4, &[])]));
     let (end, moves) = simulator.rebalance(&spread(), |_| ());
     assert_eq!((end.moves_left, moves), (0, 0));
+}
+
+#[test]
+fn a_spread_names_the_vms_whose_moves_have_failed() {
+    let mut simulator = at_rest(fleet(&[(9, &[4, 4]), (9, &[])]));
+    let (end, _) = simulator.rebalance(&spread(), |it| it.break_precopies("a"));
+    assert_eq!((end.stranded.count, simulator.counts()), (2, vec![2, 0]));
 }
 
 proptest! {

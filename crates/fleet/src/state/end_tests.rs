@@ -231,3 +231,19 @@ fn a_report_has_a_moves_downtime_after_its_hosts_and_its_leader_have_forgotten_i
     let (report, moves) = report(&script.with_a_new_controller());
     assert_eq!((moves[0].downtime_us, report.totals.longest_downtime_us), (Some(1), Some(1)));
 }
+
+#[test]
+fn no_vm_is_sent_back_on_one_hosts_word_that_it_came_from_there() {
+    for (is_confirmed, moves) in [(false, 0), (true, 1)] {
+        let (mut script, attempt) = (Script::new(), Script::draining().1);
+        let attempt = Attempt { source: "b".into(), destination: "a".into(), ..attempt };
+        if is_confirmed {
+            script.says("a", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+        }
+        script.says("b", None, Some(going(&attempt, Phase::Completed)));
+        assert_eq!(publish(&mut script), ["completed"]);
+        let request = serde_json::from_str(r#"{ "goal": "back", "ago_ms": 1000 }"#).unwrap();
+        let plan = script.fleet.rebalance_plan(&request, &Refusals::new()).unwrap();
+        assert_eq!(plan.move_count, moves);
+    }
+}

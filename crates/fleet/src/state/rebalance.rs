@@ -4,6 +4,7 @@
 //! Once nothing moves and nothing can start, it plans again; a plan with no move is the end.
 
 use decant_api::VmOutcome;
+use decant_api::controller::Blocker;
 use decant_api::rebalance::{
     Rebalance, RebalanceGoal, RebalancePlan, RebalanceState, StartRebalance, Stranded,
 };
@@ -30,6 +31,8 @@ pub(super) struct Progress {
     moving: Vec<[String; 3]>,
     /// When a plan was last made, or something last moved.
     active_ms: u64,
+    /// When the first plan was made.
+    began_ms: Option<u64>,
 }
 
 impl Fleet {
@@ -132,6 +135,11 @@ impl Fleet {
         let Some(intent) = self.rebalance.as_ref().filter(|it| it.ended_ms.is_none()) else {
             return;
         };
+        // Here and not at its start, since a controller of 39a7c91 may have started it.
+        if self.is_rolling() {
+            self.end_rebalance(true);
+            return;
+        }
         let default = planner::MOVES_OUT.max(self.hosts.len() / HOSTS_PER_MOVE);
         let limit = intent.max_concurrent.unwrap_or(default);
         let mut progress = std::mem::take(&mut self.rebalancing);
@@ -172,8 +180,16 @@ impl Fleet {
         let intent = self.rebalance.clone().expect("it is under way");
         let (snapshot, goal) = (self.snapshot(self.now_ms), self.goal_of(&intent));
         let is_requested = std::mem::take(&mut progress.is_requested);
-        let (plan, queue) =
+        let (mut plan, mut queue) =
             planner::rebalance(&snapshot, &self.plan.reservations, &goal, is_requested);
+        let began_ms = *progress.began_ms.get_or_insert(self.now_ms);
+        if let Goal::Spread = goal {
+            plan.stranded = self.failed_since(began_ms);
+            // While VMs come and go, there is always a little more to even out.
+            if progress.plans == MAX_PLANS {
+                queue = MoveQueue::default();
+            }
+        }
         // The plan counts on the moves that are under way, whoever has ordered them.
         let under_way = snapshot.transfers.iter().map(|it| [it.vm, it.source, it.destination]);
         let moving = under_way.map(|it| it.map(String::from)).filter(|it| self.is_moving(it));
@@ -183,6 +199,18 @@ impl Fleet {
             self.set_rebalance(RebalanceIntent { stranded: plan.stranded, ..intent });
         }
         plan.move_count + progress.moving.len() > 0 && progress.plans <= MAX_PLANS
+    }
+
+    /// The VMs whose latest moves have failed since then.
+    fn failed_since(&self, since_ms: u64) -> Stranded {
+        let mut blockers = Vec::from_iter(self.backoff.by_vm.iter().filter_map(|(vm, failed)| {
+            let last = failed.last().filter(|it| it.until_ms > since_ms)?;
+            Some(Blocker { vm: Some(vm.clone()), reason: last.reason.clone() })
+        }));
+        let count = blockers.len();
+        blockers.sort_by(|one, other| one.vm.cmp(&other.vm));
+        blockers.truncate(Stranded::MAX_BLOCKERS);
+        Stranded { count, blockers }
     }
 
     fn start_moves(&mut self, progress: &mut Progress, limit: usize, orders: &mut Vec<Order>) {

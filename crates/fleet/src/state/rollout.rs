@@ -58,7 +58,6 @@ impl Fleet {
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
             self.end_consolidation(&name);
         }
-        self.end_rebalance(true);
         self.set_rollout(RolloutIntent {
             hosts,
             policy,

@@ -138,6 +138,19 @@ async fn a_service_that_someone_disables_just_after_it_was_listed_is_not_switche
 }
 
 #[tokio::test]
+async fn a_spread_asks_nova_and_goes_round_a_host_that_its_scheduler_refuses() {
+    let site = Site::start(|cloud| cloud.invalid_hosts = vec!["b"]).await;
+    site.api
+        .start_rebalance(&serde_json::from_str(r#"{ "goal": "spread" }"#).unwrap())
+        .await
+        .unwrap();
+    eventually(async || site.api.rebalance().await.unwrap().ended_ms.is_some()).await;
+    let mut hosts = site.cloud.lock().hosts();
+    hosts.sort();
+    assert_eq!(hosts, ["a", "c"]);
+}
+
+#[tokio::test]
 async fn a_rollout_enables_every_service_but_one_that_someone_else_had_disabled() {
     let site = Site::start(|cloud| _ = cloud.disabled.insert("c".into(), "bad DIMM".into())).await;
     site.start_rollout().await;

@@ -13,9 +13,6 @@ use crate::planner::capacity::{Assignment, CapacityTable, VmToPlace};
 use crate::planner::occupancy::{Key, Mobility};
 use crate::planner::suitability::Strictness;
 
-/// How many of the VMs that cannot go back are given a cause.
-const VMS_EXPLAINED: usize = 100;
-
 /// The host that each VM was on at first, by its name and the host that its moves have led to.
 #[derive(Debug, Default)]
 pub struct Origins(FxHashMap<(Key, Key), Key>);
@@ -79,7 +76,8 @@ impl<'a> CapacityTable<'a> {
 
         let mut left = plan.vms;
         left.retain(|it| it.subject.source() != it.origin);
-        let blockers = left.iter().take(VMS_EXPLAINED).map(|it| self.why_stranded(it)).collect();
+        let blockers =
+            left.iter().take(Stranded::MAX_BLOCKERS).map(|it| self.why_stranded(it)).collect();
         Stranded { count: left.len(), blockers }
     }
 
