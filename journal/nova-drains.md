@@ -23,6 +23,9 @@ Likewise Nova sets a server's `task_state` before it answers, and refuses a seco
 
 Nova disables a service by itself when libvirt is away, with a reason that starts with `AUTO:`, and enables it again as a rebooted host comes up: before its checks. So that counts as enabled, and decant replaces it.
 
+The independent check found that someone else's `disable` was lost if it came between decant's read and its write. All of a round's switches rested on one list, eight at a time, so in a wave of 400 hosts that was 50 calls long.
+Each service is now read again just before its write. One call's time is left, and no design that writes the service can end it, since Nova's write has no condition. Never enabling a service would, and would leave every patched host out of use.
+
 ## When a host is drained
 
 The source's domain is gone some seconds before Nova has finished, and the source's nova-compute does that work. A reboot then would leave the record on the wrong host. So `drained` also needs a list of

@@ -56,3 +56,16 @@ A host is skipped only when nothing else is left, so it has had the whole night 
 
 A VM that only lacks room is never shut down: a full fleet would then stop guests by the hundred. Nor is a guest destroyed after its grace period, as a pod is, since that can lose its data.
 A request to shut down cannot be taken back. So after an abort or an uncordon the domain stays in the store for another grace period, and is started if it obeys late.
+
+## How many failures to tolerate
+
+The default was one for every 20 hosts, which in a zone of 4,000 lets a bad patch fail 201. But a good night there has 40 hosts that never return, and must finish with nobody watching.
+
+| default | a bad patch pauses the zone at | a good night |
+| --- | --- | --- |
+| 5% of the hosts | 201 | finishes |
+| 10 | 11 | pauses a quarter of the way in |
+| 2% of the hosts | 81 | finishes |
+| **10, and 2% of the hosts patched so far** | 11 | finishes |
+
+Only the last was run, on the simulated zone (seed 31, and two of 400 hosts). It is capped by the old default, so nothing changes up to 200 hosts. A pause cannot recall the first wave; canaries do that job.
