@@ -35,7 +35,7 @@ use crate::host::HostState;
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::metrics::Totals;
 use crate::moving::{Moving, from_engine, internal};
-use crate::sampler::{self, Sampler};
+use crate::sampler::Sampler;
 use crate::strangers::{self, Doubt, Strangers};
 use crate::vm_locks::VmLocks;
 
@@ -149,7 +149,7 @@ impl Agent {
             let stats = sampler.sample(guests);
             *agent.memory_stats.lock() = stats;
             drop(agent);
-            std::thread::sleep(sampler::INTERVAL);
+            std::thread::sleep(sampler.next_wait());
         }
     }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::Attempt;
-use decant_api::{MigrationId, Vm, VmState};
+use decant_api::{MigrationEngine, MigrationId, Vm, VmState};
 use decant_domain::{End, Mover};
 use decant_engine::{Engine, Guest, LocalState};
+use decant_libvirt::Domain;
 use decant_threads::BACKGROUND;
 use decant_vmm::{Kind, Process, Vmm, cgroup};
 use rustix::io::Errno;
@@ -19,6 +20,7 @@ use crate::domains::DomainMove;
 use crate::files::{Files, VmDir};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError, footprint_mib};
 use crate::moving::Moving;
+use crate::sampler::Memory;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -285,12 +287,23 @@ impl HostState {
         Some(Guest { vmm: runtime.vmm.clone()?, ram: runtime.vm_dir.ram.clone() })
     }
 
-    /// The name and RAM file of each guest that has all its pages here.
-    pub fn running_guests(&self) -> Vec<(String, PathBuf)> {
-        let running = (self.inventory.entries.iter())
-            .filter(|(_, entry)| matches!(entry.state, CopyState::Running | CopyState::Leaving))
-            .filter(|(_, entry)| entry.kind != Kind::Libvirt);
-        running.map(|(name, _)| (name.clone(), self.runtimes[name].vm_dir.ram.clone())).collect()
+    /// The name and memory of each guest that has all its pages here, and that the engine may read.
+    pub fn running_guests(&self) -> Vec<(String, Memory)> {
+        let memory = |name: &String, entry: &Entry| match (&entry.state, entry.kind) {
+            (CopyState::Running, Kind::Libvirt) => {
+                let settings = entry.spec.domain()?;
+                let domain = Domain { name: name.clone(), uuid: settings.uuid.parse().ok()? };
+                let memory = Memory::Domain { domain, bytes: entry.spec.memory_mib << 20 };
+                (settings.engine == Some(MigrationEngine::Decant)).then_some(memory)
+            }
+            (CopyState::Leaving, Kind::Libvirt) => Some(Memory::LeavingDomain),
+            (CopyState::Running | CopyState::Leaving, _) => {
+                Some(Memory::File(self.runtimes[name].vm_dir.ram.clone()))
+            }
+            _ => None,
+        };
+        let entries = self.inventory.entries.iter();
+        entries.filter_map(|(name, entry)| Some((name.clone(), memory(name, entry)?))).collect()
     }
 
     /// The VM that the migration `id` is moving.

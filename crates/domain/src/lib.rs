@@ -379,7 +379,7 @@ pub fn name_of_pid_file(file_name: &str) -> Option<String> {
 }
 
 /// A domain's QEMU, if it has one.
-fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
+pub fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     let find = || {
         let pid = fs::read_to_string(pid_file(domain))?;
         let Some(process) = pid.trim().parse().ok().map(Process::adopt).transpose()?.flatten()

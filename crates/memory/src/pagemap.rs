@@ -53,6 +53,17 @@ static ZERO_FRAME: LazyLock<Option<u64>> = LazyLock::new(|| {
     (flags & KPF_ZERO_PAGE != 0).then_some(frame)
 });
 
+/// Where a page of a process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Residence {
+    /// Mapped, and in memory.
+    Present,
+    /// In swap, or being migrated by the kernel.
+    Swapped,
+    /// Not mapped.
+    Absent,
+}
+
 /// Which pages a scan lists.
 #[derive(Clone, Copy)]
 pub(crate) struct Query {
@@ -156,6 +167,16 @@ impl Pagemap {
             }
         }
         Ok(found)
+    }
+
+    pub fn residence(&self, address: u64) -> io::Result<Residence> {
+        let mut found = [0];
+        self.entries(address, &mut found)?;
+        Ok(match found {
+            [it] if it & entry::PRESENT != 0 => Residence::Present,
+            [it] if it & entry::SWAPPED != 0 => Residence::Swapped,
+            _ => Residence::Absent,
+        })
     }
 
     fn entries(&self, address: u64, into: &mut [u64]) -> io::Result<()> {

@@ -108,6 +108,7 @@ pub(crate) struct Area<'a> {
     pub addresses: Range<u64>,
     pub origin: Origin,
     pub is_code: bool,
+    pub is_writable: bool,
     /// Up to its first space.
     pub path: &'a str,
     offset: u64,
@@ -129,7 +130,14 @@ impl<'a> Area<'a> {
             (device, inode) => Origin::File { id: FileId { device, inode }, is_shared },
         };
         let path = fields.next().unwrap_or_default();
-        Some(Self { addresses: hex(start)?..hex(end)?, origin, is_code, path, offset })
+        Some(Self {
+            addresses: hex(start)?..hex(end)?,
+            origin,
+            is_code,
+            is_writable: permissions.contains('w'),
+            path,
+            offset,
+        })
     }
 }
 

@@ -28,6 +28,7 @@ mod resources;
 mod rewind;
 mod rollout;
 mod sabotage;
+mod sampling;
 mod scale;
 mod simulator;
 mod soak;
