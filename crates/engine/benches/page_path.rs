@@ -25,6 +25,10 @@ mod deltas;
 #[path = "../src/net/records.rs"]
 mod records;
 
+#[allow(unused_imports)]
+#[path = "../src/net/cipher.rs"]
+mod cipher;
+
 const GUEST: Span = Span::new(0, (1 << 30) / PAGE_BYTES as u32);
 const FRAME_PAGES: usize = MAX_DATA_PAGES as usize;
 const FRAME: Throughput = Throughput::Elements(FRAME_PAGES as u64);
@@ -254,11 +258,13 @@ fn tls_keys() -> [records::Key; 2] {
 }
 
 /// Returns the time to encrypt `body` in place, and the time to decrypt it again.
-fn seal_and_open([sender, receiver]: &mut [records::Key; 2], body: &mut [u8]) -> [Duration; 2] {
+fn seal_and_open([sender, receiver]: &mut [records::Key; 2], body: &[u8]) -> [Duration; 2] {
     let (mut times, mut opened) = ([Duration::ZERO; 2], [0; records::MAX_BYTES]);
-    for piece in body.chunks_mut(records::CONTENT_BYTES) {
-        let (records::Wrapping { header, tail }, sealing) = timed(|| sender.seal(piece).unwrap());
-        let record = [&header, &*piece, &tail].concat();
+    for piece in body.chunks(records::CONTENT_BYTES) {
+        let mut room = [piece, &[0]].concat();
+        let (records::Wrapping { header, tail }, sealing) =
+            timed(|| sender.seal(&mut room).unwrap());
+        let record = [&header, &room[..piece.len()], &tail].concat();
         let (_, opening) = timed(|| receiver.open(&record, &mut opened).unwrap());
         times = [times[0] + sealing, times[1] + opening];
     }
@@ -267,15 +273,14 @@ fn seal_and_open([sender, receiver]: &mut [records::Key; 2], body: &mut [u8]) ->
 
 fn frame(criterion: &mut Criterion) {
     let header = Header::plain(Kind::Pages, Label { migration: 1, epoch: 1 });
-    let (mut body, mut group) =
-        (vec![1; FRAME_PAGES * PAGE_BYTES], criterion.benchmark_group("frame"));
+    let (body, mut group) = (vec![1; FRAME_PAGES * PAGE_BYTES], criterion.benchmark_group("frame"));
     group.throughput(FRAME);
     group.bench_function("checksum", |bencher| bencher.iter(|| header.seal(black_box(&body))));
     for (end, name) in ["seal with TLS", "open with TLS"].into_iter().enumerate() {
         group.bench_function(name, |bencher| {
             let mut keys = tls_keys();
             bencher.iter_custom(|frames| {
-                (0..frames).map(|_| seal_and_open(&mut keys, &mut body)[end]).sum()
+                (0..frames).map(|_| seal_and_open(&mut keys, &body)[end]).sum()
             });
         });
     }

@@ -1,5 +1,6 @@
 //! Frames over TCP, with or without TLS.
 
+mod cipher;
 mod poller;
 mod reader;
 mod records;

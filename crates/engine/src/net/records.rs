@@ -7,12 +7,13 @@
 //! rustls would copy every page four more times, and make a connection's reader and writer share a
 //! lock. It hands over its keys for kernel TLS, which does just what this does.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hkdf::{self, KeyType, Prk};
 use decant_protocol::cast::narrow;
 use decant_trust::CertError;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::{AlertDescription, ConnectionTrafficSecrets};
+
+use super::cipher::{Cipher, Nonce, TAG_BYTES};
 
 pub const HEADER_BYTES: usize = 5;
 
@@ -22,7 +23,6 @@ pub const CONTENT_BYTES: usize = 16 << 10;
 /// The longest record that a peer may send.
 pub const MAX_BYTES: usize = HEADER_BYTES + CONTENT_BYTES + 256;
 
-const TAG_BYTES: usize = 16;
 const TAIL_BYTES: usize = 1 + TAG_BYTES;
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -53,7 +53,7 @@ pub enum Error {
 
 /// The AES-GCM key and record counter of one direction of a connection.
 pub struct Key {
-    key: LessSafeKey,
+    cipher: Cipher,
     iv: Iv,
     sequence: u64,
     /// The traffic secret, from which the next key is derived.
@@ -80,13 +80,12 @@ pub fn opened_bytes(record: &[u8]) -> usize {
 
 impl Key {
     pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-            _ => unreachable!("only AES-GCM is offered"),
+        let (ConnectionTrafficSecrets::Aes128Gcm { key, iv }
+        | ConnectionTrafficSecrets::Aes256Gcm { key, iv }) = secrets
+        else {
+            unreachable!("only AES-GCM is offered")
         };
-        let key = UnboundKey::new(algorithm, key.as_ref()).expect("the key fits its cipher");
-        Self { key: LessSafeKey::new(key), iv, sequence, secret: None }
+        Self { cipher: Cipher::new(key.as_ref()), iv, sequence, secret: None }
     }
 
     /// Gives the key the traffic secret that it came from, so that it can be updated.
@@ -102,52 +101,54 @@ impl Key {
     /// Changes to the next key, and gives the record that tells the peer so. A relayed stream cannot
     /// go on over another connection, and may be a disk of any size.
     pub fn update(&mut self) -> Result<Vec<u8>, Error> {
-        let mut message = KEY_UPDATE;
+        let mut message = [&KEY_UPDATE[..], &[0]].concat();
         let Wrapping { header, tail } = self.seal_as(HANDSHAKE, &mut message)?;
         *self = self.next().ok_or(Error::WornOut)?;
-        Ok([&header[..], &message, &tail].concat())
+        Ok([&header[..], &message[..KEY_UPDATE.len()], &tail].concat())
     }
 
     /// RFC 8446, sections 7.2 and 7.3.
     fn next(&self) -> Option<Self> {
         let secret: Prk = expand(self.secret.as_ref()?, "traffic upd", self.hash());
-        let key: UnboundKey = expand(&secret, "key", self.key.algorithm());
-        let IvBytes(iv) = expand(&secret, "iv", IvBytes::default());
-        Some(Self { key: LessSafeKey::new(key), iv: iv.into(), sequence: 0, secret: Some(secret) })
+        let cipher = match self.cipher.key_bytes() {
+            16 => Cipher::new(&expand_bytes::<16>(&secret, "key")),
+            _ => Cipher::new(&expand_bytes::<32>(&secret, "key")),
+        };
+        let iv: Nonce = expand_bytes(&secret, "iv");
+        Some(Self { cipher, iv: iv.into(), sequence: 0, secret: Some(secret) })
     }
 
     /// The hash of the one cipher suite that has the key's cipher.
     fn hash(&self) -> hkdf::Algorithm {
-        if *self.key.algorithm() == aead::AES_128_GCM {
-            hkdf::HKDF_SHA256
-        } else {
-            hkdf::HKDF_SHA384
-        }
+        if self.cipher.key_bytes() == 16 { hkdf::HKDF_SHA256 } else { hkdf::HKDF_SHA384 }
     }
 
-    /// Encrypts up to [`CONTENT_BYTES`] in place.
-    pub fn seal(&mut self, contents: &mut [u8]) -> Result<Wrapping, Error> {
-        self.seal_as(DATA, contents)
+    /// Encrypts up to [`CONTENT_BYTES`] in place: all of `room` but its last byte. That one holds the
+    /// record's type for a moment, and is then as it was.
+    pub fn seal(&mut self, room: &mut [u8]) -> Result<Wrapping, Error> {
+        self.seal_as(DATA, room)
     }
 
-    fn seal_as(&mut self, kind: u8, contents: &mut [u8]) -> Result<Wrapping, Error> {
-        assert!(contents.len() <= CONTENT_BYTES);
-        let [high, low] = u16::to_be_bytes(narrow(contents.len() + TAIL_BYTES));
-        let (header, mut tail) = ([DATA, 3, 3, high, low], [0; TAIL_BYTES]);
+    fn seal_as(&mut self, kind: u8, room: &mut [u8]) -> Result<Wrapping, Error> {
+        let end = room.len() - 1;
+        assert!(end <= CONTENT_BYTES);
+        let [high, low] = u16::to_be_bytes(narrow(end + TAIL_BYTES));
+        let (header, mut tail) = ([DATA, 3, 3, high, low], [kind; TAIL_BYTES]);
         let nonce = self.next_nonce()?;
-        self.key
-            .seal_in_place_scatter(nonce, Aad::from(header), contents, &[kind], &mut tail)
-            .expect("the tail has room for the type and the tag");
+        std::mem::swap(&mut room[end], &mut tail[0]);
+        tail[1..].copy_from_slice(&self.cipher.seal(nonce, &header, room));
+        std::mem::swap(&mut room[end], &mut tail[0]);
         Ok(Wrapping { header, tail })
     }
 
     /// Decrypts `record` to the start of `into`, and returns the length of its contents.
     pub fn open(&mut self, record: &[u8], into: &mut [u8]) -> Result<usize, Error> {
         let (header, body) = record.split_at(HEADER_BYTES);
-        let (hidden, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::Forged)?;
+        let (hidden, &tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::Forged)?;
         let (nonce, opened) = (self.next_nonce()?, &mut into[..hidden.len()]);
-        let intact = self.key.open_separate_gather(nonce, Aad::from(header), hidden, tag, opened);
-        intact.map_err(|_| Error::Forged)?;
+        if !self.cipher.open(nonce, header, hidden, tag, opened) {
+            return Err(Error::Forged);
+        }
         if opened.len() > CONTENT_BYTES + 1 {
             return Err(Error::NotTls);
         }
@@ -172,7 +173,7 @@ impl Key {
         }
         let nonce = cipher::Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
-        Ok(Nonce::assume_unique_for_key(nonce.0))
+        Ok(nonce.0)
     }
 }
 
@@ -187,18 +188,22 @@ where
     secret.expand(&info, length).expect("a key is short").into()
 }
 
-#[derive(Default)]
-struct IvBytes([u8; aead::NONCE_LEN]);
+fn expand_bytes<const N: usize>(secret: &Prk, label: &str) -> [u8; N] {
+    let Bytes(bytes) = expand(secret, label, Bytes([0; N]));
+    bytes
+}
 
-impl KeyType for IvBytes {
+struct Bytes<const N: usize>([u8; N]);
+
+impl<const N: usize> KeyType for Bytes<N> {
     fn len(&self) -> usize {
-        aead::NONCE_LEN
+        N
     }
 }
 
-impl From<hkdf::Okm<'_, Self>> for IvBytes {
+impl<const N: usize> From<hkdf::Okm<'_, Self>> for Bytes<N> {
     fn from(material: hkdf::Okm<'_, Self>) -> Self {
-        let mut this = Self::default();
+        let mut this = Self([0; N]);
         material.fill(&mut this.0).expect("it has that length");
         this
     }
@@ -214,8 +219,10 @@ mod tests {
     }
 
     fn seal(key: &mut Key, contents: &[u8]) -> Result<Vec<u8>, Error> {
-        let mut contents = contents.to_vec();
-        key.seal(&mut contents).map(|it| [&it.header, &contents[..], &it.tail].concat())
+        let mut room = [contents, &[0xee]].concat();
+        let wrapping = key.seal(&mut room)?;
+        assert_eq!(room.pop(), Some(0xee));
+        Ok([&wrapping.header, &room[..], &wrapping.tail].concat())
     }
 
     fn open(key: &mut Key, record: &[u8]) -> Result<Vec<u8>, Error> {

@@ -4,9 +4,10 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 
+use decant_protocol::Buffer;
 use decant_protocol::frame::HEADER_BYTES;
 
-use super::records::{CONTENT_BYTES, Key};
+use super::records::{CONTENT_BYTES, Key, Wrapping};
 use super::socket::{Socket, Wait};
 
 /// The most bytes buffered for the socket, besides two of the largest frames. Only a peer that
@@ -35,7 +36,7 @@ impl Writer {
         &mut self,
         socket: &Socket,
         mut header: [u8; HEADER_BYTES],
-        body: &mut [u8],
+        body: &mut Buffer,
         wait: Wait,
     ) -> io::Result<()> {
         self.largest_body = self.largest_body.max(body.len());
@@ -45,12 +46,8 @@ impl Writer {
         if self.key.as_ref().is_some_and(Key::needs_update) {
             self.update_key()?;
         }
-        let mut wrappings = Vec::new();
-        if let Some(key) = &mut self.key {
-            for piece in [&mut header[..]].into_iter().chain(body.chunks_mut(CONTENT_BYTES)) {
-                wrappings.push(key.seal(piece).map_err(io::Error::other)?);
-            }
-        }
+        let sealed = self.key.as_mut().map(|key| seal(key, &mut header, body));
+        let wrappings = sealed.transpose()?.unwrap_or_default();
         let mut slices: Vec<_> = if wrappings.is_empty() {
             vec![IoSlice::new(&header), IoSlice::new(body)]
         } else {
@@ -93,4 +90,24 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// Encrypts a frame in place: its header as one record, and its body as further ones.
+fn seal(
+    key: &mut Key,
+    header: &mut [u8; HEADER_BYTES],
+    body: &mut Buffer,
+) -> io::Result<Vec<Wrapping>> {
+    let mut room = [0; HEADER_BYTES + 1];
+    room[..HEADER_BYTES].copy_from_slice(header);
+    let first = key.seal(&mut room);
+    header.copy_from_slice(&room[..HEADER_BYTES]);
+
+    let len = body.len();
+    body.append(&[0]);
+    let starts = (0..len).step_by(CONTENT_BYTES);
+    let others = starts.map(|start| key.seal(&mut body[start..=len.min(start + CONTENT_BYTES)]));
+    let wrappings: Result<_, _> = [first].into_iter().chain(others).collect();
+    body.truncate(len);
+    wrappings.map_err(io::Error::other)
 }

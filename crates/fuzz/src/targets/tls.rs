@@ -11,10 +11,13 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use self::records::{CONTENT_BYTES, Error, HEADER_BYTES, Key};
 
-// A private module of the engine, which depends on nothing else in it.
+// Two private modules of the engine, which depend on nothing else in it.
 #[path = "../../../engine/src/net/records.rs"]
 #[allow(dead_code, reason = "a key with no traffic secret is never updated")]
 mod records;
+
+#[path = "../../../engine/src/net/cipher.rs"]
+mod cipher;
 
 const KEY: [u8; 32] = [7; 32];
 const IV: [u8; 12] = [9; 12];
@@ -76,7 +79,9 @@ fn damage(record: &mut Vec<u8>, choices: &Choices) {
 }
 
 fn seal(key: &mut Key, mut contents: Vec<u8>) -> Vec<u8> {
+    contents.push(0);
     let wrapping = key.seal(&mut contents).expect("the key is far from worn out");
+    contents.pop();
     [&wrapping.header, &contents[..], &wrapping.tail].concat()
 }
 
