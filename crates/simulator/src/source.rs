@@ -424,7 +424,7 @@ impl Agent {
             let has_room =
                 |id: &_| self.sockets.get(id).is_some_and(|&it| env.network.has_room(it));
             let free = pool.carriers(next.is_retransmission, now).into_iter().filter(has_room);
-            let Some(stream) = free.min_by_key(|&id| pool.batches_in_flight(id)) else { break };
+            let Some(stream) = pool.least_queued(free, now) else { break };
             let batch = outbox.backlog.take().expect("one is ready");
             let id = outbox.backlog.on_sent(stream, batch.clone());
             let frame = outbox::read(&batch, id, ram);

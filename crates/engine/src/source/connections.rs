@@ -162,7 +162,7 @@ impl Connections {
         self.sockets.values().map(|socket| socket.sender.clone()).collect()
     }
 
-    /// Leases the stream with the fewest batches in flight, among those that have room.
+    /// Leases the stream with the shortest queue, among those that have room.
     pub fn lease(
         &mut self,
         is_retransmission: bool,
@@ -170,7 +170,7 @@ impl Connections {
     ) -> (Option<Lease>, Backpressure) {
         let Some(pool) = self.source.pool() else { return Default::default() };
         let carriers = pool.carriers(is_retransmission, now);
-        let stream = self.free(&carriers).min_by_key(|&id| pool.batches_in_flight(id));
+        let stream = pool.least_queued(self.free(&carriers), now);
         self.unserved = stream.is_none().then_some(is_retransmission);
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");

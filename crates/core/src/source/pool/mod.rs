@@ -44,6 +44,10 @@ const SWEEP: Duration = Duration::from_millis(320);
 /// If every bulk stream takes longer than this for a batch, the control connection is tried too.
 const CRAWL: Duration = Duration::from_millis(100);
 
+/// A stream's latest latency fades this many times slower than the clock runs. So one that met a queue
+/// is tried again, but seldom enough to add little to it (journal/bonds.md).
+const LATENCY_FADING: u32 = 16;
+
 const MIN_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(400);
 
@@ -617,6 +621,23 @@ impl Pool {
     /// How many batches wait for their acknowledgements on a connection.
     pub fn batches_in_flight(&self, id: StreamId) -> usize {
         self.open.get(&id).map_or(0, |member| member.batches.len())
+    }
+
+    /// Which of the `free` connections should take the next batch: one with the fewest in flight, and
+    /// of those the quickest lately. Streams may cross different ports of a bond, and a page fault would
+    /// wait behind the frames of one that was given more than its share.
+    pub fn least_queued(
+        &self,
+        free: impl Iterator<Item = StreamId>,
+        now: Instant,
+    ) -> Option<StreamId> {
+        let queue = |it: &Member| {
+            // Probation and stragglers have rules of their own, in `carriers`.
+            let latency =
+                if it.is_on_probation { Duration::ZERO } else { it.latency.min(MIN_STRAGGLER) };
+            (it.batches.len(), latency.saturating_sub((now - it.delivered_at) / LATENCY_FADING))
+        };
+        free.min_by_key(|id| self.open.get(id).map(queue))
     }
 
     /// The size on the wire of all the batches that await an acknowledgement.

@@ -68,6 +68,20 @@ impl Rig {
 }
 
 #[test]
+fn a_stream_that_met_a_queue_yields_to_one_that_did_not_and_is_tried_again_later() {
+    let (mut rig, other) = (Rig::with_streams(2), StreamId(3));
+    let next = |rig: &Rig| rig.pool.least_queued([STREAM, other].into_iter(), rig.now).unwrap();
+    rig.deliver(STREAM, 10);
+    rig.deliver(other, 0);
+    assert_eq!(next(&rig), other);
+    let batch = rig.send(other);
+    assert_eq!(next(&rig), STREAM, "a full link needs every stream");
+    rig.pool.on_ack(batch, rig.now);
+    rig.run(200);
+    assert_eq!(next(&rig), STREAM);
+}
+
+#[test]
 fn a_stream_is_stalled_only_once_for_turning_slow_in_the_pause() {
     let mut rig = Rig::new();
     rig.answering.push(STREAM);
