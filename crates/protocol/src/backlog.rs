@@ -36,6 +36,8 @@ pub struct Batch {
     pub is_retransmission: bool,
     /// Until this ticket has passed, a disk read may still be writing to these pages by DMA.
     pub ticket: DiskTicket,
+    /// The guest waits for these pages, so they go before all others.
+    is_awaited: bool,
     pages: u32,
     data_pages: u32,
     /// The ids under which it was sent before. On a path that has turned slow every copy times out, so
@@ -51,6 +53,7 @@ impl Batch {
             runs: Vec::new(),
             is_retransmission: false,
             ticket: DiskTicket::default(),
+            is_awaited: false,
             pages: 0,
             data_pages: 0,
             earlier: Vec::new(),
@@ -297,12 +300,14 @@ impl Backlog {
     /// Queues again, in their original rounds, the batches in flight on the `lost` streams. Both
     /// copies of a page are read after that round write-protected it, so either may win.
     pub fn retransmit(&mut self, lost: impl Fn(StreamId) -> bool) {
-        let batches = self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream));
-        let batches = batches.map(|(id, (_, mut batch))| {
+        for (id, (_, mut batch)) in self.in_flight.extract_if(.., |_, (stream, _)| lost(*stream)) {
             batch.earlier.push(id);
-            Batch { is_retransmission: true, ..batch }
-        });
-        self.retransmissions.extend(batches);
+            batch.is_retransmission = true;
+            match batch.is_awaited {
+                true => self.retransmissions.push_front(batch),
+                false => self.retransmissions.push_back(batch),
+            }
+        }
     }
 
     /// Starts the next round of precopy.
@@ -353,11 +358,25 @@ impl Backlog {
         }
     }
 
-    /// Records pages whose answer may well be stuck, as may an earlier one. They are pending, so that the
-    /// guest need not wait until all others have gone.
+    /// Records pages whose answer may well be stuck, as may an earlier one. They go again at once, as a
+    /// retransmission: a new batch would wait behind those, and then be used to try a new connection.
     pub fn fetched_in_doubt(&mut self, span: Span) {
-        if self.is_last_scan_done() {
-            self.pending.insert(span);
+        if !self.is_last_scan_done() {
+            return;
+        }
+        // A batch that has been sent takes no more, since the acknowledgement of that copy would settle them.
+        if !self.retransmission().is_some_and(|it| it.is_awaited && it.earlier.is_empty()) {
+            let batch = Batch::empty(self.round);
+            self.retransmissions.push_front(Batch {
+                is_retransmission: true,
+                is_awaited: true,
+                ..batch
+            });
+        }
+        for span in span.pages().map(Span::page) {
+            let fill = if self.holes.count(span) > 0 { Fill::Zero } else { Fill::Data };
+            self.pending.remove(span);
+            self.pending.insert(self.retransmissions[0].add(Run { span, fill }, self.batch_limit));
         }
     }
 
@@ -388,6 +407,29 @@ mod tests {
 
     fn kept(clean_list: &Batch) -> Vec<Span> {
         clean_list.runs.iter().map(|run| run.span).collect()
+    }
+
+    #[test]
+    fn a_page_whose_answer_is_in_doubt_goes_before_other_retransmissions_until_it_is_acknowledged()
+    {
+        let mut backlog = Backlog::missing(&PageSet::empty(200), PageSet::empty(200));
+        let send_next = |backlog: &mut Backlog| {
+            let batch = backlog.take().unwrap();
+            assert!(batch.is_retransmission);
+            (kept(&batch), backlog.on_sent(STREAM, batch))
+        };
+        send_all(&mut backlog);
+        backlog.retransmit(|_| true);
+        backlog.fetched_in_doubt(Span::page(150));
+        let (pages, first_copy) = send_next(&mut backlog);
+        assert_eq!(pages, [Span::page(150)]);
+        backlog.retransmit(|_| true);
+        assert_eq!(kept(backlog.peek().unwrap()), [Span::page(150)]);
+
+        backlog.fetched_in_doubt(Span::page(170));
+        backlog.on_ack(first_copy);
+        assert_eq!(send_next(&mut backlog).0, [Span::page(170)]);
+        assert_eq!(send_next(&mut backlog).0, [Span::new(0, 64)]);
     }
 
     #[test]

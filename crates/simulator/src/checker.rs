@@ -51,6 +51,9 @@ pub struct Checker {
     /// The first outcome that each side showed. `None` within is success.
     pub outcomes: [Option<Option<VmOutcome>>; 2],
     pub page_placed_at: Time,
+    /// When the guest last touched a missing page, and the longest that it has waited for one.
+    pub faulted_at: Time,
+    pub longest_wait: Duration,
     pub source_heard_at: Time,
     /// When each side's agent last got any bytes.
     pub got_bytes_at: [Time; 2],

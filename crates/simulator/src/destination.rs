@@ -136,7 +136,10 @@ impl DestinationHost {
             }
             Wakeup::Packet(socket, packet) => self.on_packet(env, socket, packet),
             Wakeup::Done(call) => self.on_done(env, call),
-            Wakeup::PageFault => self.fetch(env, self.waiting),
+            Wakeup::PageFault => {
+                env.checker.faulted_at = env.now;
+                self.fetch(env, self.waiting)
+            }
             Wakeup::Cancel => env.checker.on_cancel(agent.machine.cancel().is_ok()),
             Wakeup::SourceLost(evidence) => agent.machine.on_source_lost(evidence, now),
             Wakeup::DialTimeout(_)
@@ -262,6 +265,10 @@ impl DestinationHost {
             reply(env, control, ToSource::Ack(frame.batch));
         }
         let finals = &self.finals;
+        if self.waiting.is_some() && !self.is_loading {
+            env.checker.longest_wait =
+                env.checker.longest_wait.max(env.now - env.checker.faulted_at);
+        }
         if self.waiting.take_if(|page| finals.count(Span::page(*page)) == 1).is_some()
             && std::mem::take(&mut self.is_loading)
         {

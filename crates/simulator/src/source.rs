@@ -395,7 +395,8 @@ impl Agent {
                 }
             }
             Some(PageEvent::Fetch(page)) => {
-                let is_in_doubt = env.network.lane(socket) != Lane::Urgent;
+                let is_in_doubt = env.network.lane(socket) != Lane::Urgent
+                    || self.machine.pool().is_some_and(|it| it.doubts_answers(env.instant()));
                 if let Some(answer) =
                     outbox.fetch(page, is_in_doubt, &host.ram).filter(|_| can_read(env, host))
                 {

@@ -56,8 +56,12 @@ fn postcopy(faults: &[(u64, Kind, Time)]) -> Scenario {
 }
 
 fn run(scenario: Scenario) -> World {
+    run_with_seed(scenario, 1)
+}
+
+fn run_with_seed(scenario: Scenario, seed: u64) -> World {
     let mut world =
-        World::in_environment(Environment::with(scenario, Rng::seed_from_u64(1), false));
+        World::in_environment(Environment::with(scenario, Rng::seed_from_u64(seed), false));
     world.run();
     assert_eq!(world.env.checker.broken, None);
     world
@@ -163,4 +167,30 @@ fn a_guest_that_never_ran_on_its_destination_does_not_stay_paused_for_the_timeou
     let world = run(scenario);
     assert!(world.env.checker.is_committed && world.has_stayed());
     assert_eq!(world.env.checker.released_at.map(|at| at.as_secs()), Some(10));
+}
+
+/// The seed chooses the connection that is left. Precopy's last acknowledgements have spanned an outage,
+/// which has also filled the session with replacements.
+#[test]
+fn the_one_connection_that_carries_pages_is_soon_found_even_after_an_outage() {
+    let narrow = Kind::Lose {
+        targets: Targets::AllButOne,
+        later: Lanes::ALL,
+        towards: Some(Side::Destination),
+        only_large: true,
+    };
+    let early =
+        |kind, at_ms, length| Fault { trigger: Trigger::Start, delay: ms(at_ms), kind, length };
+    for streams in [16, 64] {
+        for outage in [DROP_LARGE, CUT, Kind::Slow(seconds(4)), Kind::Slow(ms(450))] {
+            let mut scenario = Scenario { pages: 480, ..postcopy(&[(0, narrow, FOR_EVER)]) };
+            scenario.parameters.streams = streams;
+            scenario
+                .faults
+                .extend([early(outage, 60, seconds(2)), early(Kind::ForcePostcopy, 65, ms(0))]);
+            let wait = |seed| run_with_seed(scenario.clone(), seed).env.checker.longest_wait;
+            let longest = (40..60).map(wait).max().unwrap();
+            assert!((ms(300)..ms(1500)).contains(&longest), "{longest:?}: {streams}, {outage:?}");
+        }
+    }
 }

@@ -684,11 +684,11 @@ impl Source {
         self.handover.is_finished() && self.sessions.is_idle() && self.actions.is_empty()
     }
 
-    /// Whether [`on_draining`](Self::on_draining) is wanted for a connection: it has stalled, or holds the
-    /// device state.
+    /// Whether [`on_draining`](Self::on_draining) is wanted for a connection: its batches are late, or it
+    /// holds the device state.
     pub fn is_watched(&self, id: StreamId) -> bool {
         self.sent_state.as_ref().is_some_and(|sent| sent.connection == id)
-            || self.pool().is_some_and(|pool| pool.is_stalled(id))
+            || self.pool().is_some_and(|pool| pool.is_watched(id))
     }
 
     /// The session's connections, which say where the next batch may go.

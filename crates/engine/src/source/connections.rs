@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use decant_core::TooLate;
@@ -26,6 +27,8 @@ const MAX_EMPTYING: Duration = Duration::from_secs(3);
 pub struct Machine {
     /// What the runner waits on.
     pub poller: Poller,
+    /// The pool's latest word on that, so that a page fault need not wait for the lock.
+    pub doubts_answers: AtomicBool,
     connections: Mutex<Connections>,
 }
 
@@ -80,7 +83,8 @@ impl Backpressure {
 impl Machine {
     pub fn new(source: Source) -> Result<Arc<Self>, Error> {
         let connections = Connections { source, unserved: None, sockets: BTreeMap::new() }.into();
-        Ok(Arc::new(Self { poller: Poller::new().map_err(net::Error::from)?, connections }))
+        let poller = Poller::new().map_err(net::Error::from)?;
+        Ok(Arc::new(Self { poller, doubts_answers: false.into(), connections }))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Connections> {

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use decant_core::source::{Input, PageEvent};
@@ -108,8 +109,9 @@ impl Replies {
     fn answer_fetches(&mut self) {
         let (dialer, outbox) = (&self.workers.dialer, self.workers.outbox());
         let sender = &self.connection.sender;
+        let is_in_doubt = self.is_stand_in || self.workers.machine.doubts_answers.load(Relaxed);
         if sender.unsent_bytes() < MAX_UNSENT_ANSWERS
-            && let Some(batch) = outbox.fetch(&self.fetches, self.is_stand_in)
+            && let Some(batch) = outbox.fetch(&self.fetches, is_in_doubt)
             && self.workers.read_pages(&batch, &mut self.answer).unwrap_or(false)
         {
             let label = dialer.this.label();

@@ -506,6 +506,8 @@ impl Runner {
         inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));
         locked.read_traffic(now);
         locked.source.on_readings(&readings, now);
+        let doubts_answers = locked.source.pool().is_some_and(|pool| pool.doubts_answers(now));
+        self.machine.doubts_answers.store(doubts_answers, Ordering::Relaxed);
         drop(locked);
         self.publisher.update(self.outbox.as_deref());
     }

@@ -30,6 +30,10 @@ use crate::{LARGE_FRAME_BYTES, MAX_CONNECTIONS};
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_BATCH_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A late acknowledgement may have spanned an outage, and not a slow path. Once a fetch has gone
+/// unanswered, it lengthens the timeouts only until TCP has delivered nothing for this long.
+const STANDSTILL: Duration = Duration::from_millis(400);
+
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often the other connections are pinged while the control connection is down.
@@ -110,6 +114,8 @@ pub struct Pool {
     urgent: Option<StreamId>,
     /// The next tick acts on the destination's report, so a flood of them queues no flood of actions.
     stalled_urgent: Option<StreamId>,
+    /// When the destination last reported one.
+    fetch_failed_at: Option<Instant>,
     control_down_since: Option<Instant>,
     /// The latest dial showed that the destination no longer has this session.
     is_refused: bool,
@@ -117,7 +123,10 @@ pub struct Pool {
     /// How long the latest acknowledgement took, and the running median of those times.
     latest_latency: Duration,
     median_latency: Duration,
+    min_rtt: Duration,
     acked_at: Instant,
+    /// When a batch was last acknowledged, or TCP was seen to deliver part of one.
+    moved_at: Instant,
     /// A batch has timed out with nothing acknowledged meanwhile, and nothing has been since.
     is_searching: bool,
     ticked_at: Instant,
@@ -244,12 +253,15 @@ impl Pool {
             has_control_moved: false,
             urgent: None,
             stalled_urgent: None,
+            fetch_failed_at: None,
             control_down_since: None,
             is_refused: false,
             in_flight: BTreeMap::new(),
             latest_latency: setup,
             median_latency: MIN_STRAGGLER / 4,
+            min_rtt: setup,
             acked_at: now,
+            moved_at: now,
             is_searching: false,
             ticked_at: now,
             thawed_at: now,
@@ -278,8 +290,12 @@ impl Pool {
         if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
             self.thawed_at = now;
         }
+        self.fetch_failed_at = self.stalled_urgent.map(|_| now).or(self.fetch_failed_at);
         if let Some(id) = self.stalled_urgent.take().filter(|id| self.open.contains_key(id)) {
             self.stall(id, now);
+        }
+        if self.doubts_answers(now) && now - self.moved_at.max(self.thawed_at) > STANDSTILL {
+            self.latest_latency = self.latest_latency.min(self.min_rtt);
         }
         let batch_timeout = (4 * self.latest_latency).clamp(MIN_BATCH_TIMEOUT, MAX_BATCH_TIMEOUT);
         if self.guest == Guest::Running {
@@ -396,6 +412,7 @@ impl Pool {
 
     pub(super) fn on_draining(&mut self, id: StreamId, now: Instant) {
         self.open.entry(id).and_modify(|member| member.drained_at = Some(now));
+        self.moved_at = now;
     }
 
     pub(super) fn restart_ping_timeout(&mut self, id: StreamId, now: Instant) {
@@ -454,7 +471,7 @@ impl Pool {
     pub(super) fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
-        (self.acked_at, self.is_searching) = (now, false);
+        (self.acked_at, self.moved_at, self.is_searching) = (now, now, false);
         let is_no_help = stream == self.control && self.crawl().is_some_and(|it| 4 * latency > it);
         let is_straggler = latency > self.straggler_latency() || is_no_help;
         // Steps of one size up and down find the median, whatever the stragglers take.
@@ -496,6 +513,7 @@ impl Pool {
             return None;
         }
         let (rtt, is_trusted) = (now - member.pinged_at?, member.is_trusted());
+        self.min_rtt = self.min_rtt.min(rtt);
         if self.control_down_since.is_none() {
             return (id == self.control).then_some(rtt);
         }
@@ -655,6 +673,18 @@ impl Pool {
         self.open.get(&id).is_some_and(|member| member.is_stalled)
     }
 
+    /// Whether it matters that TCP delivers a connection's frames, since no acknowledgement shows it.
+    pub(super) fn is_watched(&self, id: StreamId) -> bool {
+        let is_quiet = self.guest == Guest::Waiting && self.ticked_at > self.acked_at + CRAWL;
+        self.is_stalled(id) || is_quiet && self.batches_in_flight(id) > 0
+    }
+
+    /// Whether the answer to a fetch may get stuck even on a connection that was dialled as an urgent one.
+    pub fn doubts_answers(&self, now: Instant) -> bool {
+        self.fetch_failed_at.is_some_and(|at| now - at < 2 * MAX_URGENT_REDIAL)
+            || self.open.get(&self.control).is_some_and(|it| it.lane == Lane::Urgent)
+    }
+
     /// Whether a connection replaces one that failed.
     pub fn is_replacement(&self, id: StreamId) -> bool {
         id >= self.first_replacement
@@ -737,12 +767,24 @@ impl Pool {
         // A control connection that is on probation itself is no better than they are.
         let has_proven = best().any(|(_, it)| it.is_trusted());
         let is_needed = !is_retransmission || carriers.is_empty() || !has_proven;
-        if is_needed && self.is_control_up() && !is_rationed {
+        // A guest that waits cannot afford a timeout for each rank in turn.
+        let is_wide = self.is_searching && self.guest == Guest::Waiting && !self.is_loading;
+        if is_wide && !carriers.iter().any(|&id| Some(id) == self.urgent) {
+            let is_idle = |it: &Member| it.is_trusted() && it.batches.is_empty();
+            carriers.extend(
+                self.open
+                    .iter()
+                    .filter(|&(&id, it)| rank(id, it) == 1 && is_idle(it))
+                    .map(|it| *it.0),
+            );
+        }
+        if (is_needed || is_wide) && self.is_control_up() && !is_rationed {
             let untried = self.open.iter().filter(|&(&id, it)| {
                 let is_wanted = rank(id, it) == 0 || rank(id, it) == 1 && !has_proven;
                 is_wanted && it.is_on_probation && !it.is_stalled && it.batches.is_empty()
             });
-            carriers.splice(..0, untried.map(|(&id, _)| id));
+            let at = if is_needed { 0 } else { carriers.len() };
+            carriers.splice(at..at, untried.map(|(&id, _)| id));
         }
         carriers
     }

@@ -449,3 +449,23 @@ fn an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retra
     rig.run(1500);
     assert_eq!(rig.carriers(true), [CONTROL]);
 }
+
+#[test]
+fn a_late_acknowledgement_lengthens_a_waiting_guests_timeout_only_while_tcp_delivers() {
+    for is_delivering in [false, true] {
+        let mut rig = Rig::new();
+        rig.answering.push(STREAM);
+        rig.deliver(STREAM, 2000);
+        rig.actions.clear();
+        rig.pool.set_guest(Guest::Waiting);
+        rig.send(STREAM);
+        rig.pool.on_urgent_stalled();
+        for _ in 0..25 {
+            rig.run(20);
+            if is_delivering && rig.pool.is_watched(STREAM) {
+                rig.pool.on_draining(STREAM, rig.now);
+            }
+        }
+        assert_eq!(rig.actions.contains(&Action::Retransmit(STREAM)), !is_delivering);
+    }
+}
