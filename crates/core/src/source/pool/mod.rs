@@ -767,24 +767,12 @@ impl Pool {
         // A control connection that is on probation itself is no better than they are.
         let has_proven = best().any(|(_, it)| it.is_trusted());
         let is_needed = !is_retransmission || carriers.is_empty() || !has_proven;
-        // A guest that waits cannot afford a timeout for each rank in turn.
-        let is_wide = self.is_searching && self.guest == Guest::Waiting && !self.is_loading;
-        if is_wide && !carriers.iter().any(|&id| Some(id) == self.urgent) {
-            let is_idle = |it: &Member| it.is_trusted() && it.batches.is_empty();
-            carriers.extend(
-                self.open
-                    .iter()
-                    .filter(|&(&id, it)| rank(id, it) == 1 && is_idle(it))
-                    .map(|it| *it.0),
-            );
-        }
-        if (is_needed || is_wide) && self.is_control_up() && !is_rationed {
+        if is_needed && self.is_control_up() && !is_rationed {
             let untried = self.open.iter().filter(|&(&id, it)| {
                 let is_wanted = rank(id, it) == 0 || rank(id, it) == 1 && !has_proven;
                 is_wanted && it.is_on_probation && !it.is_stalled && it.batches.is_empty()
             });
-            let at = if is_needed { 0 } else { carriers.len() };
-            carriers.splice(at..at, untried.map(|(&id, _)| id));
+            carriers.splice(..0, untried.map(|(&id, _)| id));
         }
         carriers
     }
