@@ -201,11 +201,9 @@ impl Scheduler {
         let is_queued = self.rivals_ahead(&self.flows[&id], now).any(|ahead| {
             let path = &self.paths[&ahead.to];
             let nearly_done = path.estimator.rate() * NEARLY_DONE.as_secs_f64();
-            let is_cut = ahead.to != self.flows[&id].to
-                && !path.is_delivering(now)
-                && now > ahead.last_frame + IDLE_LINK;
-            let is_busy = self.is_busy(ahead, IDLE_LINK, now) && !is_cut;
-            ahead.is_queued || (is_busy && ahead.remaining_bytes as f64 > nearly_done)
+            let is_busy = self.is_busy(ahead, IDLE_LINK, now);
+            (ahead.is_queued || (is_busy && ahead.remaining_bytes as f64 > nearly_done))
+                && (ahead.to == self.flows[&id].to || !self.is_cut(ahead.to, now))
         });
         let flow = self.flow(id);
         (flow.is_queued, flow.last_backlog, flow.last_frame) = (is_queued, now, now);
@@ -521,6 +519,13 @@ impl Scheduler {
 
     fn is_saturated(&self, to: IpAddr, now: Instant) -> bool {
         self.unhindered(to, now).any(|flow| flow.is_backlogged(BACKLOG_LINGER, now))
+    }
+
+    /// Whether a path has had frames to send for a while, and has neither taken nor delivered any.
+    fn is_cut(&self, to: IpAddr, now: Instant) -> bool {
+        let started = || self.on_path(to).filter(|it| !it.is_queued);
+        !self.paths[&to].is_delivering(now)
+            && started().any(|it| it.are_sockets_full && now > it.last_frame + IDLE_LINK)
     }
 
     /// Whether no other path is sending.

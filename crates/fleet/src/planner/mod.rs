@@ -11,6 +11,7 @@ mod blockers;
 mod capacity;
 mod generations;
 mod headroom;
+mod lost_destination;
 mod occupancy;
 mod pack;
 mod probes;
@@ -74,7 +75,7 @@ pub struct Start {
 pub struct Plan {
     /// Moves to start, in this order.
     pub starts: Vec<Start>,
-    /// VMs whose moves should be cancelled, so that a later plan can send them down a faster path.
+    /// VMs whose moves should be cancelled, so that a later plan can send them down a better path.
     pub redirects: Vec<String>,
     /// Moves that must wait their turn. Hand these to the next plan.
     pub reservations: Vec<Reservation>,
@@ -292,10 +293,14 @@ impl<'a> CapacityTable<'a> {
         for &host in draining.iter().filter(|&&it| hosts[it].patch != Patch::Out) {
             if self.is_redirecting(host) {
                 on_hold.push(host);
-            } else if let Some(vm) = self.best_redirect(host) {
-                vms.push(vm.into());
-                on_hold.push(host);
+                continue;
             }
+            let mut chosen = self.stranded(host);
+            if chosen.is_empty() {
+                chosen.extend(self.best_redirect(host));
+            }
+            on_hold.extend((!chosen.is_empty()).then_some(host));
+            vms.extend(chosen.into_iter().map(String::from));
         }
         (vms, on_hold)
     }

@@ -248,6 +248,8 @@ pub struct Transfer<'a> {
     pub transfer_rate: u64,
     /// The rate that the move's path can carry, or 0 if that is unknown.
     pub path_rate: u64,
+    /// For how many seconds the move has made no progress, if it has stalled.
+    pub stalled_s: Option<u64>,
     /// The move is expected to measure its path soon.
     pub is_probing: bool,
     /// The planner may cancel the move, and send the VM elsewhere.

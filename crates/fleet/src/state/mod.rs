@@ -472,7 +472,7 @@ impl Fleet {
             // Ignore a move that rests on one host's word: that host could invent failures, to keep
             // a VM from moving or to pause a rollout. Ignore redirects too, and overruled cancels.
             let is_to_go_again =
-                record.redirected && !record.is_cancelled || record.is_drain_repeated;
+                record.redirect.is_some() && !record.is_cancelled || record.is_drain_repeated;
             if !record.is_confirmed() || is_to_go_again && migration.phase == Phase::Cancelled {
                 continue;
             }

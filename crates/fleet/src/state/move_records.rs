@@ -234,7 +234,7 @@ impl MoveRecords {
                 was_ordered_earlier,
                 is_doubt_told: self.orders.get(&attempt.id).is_some_and(|it| it.has_ended),
                 planned: false,
-                redirected: false,
+                redirect: None,
                 is_cancelled: false,
                 is_drain_repeated: false,
                 is_probing: false,

@@ -21,8 +21,7 @@ pub(super) struct MoveRecord {
     pub is_doubt_told: bool,
     /// The planner chose the move, not an operator.
     pub planned: bool,
-    /// The planner wants the move cancelled, to send the VM down a faster path.
-    pub redirected: bool,
+    pub redirect: Option<Redirect>,
     /// An operator has asked to cancel the move. It may take a while to end.
     pub is_cancelled: bool,
     /// Its source's drain was asked for after that, which overrules the cancel's backoff.
@@ -48,6 +47,15 @@ pub(super) struct MoveRecord {
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
     pub number: u64,
+}
+
+/// Why the planner wants a move cancelled, to send its VM elsewhere.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(super) enum Redirect {
+    #[error("the controller cancelled it, to send the VM down a faster path")]
+    SlowPath,
+    #[error("the controller cancelled it, to send the VM to a host that answers")]
+    SilentHost,
 }
 
 /// The controller's watch over the source of one paused postcopy.
@@ -220,9 +228,8 @@ impl MoveRecord {
                 knows_more(it) || self.source_lost && it.vm_outcome == VmOutcome::Lost
             });
         let cause = refusal.or(source.filter(|_| !overruled)).or(destination)?;
-        if self.redirected && cause.kind == FailureKind::Cancelled {
-            let message = "the controller cancelled it, to send the VM down a faster path".into();
-            return Some(Failure { vm_outcome, message, ..cause });
+        if let Some(redirect) = self.redirect.filter(|_| cause.kind == FailureKind::Cancelled) {
+            return Some(Failure { vm_outcome, message: redirect.to_string(), ..cause });
         }
         Some(Failure { vm_outcome, ..cause })
     }

@@ -42,7 +42,7 @@ impl Fleet {
             .filter(|it| !self.is_proxied(it))
             .map(|it| (&it.attempt.destination, Repair::Cancel(it.attempt.id)));
         let redirected = (self.moves.open())
-            .filter(|it| it.redirected && it.is_in_precopy())
+            .filter(|it| it.redirect.is_some() && it.is_in_precopy())
             .map(|it| (&it.attempt.source, Repair::Cancel(it.attempt.id)));
         let waiting = ends_of_waits.iter().map(|(host, repair)| (host, repair.clone()));
         let held = self.restless_copies().filter_map(|copy| {

@@ -226,7 +226,8 @@ fn a_cancel_backs_off_though_an_earlier_one_was_overruled_or_the_move_was_redire
     for is_redirected in [false, true] {
         let (mut script, attempt) = Script::draining();
         if is_redirected {
-            script.fleet.moves.get_mut(attempt.id).unwrap().redirected = true;
+            script.fleet.moves.get_mut(attempt.id).unwrap().redirect =
+                Some(moves::Redirect::SlowPath);
         } else {
             script.fleet.note_cancel(attempt.id);
             script.drain("a");
@@ -516,4 +517,38 @@ fn a_vm_is_not_simply_called_dead_while_it_may_have_moved_to_a_host_that_is_not_
     let Vm { state, reason, .. } = script.fleet.vms().remove(0);
     assert_eq!(state, VmState::Unknown);
     assert!(reason.unwrap().contains("may be on host `c`"));
+}
+
+#[test]
+fn a_drain_leaves_a_destination_only_if_nobody_hears_it_and_the_running_guest_fits_elsewhere() {
+    let cases = [
+        (Phase::Active, Some(2), false, true, true),
+        (Phase::Queued, Some(2), false, true, true),
+        (Phase::Active, None, false, true, false),
+        (Phase::Active, Some(2), true, true, false),
+        (Phase::Active, Some(2), false, false, false),
+        (Phase::Handover, Some(2), false, true, false),
+        (Phase::PostcopyPaused, Some(2), false, true, false),
+    ];
+    for case @ (phase, stalled_s, is_reachable, has_other_host, is_cancelled) in cases {
+        let (mut script, attempt) = Script::draining();
+        if has_other_host {
+            script.add("c");
+        }
+        let view = Migration { stalled_s, ..going(&attempt, phase) };
+        script.says("a", Some((VmState::Leaving, 2)), Some(view));
+        if !is_reachable {
+            script.fleet.handle_unreachable("b", "it is silent");
+        }
+        let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
+        let orders = [script.step(), script.step()].concat();
+        assert_eq!(orders, Vec::from_iter(is_cancelled.then_some(cancel)), "{case:?}");
+        if is_cancelled {
+            let mut view = failed(&attempt, VmOutcome::Stayed).unwrap();
+            view.phase = Phase::Cancelled;
+            view.failure.as_mut().unwrap().kind = FailureKind::Cancelled;
+            script.says("a", Some((VmState::Running, 2)), Some(view));
+            assert_eq!(script.expect_move().destination, "c");
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use decant_api::Phase;
 
 use super::Fleet;
-use super::moves::MoveRecord;
+use super::moves::{MoveRecord, Redirect};
 use crate::planner::{Reading, Transfer};
 
 /// The longest that a drain waits for a move to measure its path's bandwidth, from when the move leaves
@@ -67,13 +67,14 @@ impl Fleet {
             remaining_bytes: (view.stats.sent_bytes > 0).then_some(view.stats.remaining_bytes),
             transfer_rate: view.stats.transfer_rate,
             path_rate: view.stats.path_rate,
+            stalled_s: view.stalled_s,
             is_probing: record.is_probing,
             may_redirect: record.is_in_precopy()
                 && record.planned
                 && !record.ordering
                 && self.is_reachable(&view.source)
                 && self.backoff.redirects(&view.vm).len() < MAX_REDIRECTS,
-            is_redirected: record.is_in_precopy() && record.redirected,
+            is_redirected: record.is_in_precopy() && record.redirect.is_some(),
         }
     }
 
@@ -83,7 +84,11 @@ impl Fleet {
         self.moves.for_each_open(|record| {
             if record.is_in_precopy() && vms.contains(&record.attempt.vm) {
                 self.backoff.note_redirect(&record.attempt);
-                (record.redirected, self.needs_step) = (true, true);
+                let redirect = match self.hosts.get(&record.attempt.destination) {
+                    Some(host) if host.reachable => Redirect::SlowPath,
+                    _ => Redirect::SilentHost,
+                };
+                (record.redirect, self.needs_step) = (Some(redirect), true);
             }
         });
     }

@@ -215,3 +215,14 @@ fn a_destination_that_trickles_cannot_keep_the_link() {
     let percent = 100 * held / steps;
     assert!(percent < 10, "the other move was held back for {percent}% of ten minutes");
 }
+
+#[test]
+fn a_move_that_is_queued_for_a_lost_destination_keeps_no_other_waiting() {
+    let late = |to| Move { life: 0.5..model::NEVER, ..Move::to(to) };
+    let moves = vec![Move::to(1), Move { life: 0.0..0.4, ..Move::to(2) }, late(1), late(2)];
+    let mut scenario = fleet(&[25.0, 40.0, 40.0], 1.5, moves);
+    scenario.hosts[1].gbit = Steps::new(40.0).then(1.0, 0.0);
+    let moves = scenario.run();
+    assert_above(moves[3].started_at.expect("it stayed in the queue"), 1.0);
+    assert_above(moves[3].gbit(1.1..1.5), 24.0);
+}
