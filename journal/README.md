@@ -68,6 +68,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One leader for a zone](one-leader.md).
 - [Events from stored outcomes](events-from-outcomes.md).
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
+- [A drain leaves a destination that nobody hears](leaving-a-silent-destination.md).
 - [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host is its kernel](host-identity.md); [an order to resume counts once](a-resume-counts-once.md); [limits that spare the guest](limits-that-spare-guests.md).
@@ -131,6 +132,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C22](bug-c22-forever-unresolvable.md). With no postcopy timeout, a source whose destination was removed could never be resolved.
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
 - [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
+- [C25](bug-c25-awaited-page-comes-late.md). With one connection left, a guest waited over 3 s for a page.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.

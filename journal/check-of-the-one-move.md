@@ -102,4 +102,4 @@ Eight runs side by side, beside a build, at a load of up to 83. Seven held: the 
 and the proxy's by the engine (953044) and by QEMU's stream (139801).
 
 **`narrow` (659831) failed (C25).** One guest waited 3.06 s for a page, against a limit of 3 s. Large packets were being dropped on 127 of 128 connections, and on new ones. Its move, of 64 streams, had already stalled for 2 s in precopy,
-and completed with no wrong page. The load was 61, but the checker itself woke only 0.01 s late, so overload is not shown. An earlier run of this profile stalled for 3.3 s at a load of 116. Neither is traced, and this one was not run again.
+and completed with no wrong page. The load was 61, but the checker itself woke only 0.01 s late, so overload is not shown. An earlier run of this profile stalled for 3.3 s at a load of 116. [It has been traced since.](bug-c25-awaited-page-comes-late.md)
