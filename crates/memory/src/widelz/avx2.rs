@@ -1,6 +1,6 @@
 //! WideLZ's operations in AVX2, as on Haswell, Zen and later.
 //!
-//! AVX2 cannot pack or spread bytes by a mask, so that is done eight bytes at a time, with a shuffle
+//! AVX2 cannot split or merge bytes by a mask, so that is done eight bytes at a time, with a shuffle
 //! from a table.
 
 use std::arch::x86_64::*;
@@ -11,19 +11,22 @@ use zerocopy::transmute;
 instruction_set!(Avx2: "avx2", "bmi1", "bmi2", "lzcnt", "popcnt");
 
 /// The shuffles for each mask of eight bits.
+#[repr(align(16))]
 struct Shuffles {
-    pack: [[u8; 8]; 256],
+    /// Gives the bytes for the set bits, and then those for the clear ones.
+    split: [[[u8; 8]; 2]; 256],
     /// For a register that holds eight bytes for the set bits, and then eight for the clear ones.
     merge: [[u8; 8]; 256],
 }
 
 static SHUFFLES: Shuffles = {
-    let (mut all, mut mask) = (Shuffles { pack: [[0; _]; _], merge: [[0; _]; _] }, 0);
+    let (mut all, mut mask) = (Shuffles { split: [[[0; _]; _]; _], merge: [[0; _]; _] }, 0);
     while mask < 256 {
         let (mut lane, mut ones) = (0u8, 0u8);
         while lane < 8 {
             let is_set = mask >> lane & 1 == 1;
-            all.pack[mask][ones as usize] = lane;
+            all.split[mask][0][ones as usize] = lane;
+            all.split[mask][1][(lane - ones) as usize] = lane;
             all.merge[mask][lane as usize] = if is_set { ones } else { 8 + lane - ones };
             (lane, ones) = (lane + 1, ones + is_set as u8);
         }
@@ -52,18 +55,16 @@ impl Avx2 {
     }
 
     #[inline(always)]
-    fn shuffle(self, low: i64, high: i64, order: &[u8; 8]) -> [u8; 8] {
+    fn shuffle(self, low: i64, high: i64, order: [[u8; 8]; 2]) -> [[u8; 8]; 2] {
         // SAFETY: `self` proves that the CPU has the instructions.
-        unsafe {
-            let order = _mm_cvtsi64_si128(word(order, 0));
-            _mm_cvtsi128_si64(_mm_shuffle_epi8(_mm_set_epi64x(high, low), order)).to_le_bytes()
-        }
+        let shuffled = unsafe { _mm_shuffle_epi8(_mm_set_epi64x(high, low), transmute!(order)) };
+        transmute!(shuffled)
     }
 
     /// A shuffle looks up 16 entries, and gives zero for a negative index. So each row is looked up by
     /// the bytes that reach it, as its difference from the row before.
     #[inline(always)]
-    fn look_up(self, mut indices: __m256i, rows: &[__m128i]) -> __m256i {
+    fn look_up_half(self, mut indices: __m256i, rows: &[__m128i]) -> __m256i {
         // SAFETY: `self` proves that the CPU has the instructions.
         unsafe {
             let (mut entries, mut before) = (_mm256_setzero_si256(), _mm_setzero_si128());
@@ -95,17 +96,6 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn below(self, bytes: &Vector, limit: u8) -> u64 {
-        let [low, high] = halves(bytes);
-        // SAFETY: `self` proves that the CPU has the instructions.
-        let raised = unsafe {
-            let limit = _mm256_set1_epi8(limit.cast_signed());
-            [_mm256_max_epu8(low, limit), _mm256_max_epu8(high, limit)]
-        };
-        !self.equal(&transmute!(raised), bytes)
-    }
-
-    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         let [low, high] = halves(bytes);
         // SAFETY: `self` proves that the CPU has the instructions.
@@ -134,32 +124,19 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn translate(self, bytes: &Vector, table: &[u8; 256], bits: u8) -> Vector {
-        let (mut entries, rows): (_, [__m128i; 16]) = (halves(bytes), transmute!(*table));
-        for half in &mut entries {
-            *half = match bits {
-                ..8 => self.look_up(*half, &rows[..1 << bits.saturating_sub(4)]),
-                // SAFETY: `self` proves that the CPU has the instructions.
-                _ => unsafe {
-                    let indices = _mm256_and_si256(*half, _mm256_set1_epi8(0x7f));
-                    _mm256_blendv_epi8(
-                        self.look_up(indices, &rows[..8]),
-                        self.look_up(indices, &rows[8..]),
-                        *half,
-                    )
-                },
-            };
-        }
-        transmute!(entries)
+    fn look_up(self, places: &Vector, table: &Vector, bits: u8) -> Vector {
+        let ([low, high], rows): (_, [__m128i; 4]) = (halves(places), transmute!(*table));
+        let rows = &rows[..1 << bits.saturating_sub(4)];
+        transmute!([self.look_up_half(low, rows), self.look_up_half(high, rows)])
     }
 
     #[inline(always)]
-    fn pack(self, bytes: &Vector, mask: u64, packed: &mut Vector) {
+    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
         let mut count = 0;
-        for index in 0..8 {
-            let mask = usize::from(mask.to_le_bytes()[index]);
-            let selected = self.shuffle(word(bytes, 8 * index), 0, &SHUFFLES.pack[mask]);
-            packed[count..count + 8].copy_from_slice(&selected);
+        for (index, mask) in mask.to_le_bytes().into_iter().map(usize::from).enumerate() {
+            let [set, clear] = self.shuffle(word(bytes, 8 * index), 0, SHUFFLES.split[mask]);
+            ones[count..][..8].copy_from_slice(&set);
+            zeros[8 * index - count..][..8].copy_from_slice(&clear);
             count += mask.count_ones() as usize;
         }
     }
@@ -172,8 +149,8 @@ impl Simd for Avx2 {
             *merged = self.shuffle(
                 word(ones, count),
                 word(zeros, 8 * index - count),
-                &SHUFFLES.merge[mask],
-            );
+                [SHUFFLES.merge[mask], [0; 8]],
+            )[0];
             count += mask.count_ones() as usize;
         }
     }

@@ -27,12 +27,6 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn below(self, bytes: &Vector, limit: u8) -> u64 {
-        // SAFETY: `self` proves that the CPU has the instructions.
-        unsafe { _mm512_cmplt_epu8_mask(load(bytes), _mm512_set1_epi8(limit.cast_signed())) }
-    }
-
-    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         // SAFETY: `self` proves that the CPU has the instructions.
         unsafe { _mm512_test_epi8_mask(load(bytes), _mm512_set1_epi8(1 << bit)) }
@@ -49,26 +43,23 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn translate(self, bytes: &Vector, table: &[u8; 256], bits: u8) -> Vector {
-        let (bytes, table): (_, [__m512i; 4]) = (load(bytes), transmute!(*table));
+    fn look_up(self, places: &Vector, table: &Vector, _: u8) -> Vector {
         // SAFETY: `self` proves that the CPU has the instructions.
-        let entries = unsafe {
-            if bits <= 6 {
-                _mm512_permutexvar_epi8(bytes, table[0])
-            } else {
-                let low = _mm512_permutex2var_epi8(table[0], bytes, table[1]);
-                let high = _mm512_permutex2var_epi8(table[2], bytes, table[3]);
-                _mm512_mask_blend_epi8(_mm512_movepi8_mask(bytes), low, high)
-            }
-        };
+        let entries = unsafe { _mm512_permutexvar_epi8(load(places), load(table)) };
         transmute!(entries)
     }
 
     #[inline(always)]
-    fn pack(self, bytes: &Vector, mask: u64, packed: &mut Vector) {
+    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
+        let bytes = load(bytes);
         // SAFETY: `self` proves that the CPU has the instructions.
-        let selected = unsafe { _mm512_mask_compress_epi8(load(bytes), mask, load(bytes)) };
-        *packed = transmute!(selected);
+        let both = unsafe {
+            [
+                _mm512_mask_compress_epi8(bytes, mask, bytes),
+                _mm512_mask_compress_epi8(bytes, !mask, bytes),
+            ]
+        };
+        (*ones, *zeros) = (transmute!(both[0]), transmute!(both[1]));
     }
 
     #[inline(always)]

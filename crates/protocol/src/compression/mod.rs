@@ -61,8 +61,8 @@ impl Codec {
     }
 }
 
-/// A codec, and how hard it tries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A codec, and how hard it tries. The stronger is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
     /// See [`Codec::WideLz`].
     WideLz(Effort),

@@ -13,6 +13,7 @@
 )]
 
 mod block;
+mod classes;
 mod cursors;
 mod entropy;
 mod search;
@@ -30,15 +31,15 @@ use crate::Buffer;
 const PADDING: [u8; 8] = [0; 8];
 
 /// How hard the encoder tries. The format is the same for all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Effort {
-    /// Leaves about 0.73 of real memory.
+    /// Leaves about 0.72 of real memory.
     Least,
-    /// About 0.53, in 1.7 times that time.
+    /// About 0.59, in 1.5 times that time.
     Low,
-    /// About 0.46, in 2.4 times.
+    /// About 0.49, in 2.4 times.
     Medium,
-    /// About 0.40, in 3.5 times.
+    /// About 0.43, in 3.5 times.
     High,
 }
 
@@ -50,8 +51,8 @@ impl Effort {
     fn settings(self) -> (Stride, usize) {
         match self {
             Self::Least => (Stride::Of32, 0),
-            Self::Low => (Stride::Of32, 2),
-            Self::Medium => (Stride::Of16, entropy::MAX_CLASSES),
+            Self::Low => (Stride::Of32, 1),
+            Self::Medium => (Stride::Of16, 3),
             Self::High => (Stride::Of8, entropy::MAX_CLASSES),
         }
     }

@@ -22,20 +22,18 @@ pub trait Simd: Copy + Sync {
     /// The mask of the bytes that are the same in both.
     fn equal(self, one: &Vector, other: &Vector) -> u64;
 
-    /// The mask of the bytes that are less than `limit`.
-    fn below(self, bytes: &Vector, limit: u8) -> u64;
-
     /// The mask of the bytes that have bit number `bit` set.
     fn plane(self, bytes: &Vector, bit: u8) -> u64;
 
     /// Doubles each byte, and adds its bit of `plane`.
     fn push_plane(self, bytes: &Vector, plane: u64) -> Vector;
 
-    /// Replaces each byte by its entry in `table`. Every byte must be less than `1 << bits`.
-    fn translate(self, bytes: &Vector, table: &[u8; 256], bits: u8) -> Vector;
+    /// The byte of `table` at each place. Every place must be less than `1 << bits`.
+    fn look_up(self, places: &Vector, table: &Vector, bits: u8) -> Vector;
 
-    /// Writes the bytes that `mask` selects to the start of `packed`, and anything after them.
-    fn pack(self, bytes: &Vector, mask: u64, packed: &mut Vector);
+    /// Writes the bytes whose bit of `mask` is set to the start of `ones`, and the others to the start of
+    /// `zeros`. Anything may follow them.
+    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector);
 
     /// Takes the next byte of `ones` for each set bit of `mask`, and of `zeros` for each clear one.
     fn merge(self, mask: u64, ones: &Vector, zeros: &Vector, merged: &mut Vector);
@@ -66,11 +64,6 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
-    fn below(self, bytes: &Vector, limit: u8) -> u64 {
-        !self.equal(&vector_of(|lane| bytes[lane].max(limit)), bytes)
-    }
-
-    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         !self.equal(&vector_of(|lane| bytes[lane] & 1 << bit), &[0; LANES])
     }
@@ -87,15 +80,15 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
-    fn translate(self, bytes: &Vector, table: &[u8; 256], _: u8) -> Vector {
-        vector_of(|lane| table[usize::from(bytes[lane])])
+    fn look_up(self, places: &Vector, table: &Vector, _: u8) -> Vector {
+        vector_of(|lane| table[usize::from(places[lane]) % LANES])
     }
 
     #[inline(always)]
-    fn pack(self, bytes: &Vector, mask: u64, packed: &mut Vector) {
+    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
         let mut count = 0;
         for (lane, &byte) in bytes.iter().enumerate() {
-            packed[count % LANES] = byte;
+            (ones[count % LANES], zeros[(lane - count) % LANES]) = (byte, byte);
             count += usize::from(mask >> lane & 1 == 1);
         }
     }
