@@ -6,8 +6,8 @@
 //! level. If the destination has too few, frames queue there. That counts against Zstandard alone:
 //! WideLZ's stronger levels leave the destination fewer bytes to read, and take no longer to decode.
 //!
-//! With no backlog, this host's CPUs are the limit. A fast level is still used if it costs less than
-//! encrypting and writing the bytes that it saves.
+//! With no backlog, this host's CPUs are the limit. A frame then gets the fast level that saves
+//! the most CPU time, if one costs less than encrypting and writing the bytes that it saves.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,10 +19,10 @@ use decant_protocol::compression::widelz::Effort;
 /// timers, TCP's acknowledgements and the destination's read.
 const TCP_OVERHEAD: f64 = 2.5;
 
-/// The levels that may cost less CPU time than they save.
-const FAST_LEVELS: [Level; 2] = [Level::WideLz(Effort::Least), Level::WideLz(Effort::Low)];
+/// This many of the fastest levels may save more CPU time than they cost.
+const FAST_LEVELS: usize = 2;
 
-/// While a fast level does not pay, it is tried on one frame in so many.
+/// A fast level that is not in use is tried on one frame in so many.
 const PROBE_INTERVAL: u32 = 64;
 
 /// The weight that a cost's history keeps at each new sample.
@@ -39,17 +39,17 @@ pub struct Queues {
 
 pub struct CodecChoice {
     /// The levels that both hosts have, fastest first.
-    ladder: Vec<Rung>,
+    ladder: Vec<Level>,
+    fast_levels: Vec<FastLevel>,
     /// Of a byte that is encrypted and written.
     writing: Cost,
 }
 
-struct Rung {
+struct FastLevel {
     level: Level,
     /// Of a byte that the level saves.
     saving: Cost,
-    /// For how many frames in a row it has been too slow, and has not been probed.
-    passed_over: u32,
+    frames_since_use: u32,
 }
 
 /// CPU time for each byte, as two moving sums.
@@ -61,35 +61,34 @@ struct Cost {
 
 impl CodecChoice {
     pub fn new(features: &BTreeSet<String>) -> Self {
-        let levels = Level::all().filter(|it| it.is_agreed(features));
-        let ladder = levels.map(|level| Rung { level, saving: Cost::default(), passed_over: 0 });
-        Self { ladder: ladder.collect(), writing: Cost::default() }
+        let ladder = Vec::from_iter(Level::all().filter(|it| it.is_agreed(features)));
+        let unused =
+            |&level| FastLevel { level, saving: Cost::default(), frames_since_use: PROBE_INTERVAL };
+        let fast_levels = ladder.iter().take(FAST_LEVELS).map(unused).collect();
+        Self { ladder, fast_levels, writing: Cost::default() }
     }
 
     pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Level> {
-        let is_fast = |index: usize| index == 0 || FAST_LEVELS.contains(&self.ladder[index].level);
-        let rungs = || self.ladder.iter().enumerate();
-        let best = rungs().rposition(|(index, rung)| {
-            has_time(rung.level, body_bytes, queues) || is_fast(index) && self.pays(&rung.saving)
-        });
-        let due =
-            rungs().rposition(|(index, it)| is_fast(index) && it.passed_over + 1 >= PROBE_INTERVAL);
-        let chosen = best.max(due);
-        for (index, rung) in self.ladder.iter_mut().enumerate() {
-            let is_passed_over = Some(index) > best && Some(index) != chosen;
-            rung.passed_over = if is_passed_over { rung.passed_over.saturating_add(1) } else { 0 };
+        let by_backlog = self.ladder.iter().copied().rfind(|&it| has_time(it, body_bytes, queues));
+        let cheapest = self.cheapest();
+        let mut candidates = self.fast_levels.iter().filter(|it| Some(it.level) >= by_backlog);
+        let probe = candidates.rfind(|it| it.frames_since_use >= PROBE_INTERVAL);
+        let chosen = probe.map(|it| it.level).or(by_backlog.max(cheapest));
+        for fast in &mut self.fast_levels {
+            let frames = if chosen == Some(fast.level) { 0 } else { fast.frames_since_use };
+            fast.frames_since_use = frames.saturating_add(1);
         }
-        chosen.map(|index| self.ladder[index].level)
+        chosen
     }
 
     /// Whether a longer backlog would bring a stronger level than `chosen`.
     pub fn has_stronger_than(&self, chosen: Option<Level>) -> bool {
-        self.ladder.last().map(|it| it.level) != chosen
+        self.ladder.last().copied() != chosen
     }
 
     pub fn on_compressed(&mut self, level: Level, saved_bytes: usize, cpu_time: Duration) {
-        if let Some(rung) = self.ladder.iter_mut().find(|it| it.level == level) {
-            rung.saving.add(saved_bytes, cpu_time);
+        if let Some(fast) = self.fast_levels.iter_mut().find(|it| it.level == level) {
+            fast.saving.add(saved_bytes, cpu_time);
         }
     }
 
@@ -97,16 +96,37 @@ impl CodecChoice {
         self.writing.add(bytes, cpu_time);
     }
 
-    /// True until both costs have a sample.
-    fn pays(&self, saving: &Cost) -> bool {
-        saving.seconds * self.writing.bytes <= TCP_OVERHEAD * self.writing.seconds * saving.bytes
+    /// The level that takes the least CPU time, with that for writing what it leaves.
+    fn cheapest(&self) -> Option<Level> {
+        let wire_byte = TCP_OVERHEAD * self.writing.of_byte()?;
+        let gain = |it: &FastLevel| {
+            Some((usual_saving(it.level) * (wire_byte - it.saving.of_byte()?), it.level))
+        };
+        let paying = self.fast_levels.iter().filter_map(gain).filter(|&(gain, _)| gain > 0.0);
+        paying.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, level)| level)
     }
 }
 
 impl Cost {
+    fn of_byte(&self) -> Option<f64> {
+        (self.bytes > 0.0).then(|| self.seconds / self.bytes)
+    }
+
     fn add(&mut self, bytes: usize, cpu_time: Duration) {
         self.seconds = DECAY * self.seconds + cpu_time.as_secs_f64();
         self.bytes = DECAY * self.bytes + bytes as f64;
+    }
+}
+
+/// The share of real memory that a level saves. Measured shares would not compare, since each level
+/// meets other frames.
+fn usual_saving(level: Level) -> f64 {
+    match level {
+        Level::WideLz(Effort::Least) => 0.28,
+        Level::WideLz(Effort::Low) => 0.41,
+        Level::WideLz(Effort::Medium) => 0.51,
+        Level::WideLz(Effort::High) => 0.57,
+        Level::Zstd => 0.70,
     }
 }
 
@@ -140,8 +160,9 @@ mod tests {
     fn with_costs(saving_ns: [u64; 2]) -> CodecChoice {
         let mut choice = ours();
         choice.on_written(1000, Duration::from_micros(1));
-        for (level, nanos) in FAST_LEVELS.into_iter().zip(saving_ns) {
+        for (level, nanos) in Level::all().zip(saving_ns) {
             choice.on_compressed(level, 1000, Duration::from_micros(nanos));
+            assert!(choice.choose(FRAME, Queues::default()).is_some(), "each is probed at first");
         }
         choice
     }
@@ -168,14 +189,14 @@ mod tests {
     }
 
     #[test]
-    fn with_no_backlog_a_fast_level_is_used_if_it_saves_cpu_and_otherwise_only_probed() {
+    fn with_no_backlog_the_level_that_saves_the_most_cpu_is_used_and_others_only_probed() {
         let uses = |mut choice: CodecChoice| {
             let frames = (0..2 * PROBE_INTERVAL).filter_map(|_| choice.choose(FRAME, queues(0, 0)));
             let chosen = Vec::from_iter(frames);
-            FAST_LEVELS.map(|level| chosen.iter().filter(|&&it| it == level).count())
+            [Least, Low].map(WideLz).map(|level| chosen.iter().filter(|&&it| it == level).count())
         };
-        let choices = [ours(), with_costs([3, 2]), with_costs([2, 3]), with_costs([3, 3])];
-        assert_eq!(choices.map(uses), [[0, 128], [0, 128], [126, 2], [1, 2]]);
+        let choices = [[2, 2], [1, 2], [2, 3], [3, 3]].map(with_costs);
+        assert_eq!(choices.map(uses), [[2, 126], [126, 2], [126, 2], [2, 2]]);
     }
 
     #[test]
@@ -204,9 +225,9 @@ mod tests {
             let (share, codec_ns) = match codec {
                 None => (1.0, 0.0),
                 Some(WideLz(Least)) => (0.70, 0.15),
-                Some(WideLz(Low)) => (0.52, 0.25),
-                Some(WideLz(Medium)) => (0.46, 0.37),
-                Some(WideLz(High)) => (0.43, 0.55),
+                Some(WideLz(Low)) => (0.58, 0.21),
+                Some(WideLz(Medium)) => (0.49, 0.34),
+                Some(WideLz(High)) => (0.45, 0.53),
                 Some(Zstd) => (0.33, 1.9),
             };
             let bytes = share * FRAME as f64;
