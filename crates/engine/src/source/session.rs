@@ -206,6 +206,7 @@ impl Session {
             let sender = event.is_writable.then(|| machine.lock().sender(id)).flatten();
             if sender.is_some_and(|sender| sender.flush()) {
                 machine.lock().on_room(id);
+                self.workers.wake_if_compressing();
             }
         }
         self.unread.retain(|&id| {

@@ -59,6 +59,8 @@ pub struct Workers {
     count: AtomicUsize,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
+    /// Whether the last frame was given to a codec.
+    is_compressing: AtomicBool,
     waiting_frames: AtomicUsize,
     /// A moving average over recent pages, after zero pages are left out and the rest are encoded.
     wire_bytes_per_page: AtomicUsize,
@@ -87,6 +89,7 @@ impl Workers {
             count: (*COUNT).into(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
+            is_compressing: false.into(),
             waiting_frames: 0.into(),
             wire_bytes_per_page: PAGE_BYTES.into(),
         }
@@ -108,6 +111,13 @@ impl Workers {
     /// A stream has room again. A worker that is running will find it without being told.
     pub fn wake_if_all_parked(&self) {
         self.outbox.iter().for_each(|it| it.parking.wake_above(self.count.load(Relaxed) - 1));
+    }
+
+    /// A socket has drained. The workers that are compressing would find it too late to keep the link busy.
+    pub fn wake_if_compressing(&self) {
+        if self.is_compressing.load(Relaxed) {
+            self.wake_another();
+        }
     }
 
     /// Tells the link what the sockets hold, and works out what the destination holds.
@@ -211,6 +221,7 @@ impl Workers {
         // On any other connection, the answer to a fault could wait for a frame to be decompressed.
         let is_candidate = lease.is_bulk && looks_compressible(plain);
         let codec = is_candidate.then(|| self.choose_codec(backpressure, plain.len())).flatten();
+        self.is_compressing.store(codec.is_some(), Relaxed);
         let compressed =
             codec.and_then(|it| Some((it.codec().kind(), self.compress(it, plain, compressor)?)));
         let (kind, body) = compressed.unwrap_or((Kind::Pages, plain));
