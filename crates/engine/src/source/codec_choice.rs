@@ -1,11 +1,10 @@
 //! Chooses a level of compression for each frame, so that it takes only time in which the link is busy anyway.
 //! No I/O: queues and CPU times go in.
 //!
-//! The *strength* creeps up while the link has a backlog, and falls faster while it has none. So it settles
-//! where the cores just keep the link busy, though nothing counts them, and frames get the two levels on
-//! either side of it. If the destination has too few cores, frames queue there. That counts against
-//! Zstandard alone: WideLZ's stronger levels leave fewer bytes to read, and take hardly longer to decode.
-//! `journal/compression-strength.md` has the other designs.
+//! A frame gets the strongest level that will be done well before the link's backlog has drained.
+//! Nothing counts the cores. If this host has too few, the backlog shrinks and frames get a faster
+//! level. If the destination has too few, frames queue there. That counts against Zstandard alone:
+//! WideLZ's stronger levels leave the destination fewer bytes to read, and take no longer to decode.
 //!
 //! With no backlog, this host's CPUs are the limit. A frame then gets the fast level that saves
 //! the most CPU time, if one costs less than encrypting and writing the bytes that it saves.
@@ -13,21 +12,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use decant_protocol::cast::{floor, narrow};
 use decant_protocol::compression::Level;
 use decant_protocol::compression::widelz::Effort;
-
-/// The link has a backlog if that lasts this long for each KiB of a frame: about as long as a core takes for it.
-const MIN_BACKLOG_PER_KIB: Duration = Duration::from_nanos(500);
-
-/// How far the strength falls at a frame that finds no backlog. The queues are read only every 20 frames
-/// or so on a fast link, so a larger step would overshoot.
-const FALL: f64 = 1.0 / 32.0;
-
-/// How far the strength rises at a frame, for each multiple of the least backlog, and at most. A slow
-/// link thus gets the strongest level within a few frames.
-const RISE: f64 = 1.0 / 512.0;
-const MAX_RISE: f64 = 1.0 / 4.0;
 
 /// A byte on the wire costs about this many times its share of the write call, with the qdisc's
 /// timers, TCP's acknowledgements and the destination's read.
@@ -54,10 +40,6 @@ pub struct Queues {
 pub struct CodecChoice {
     /// The levels that both hosts have, fastest first.
     ladder: Vec<Level>,
-    /// A place on the ladder: 0 is no compression, 1 the fastest level, and 1.5 that and the next in turn.
-    strength: f64,
-    /// What earlier frames' strengths have lost by being rounded down.
-    remainder: f64,
     fast_levels: Vec<FastLevel>,
     /// Of a byte that is encrypted and written.
     writing: Cost,
@@ -83,17 +65,15 @@ impl CodecChoice {
         let unused =
             |&level| FastLevel { level, saving: Cost::default(), frames_since_use: PROBE_INTERVAL };
         let fast_levels = ladder.iter().take(FAST_LEVELS).map(unused).collect();
-        Self { ladder, strength: 0.0, remainder: 0.0, fast_levels, writing: Cost::default() }
+        Self { ladder, fast_levels, writing: Cost::default() }
     }
 
     pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Level> {
-        self.steer(body_bytes, queues);
-        let place = self.strength + self.remainder;
-        self.remainder = place.fract();
-        let steered = self.level_at(place);
-        let mut candidates = self.fast_levels.iter().filter(|_| place < (FAST_LEVELS + 1) as f64);
+        let by_backlog = self.ladder.iter().copied().rfind(|&it| has_time(it, body_bytes, queues));
+        let cheapest = self.cheapest();
+        let mut candidates = self.fast_levels.iter().filter(|it| Some(it.level) >= by_backlog);
         let probe = candidates.rfind(|it| it.frames_since_use >= PROBE_INTERVAL);
-        let chosen = probe.map(|it| it.level).or(steered);
+        let chosen = probe.map(|it| it.level).or(by_backlog.max(cheapest));
         for fast in &mut self.fast_levels {
             let frames = if chosen == Some(fast.level) { 0 } else { fast.frames_since_use };
             fast.frames_since_use = frames.saturating_add(1);
@@ -116,30 +96,14 @@ impl CodecChoice {
         self.writing.add(bytes, cpu_time);
     }
 
-    fn steer(&mut self, body_bytes: usize, Queues { link, destination }: Queues) {
-        let backlog = match self.level_at(self.strength.ceil()) {
-            Some(Level::Zstd) => link.saturating_sub(destination),
-            _ => link,
-        };
-        let multiple = backlog.div_duration_f64(MIN_BACKLOG_PER_KIB) * 1024.0 / body_bytes as f64;
-        let step = if multiple < 1.0 { -FALL } else { MAX_RISE.min(RISE * multiple) };
-        let least = self.cheapest().map_or(0, |index| index + 1);
-        self.strength = (self.strength + step).clamp(least as f64, self.ladder.len() as f64);
-    }
-
-    fn level_at(&self, place: f64) -> Option<Level> {
-        self.ladder.iter().take(narrow(floor(place))).next_back().copied()
-    }
-
-    /// The index of the level that takes the least CPU time, with that for writing what it leaves.
-    fn cheapest(&self) -> Option<usize> {
+    /// The level that takes the least CPU time, with that for writing what it leaves.
+    fn cheapest(&self) -> Option<Level> {
         let wire_byte = TCP_OVERHEAD * self.writing.of_byte()?;
-        let gain =
-            |it: &FastLevel| Some(usual_saving(it.level) * (wire_byte - it.saving.of_byte()?));
-        let gains =
-            self.fast_levels.iter().enumerate().filter_map(|(index, it)| Some((index, gain(it)?)));
-        let (index, gain) = gains.max_by(|one, other| one.1.total_cmp(&other.1))?;
-        (gain > 0.0).then_some(index)
+        let gain = |it: &FastLevel| {
+            Some((usual_saving(it.level) * (wire_byte - it.saving.of_byte()?), it.level))
+        };
+        let paying = self.fast_levels.iter().filter_map(gain).filter(|&(gain, _)| gain > 0.0);
+        paying.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, level)| level)
     }
 }
 
@@ -164,6 +128,18 @@ fn usual_saving(level: Level) -> f64 {
         Level::WideLz(Effort::High) => 0.57,
         Level::Zstd => 0.70,
     }
+}
+
+/// It allows two to three times what a core takes, since the backlog is a rough figure and the core may be slow.
+fn has_time(level: Level, body_bytes: usize, Queues { link, destination }: Queues) -> bool {
+    let (nanos_per_kib, slack) = match level {
+        Level::WideLz(Effort::Least) => (500, link),
+        Level::WideLz(Effort::Low) => (900, link),
+        Level::WideLz(Effort::Medium) => (1600, link),
+        Level::WideLz(Effort::High) => (3000, link),
+        Level::Zstd => (7000, link.saturating_sub(destination)),
+    };
+    slack >= Duration::from_nanos(nanos_per_kib * body_bytes.div_ceil(1024) as u64)
 }
 
 #[cfg(test)]
@@ -196,26 +172,20 @@ mod tests {
         Queues { link, destination }
     }
 
-    /// The level of the last of so many frames.
-    fn after(choice: &mut CodecChoice, frames: usize, queues: Queues) -> Option<Level> {
-        (1..frames).for_each(|_| _ = choice.choose(FRAME, queues));
-        choice.choose(FRAME, queues)
-    }
-
     #[test]
-    fn the_level_follows_a_lasting_backlog_and_not_a_passing_one() {
-        let (choice, [full, empty]) = (&mut with_costs([3, 3]), [queues(4000, 0), queues(0, 0)]);
-        assert!(after(choice, 20, full) <= Some(WideLz(Least)));
-        assert_eq!(after(choice, 200, full), Some(Zstd));
-        assert!(after(choice, 20, empty) >= Some(WideLz(High)));
-        assert_eq!(after(choice, 200, empty), None);
+    fn a_longer_backlog_or_a_shorter_frame_brings_a_stronger_codec() {
+        let chosen = [0, 300, 500, 1000, 2000, 5000]
+            .map(|us| with_costs([3, 3]).choose(FRAME, queues(us, 0)));
+        assert!(
+            chosen.into_iter().eq([None].into_iter().chain(Level::all().map(Some))),
+            "{chosen:?}"
+        );
+        assert_eq!(ours().choose(FRAME / 16, queues(500, 0)), Some(Zstd));
     }
 
     #[test]
     fn a_destination_that_is_behind_gets_the_fewest_bytes_that_it_can_decode_quickly() {
-        let (choice, behind) = (&mut with_costs([3, 3]), queues(5000, 20_000));
-        after(choice, 200, behind);
-        assert!((0..100).filter(|_| after(choice, 1, behind) == Some(WideLz(High))).count() >= 97);
+        assert_eq!(with_costs([3, 3]).choose(FRAME, queues(5000, 20_000)), Some(WideLz(High)));
     }
 
     #[test]
@@ -233,7 +203,7 @@ mod tests {
     fn only_levels_that_both_hosts_have_are_chosen() {
         let choose = |features: &[&str]| {
             let mut choice = CodecChoice::new(&features.iter().map(|&it| it.into()).collect());
-            let chosen = after(&mut choice, 30, queues(50_000, 0));
+            let chosen = choice.choose(FRAME, queues(50_000, 0));
             assert!(!choice.has_stronger_than(chosen));
             chosen
         };
