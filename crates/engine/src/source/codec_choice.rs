@@ -17,7 +17,7 @@ use decant_protocol::compression::widelz::Effort;
 
 /// A byte on the wire costs about this many times its share of the write call, with the qdisc's
 /// timers, TCP's acknowledgements and the destination's read.
-const TCP_OVERHEAD: f64 = 2.5;
+const TCP_OVERHEAD: f64 = 2.0;
 
 /// This many of the fastest levels may save more CPU time than they cost.
 const FAST_LEVELS: usize = 2;
@@ -195,7 +195,7 @@ mod tests {
             let chosen = Vec::from_iter(frames);
             [Least, Low].map(WideLz).map(|level| chosen.iter().filter(|&&it| it == level).count())
         };
-        let choices = [[2, 2], [1, 2], [2, 3], [3, 3]].map(with_costs);
+        let choices = [[1, 1], [0, 1], [1, 3], [3, 3]].map(with_costs);
         assert_eq!(choices.map(uses), [[2, 126], [126, 2], [126, 2], [2, 2]]);
     }
 
