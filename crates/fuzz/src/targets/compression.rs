@@ -24,26 +24,35 @@ pub fn seeds() -> Vec<Vec<u8>> {
 pub fn feed(input: &[u8]) -> Option<()> {
     let (&index, input) = input.split_first()?;
     let (level, earlier) = &LEVELS[usize::from(index) % LEVELS.len()];
-    let (codec, mut fresh) = (level.codec(), Decompressor::new(&Portable));
-    let body = fresh.decompress(codec, input).ok();
-    assert!(body.is_none_or(|body| body.len() <= MAX_BODY_BYTES));
-    let bodies = body.into_iter().chain(Some(input).filter(|it| it.len() <= MAX_BODY_BYTES));
+    let codec = level.codec();
+    // One codec's buffers at a time, and checksums in place of bodies, keep this within the limit on memory.
+    let expected = Decompressor::new(&Portable).decompress(codec, input).ok().map(checksum);
+    assert!(expected.is_none_or(|(len, _)| len <= MAX_BODY_BYTES));
     let variants = widelz_variants().take(if codec == Codec::WideLz { usize::MAX } else { 1 });
+    // Once repeated, any input shrinks enough to be kept.
+    let bodies = [1, 5].map(|times| input[..input.len().min(MAX_BODY_BYTES / 20)].repeat(times));
     let mut outputs = Vec::from_iter(variants.map(|variant| {
-        let (mut used, mut compressor) = (Decompressor::new(variant), Compressor::new(variant));
+        let compress =
+            |body: &Vec<u8>| Some(Compressor::new(variant).compress(*level, body)?.to_vec());
+        let (outputs, mut used) = (bodies.each_ref().map(compress), Decompressor::new(variant));
         used.decompress(codec, earlier).unwrap();
-        assert!(body == used.decompress(codec, input).ok());
-        Vec::from_iter(bodies.clone().map(|body| {
-            let compressed = compressor.compress(*level, body)?;
+        assert_eq!(used.decompress(codec, input).ok().map(checksum), expected);
+        for (body, output) in bodies.iter().zip(&outputs) {
             assert!(
-                compressed.len() < body.len() && used.decompress(codec, compressed) == Ok(body)
+                output
+                    .iter()
+                    .all(|it| it.len() < body.len() && used.decompress(codec, it) == Ok(body))
             );
-            Some(compressed.to_vec())
-        }))
+        }
+        outputs
     }));
     outputs.dedup();
     assert!(outputs.len() == 1);
-    body.map(drop)
+    expected.map(drop)
+}
+
+fn checksum(body: &[u8]) -> (usize, u64) {
+    (body.len(), crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, body))
 }
 
 /// Text that has both matches and literals.
