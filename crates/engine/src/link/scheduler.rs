@@ -449,7 +449,11 @@ impl Scheduler {
         let (flow, path) = (&self.flows[&id], self.path_of(id));
         let host_cap = self.cap.map(|_| self.cap_pacer.slack(now));
         let own_limit = self.own_limit(flow, now).map(|_| flow.pacer.slack(now));
-        let slack = [host_cap, own_limit].into_iter().flatten().fold(path.slack(now), Ord::max);
+        // Paths that fill the link share its qdisc, so a frame also waits behind those of the others.
+        let peers = self.paths.values().filter(|it| path.is_as_fast_as(it));
+        let qdisc = Some(path.time_for(peers.map(|it| it.queues.qdisc).sum()));
+        let slack =
+            [host_cap, own_limit, qdisc].into_iter().flatten().fold(path.slack(now), Ord::max);
         slack + path.time_for(unsent_bytes + flow.waiting * path.frame_bytes())
     }
 
