@@ -38,10 +38,10 @@ tls-disabled-cipher = CHACHA20-POLY1305
 #[command(next_help_heading = "virsh's settings")]
 pub struct Tuning {
     /// Connections for each move
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     channels: u8,
     /// Moves at once
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..))]
     at_once: u8,
     /// How pages are compressed, at level 1
     #[arg(long, value_enum, default_value_t = Compression::None)]
@@ -50,7 +50,7 @@ pub struct Tuning {
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..))]
     downtime_ms: u16,
     /// The hosts' TCP
-    #[arg(long, value_enum, default_value_t = Tcp::Reno)]
+    #[arg(long, value_enum, default_value_t = Tcp::Default)]
     tcp: Tcp,
 }
 
@@ -131,7 +131,7 @@ impl Tuning {
     }
 }
 
-/// The guests that write most go last, since precopy converges only once they have the link alone.
+/// The guests that write most start last, since precopy converges only once they have the link alone.
 fn in_order(vms: &[Vm]) -> Vec<&Vm> {
     let writes = |vm: &Vm| vm.guest.groups.iter().map(|it| it.rate * it.write).sum::<f64>();
     let mut vms = Vec::from_iter(vms);

@@ -22,6 +22,9 @@ pub const IMAGE: &str = "replay.elf";
 const SCRIPT_TIME: Seconds = 20.0;
 const SCRIPT_PARTS: u64 = 64;
 
+/// The operations a second that one vCPU can make while its writes are tracked.
+const VCPU_RATE: f64 = 100_000.0;
+
 // As in `replay.c` and `start.S`.
 const FILLED_RUNS: u64 = 5 << 20;
 const READ: u32 = 0;
@@ -37,9 +40,10 @@ const FIRMWARE_RUNS: u64 = 10;
 /// One thread preloads this many runs.
 const RUNS_A_THREAD: usize = 512;
 
-/// As many vCPUs as its largest group has threads. Each takes an equal share of every group's work.
+/// As few vCPUs as can do the guest's work, since each keeps a core busy. Each takes an equal share of
+/// every group's operations.
 pub fn vcpus(guest: &Guest) -> u64 {
-    guest.groups.iter().map(|group| group.threads as u64).max().unwrap_or(1)
+    ((rate(guest) / VCPU_RATE).ceil() as u64).clamp(1, MAX_VCPUS)
 }
 
 /// The guest's operations a second. Those of a group that is resting do nothing, and count.
@@ -59,8 +63,8 @@ pub fn check(guest: &Guest) -> Result<(), Invalid> {
         "an even `memory_mib` from 32 to 65536"
     } else if guest.zero_run != RUN_PAGES || guest.zero_touched || guest.entropy.is_some() {
         "the default `zero_run`, `zero_touched` and `entropy`"
-    } else if guest.groups.is_empty() || vcpus(guest) > MAX_VCPUS {
-        "at least one group, and at most 16 `threads` in each"
+    } else if guest.groups.is_empty() {
+        "at least one group"
     } else if !guest.groups.iter().all(is_scriptable) {
         "groups that have a `rate`, and no `toggle`, `rewrite`, `chase` or `since`"
     } else {
