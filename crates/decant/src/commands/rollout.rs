@@ -57,7 +57,7 @@ pub struct Start {
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, alias = "max-out-per-rack", value_name = "N")]
     max_unavailable_per_rack: Option<usize>,
-    /// Moves that leave one host at once [default: 4, or up to 12 on slow paths]
+    /// Moves that leave one host at once [default: 4, or up to 12 to keep its link busy]
     #[arg(long, value_name = "N")]
     moves_per_host: Option<usize>,
     /// What a rack's uplink gives to migrations, such as 125gbit; hosts' links are taken to be `--link`

@@ -385,8 +385,7 @@ impl<'a> CapacityTable<'a> {
 
     /// Splits the reservations into those that can start now and the rest.
     fn schedule(&self, on_hold: &[usize]) -> (Vec<Start>, Vec<Reservation>) {
-        let awaits_probes = self.awaits_probes();
-        let starts = self.starts(|it| on_hold.contains(&it.purpose) || awaits_probes(it));
+        let starts = self.starts(|it| on_hold.contains(&it.purpose));
         let started: FxHashSet<_> = starts.iter().map(|it| from_ref(it.vm)).collect();
         let later = self.reservations().iter().filter(|it| !started.contains(&from_ref(it.vm)));
         (

@@ -10,6 +10,15 @@ use super::snapshot::Patch;
 use super::suitability::Strictness;
 use super::timing::overload;
 
+/// Whether a reserved move waits for its source's probes, since they may find it a better path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    No,
+    /// It is a small domain, so a poor path would cost less than a link that idles through its Prepare.
+    WhileSupplied,
+    Yes,
+}
+
 impl<'a> CapacityTable<'a> {
     /// Sends a source's smallest VMs, one down each untried path, unless its best rate is
     /// confirmed, and is enough for all its VMs.
@@ -40,22 +49,30 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Returns a test of whether a reservation must wait, since a path is being measured that may
-    /// suit it better.
-    pub(super) fn awaits_probes(&self) -> impl Fn(&Assignment) -> bool {
+    /// Returns a test of whether a reservation must wait.
+    pub(super) fn awaits_probes(&self) -> impl Fn(&Assignment) -> Wait {
         let mut probe_mib = HashMap::new();
         for probe in self.probes_under_way().chain(self.probes.iter().copied()) {
-            probe_mib.insert(probe.source, probe.vm.mib());
+            // The first move on a path is its probe, and a later one only keeps the link busy.
+            let mib = probe_mib.entry((probe.source, probe.destination)).or_insert(i64::MAX);
+            *mib = probe.vm.mib().min(*mib);
         }
-        probe_mib.retain(|&source, _| self.has_choice(source));
-        move |assignment| {
-            let Some(probe_mib) = probe_mib.get(&assignment.source) else { return false };
-            let is_probe = self.probes.iter().any(|it| it.vm.name == assignment.vm.name);
-            // Once the paths look equal, other small VMs keep the link busy meanwhile.
-            let is_filler = assignment.vm.mib() <= 2 * probe_mib
-                && self.is_confirmed(assignment.source)
-                && self.path(assignment.source, assignment.destination).is_measured;
-            !(is_probe || is_filler)
+        let mut small_mib = HashMap::new();
+        for ((source, _), mib) in probe_mib.into_iter().filter(|it| self.has_choice(it.0.0)) {
+            let small = small_mib.entry(source).or_insert(0);
+            *small = (2 * mib).max(*small);
+        }
+        move |&Assignment { vm, source, destination, .. }| {
+            let Some(&small_mib) = small_mib.get(&source) else { return Wait::No };
+            let looks_equal =
+                self.is_confirmed(source) && self.path(source, destination).is_measured;
+            match () {
+                () if self.probes.iter().any(|it| it.vm.name == vm.name) => Wait::No,
+                () if vm.mib() > small_mib => Wait::Yes,
+                () if looks_equal => Wait::No,
+                () if vm.engine.is_none() || self.is_hot(vm, source) => Wait::Yes,
+                () => Wait::WhileSupplied,
+            }
         }
     }
 

@@ -108,11 +108,15 @@ impl PathRates {
         self.0.get(&source).is_some_and(|source| source.is_confirmed)
     }
 
+    /// The highest rate that has been measured from `source`.
+    pub(super) fn best(&self, source: Key) -> Option<f64> {
+        self.0.get(&source).map(|it| it.best).filter(|&best| best > 0.0)
+    }
+
     pub(super) fn estimate(&self, source: Key, destination: Key) -> PathEstimate {
-        let source = self.0.get(&source);
+        let (best, source) = (self.best(source).unwrap_or(DEFAULT_RATE), self.0.get(&source));
         let known = source.and_then(|source| source.paths.get(&destination));
         let path = known.copied().unwrap_or_default();
-        let best = source.map(|it| it.best).filter(|&best| best > 0.0).unwrap_or(DEFAULT_RATE);
         let may_be_faster = source.is_some_and(|it| it.best > 0.0 && !it.is_confirmed);
         let rate = match path.rate {
             0.0 if may_be_faster => best * OPTIMISM,

@@ -9,12 +9,21 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::MOVES_OUT;
 use super::capacity::{Assignment, CapacityTable};
+use super::occupancy::Vm;
+use super::probes::Wait;
 use super::rates::PathEstimate;
 use super::snapshot::Host;
 use super::uplinks::{Crossing, Uplinks};
 
-/// The most moves that leave one host at once, when its paths are too slow to fill its link.
+/// The most moves that leave one host at once, when fewer would leave its link idle.
 const MAX_MOVES_OUT: usize = 12;
+/// A move starts when those ahead of it have this many seconds left to send, so that it is ready in
+/// time. A domain's lead covers libvirt's Prepare, on a host that prepares several at once.
+const LEAD_S: f64 = 0.3;
+const DOMAIN_LEAD_S: f64 = 1.5;
+/// The rate that a lead assumes until one is measured, which is 25 Gbit/s. A link that is too fast
+/// for its host's cores may never give a reading.
+const UNMEASURED_RATE: f64 = 3.125e9;
 /// On a slow path one move sends, and the next fills its gaps.
 const MOVES_ON_SLOW_PATH: usize = 2;
 
@@ -26,9 +35,18 @@ struct Outflow {
     on_slow_paths: usize,
     /// The destinations to which a move is sending, at a measured rate.
     sending_to: FxHashSet<usize>,
+    /// The bytes that the moves have yet to send, and the sum of their rates.
+    remaining_bytes: f64,
+    rate: f64,
 }
 
 impl Outflow {
+    /// Whether the link could idle unless the move of `vm` starts now.
+    fn runs_dry(&self, vm: &Vm, link_rate: Option<f64>) -> bool {
+        let lead_s = if vm.engine.is_some() { DOMAIN_LEAD_S } else { LEAD_S };
+        self.remaining_bytes < lead_s * link_rate.unwrap_or(UNMEASURED_RATE).max(self.rate)
+    }
+
     /// Whether the source sends on all its paths side by side, as it does while its link has room.
     fn has_spare_link(&self) -> bool {
         !self.on_path.is_empty() && self.sending_to.len() == self.on_path.len()
@@ -48,25 +66,28 @@ impl<'a> CapacityTable<'a> {
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
         let mut queue = self.in_starting_order();
-        queue.retain(|(assignment, path)| {
+        queue.retain(|(assignment, path, wait)| {
             let &Assignment { vm, source, destination, .. } = assignment;
             let outflow = outflows.entry(source).or_default();
             let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
             let is_slow = path.is_slow();
+            let runs_dry = outflow.runs_dry(vm, self.snapshot.rates.best(hosts[source].key));
+            let usual = limit.unwrap_or(if runs_dry { MAX_MOVES_OUT } else { MOVES_OUT });
             let is_wanted = if is_slow {
                 on_path < MOVES_ON_SLOW_PATH
             } else {
                 // Equally fast paths may all be slower than the link, so start a move on each idle
                 // one.
-                leaving[source].saturating_sub(outflow.on_slow_paths) < limit.unwrap_or(MOVES_OUT)
+                leaving[source].saturating_sub(outflow.on_slow_paths) < usual
                     || on_path == 0 && (path.is_measured || has_spare_link.contains(&source))
             };
             // More may arrive than leave, since a VM still counts as arriving while its huge pages
             // are restored.
             let can_start = is_wanted
+                && (*wait == Wait::No || runs_dry)
                 && !is_on_hold(assignment)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
-                && arriving[destination] < limit.unwrap_or(MOVES_OUT).saturating_mul(2)
+                && arriving[destination] < usual.saturating_mul(2)
                 && free_mib[destination] >= vm.mib()
                 && uplinks.as_ref().is_none_or(|it| it.have_room_for(self.crossing(assignment)));
             if can_start {
@@ -76,19 +97,24 @@ impl<'a> CapacityTable<'a> {
                 free_mib[destination] -= vm.mib();
                 *outflow.on_path.entry(destination).or_default() += 1;
                 outflow.on_slow_paths += usize::from(is_slow);
+                outflow.remaining_bytes += self.load(vm, source).nonzero_bytes as f64;
             }
             can_start
         });
-        queue.into_iter().map(|(assignment, _)| assignment).collect()
+        queue.into_iter().map(|(assignment, ..)| assignment).collect()
     }
 
-    /// The slowest paths first, since they need the most time; then the biggest VMs.
-    fn in_starting_order(&self) -> Vec<(Assignment<'a>, PathEstimate)> {
+    /// The slowest paths first, since they need the most time; then the biggest VMs. Those that go
+    /// only to keep the link busy come last, and the smallest of them first.
+    fn in_starting_order(&self) -> Vec<(Assignment<'a>, PathEstimate, Wait)> {
+        let awaits_probes = self.awaits_probes();
         let connected = self.reservations().iter().filter(|it| self.is_connected(it));
-        let mut queue =
-            Vec::from_iter(connected.map(|&it| (it, self.path(it.source, it.destination))));
-        queue.sort_by_cached_key(|(assignment, path)| {
-            ((path.rate / path.best).min(1.0).to_bits(), Reverse(assignment.vm.mib()))
+        let all =
+            connected.map(|it| (*it, self.path(it.source, it.destination), awaits_probes(it)));
+        let mut queue = Vec::from_iter(all.filter(|(.., wait)| *wait != Wait::Yes));
+        queue.sort_by_cached_key(|(Assignment { vm, .. }, path, wait)| {
+            let as_filler = (*wait == Wait::WhileSupplied).then(|| vm.mib());
+            (as_filler, (path.rate / path.best).min(1.0).to_bits(), Reverse(vm.mib()))
         });
         queue
     }
@@ -111,10 +137,12 @@ impl<'a> CapacityTable<'a> {
 
     fn outflows(&self) -> FxHashMap<usize, Outflow> {
         let mut outflows: FxHashMap<usize, Outflow> = FxHashMap::default();
-        for (Assignment { source, destination, .. }, transfer) in self.transfers() {
+        for (Assignment { vm, source, destination, .. }, transfer) in self.transfers() {
             let outflow = outflows.entry(source).or_default();
             *outflow.on_path.entry(destination).or_default() += 1;
             outflow.on_slow_paths += usize::from(self.path(source, destination).is_slow());
+            outflow.remaining_bytes += transfer.remaining(self.load(vm, source)) as f64;
+            outflow.rate += transfer.transfer_rate as f64;
             if transfer.transfer_rate > 0 && transfer.path_rate > 0 {
                 outflow.sending_to.insert(destination);
             }

@@ -27,7 +27,7 @@ struct HostCapacity {
 
 impl HostCapacity {
     /// Hosts `a`, `b` and so on, each with a capacity and VMs `a0`, `a1` and so on. `a` is
-    /// draining. Their paths are known to be equal.
+    /// draining. Their paths are known to be equal, and so slow that VMs of a few MiB keep them busy.
     fn new(hosts: &[(u64, &[u64])]) -> Self {
         let machine = |(name, &(capacity_mib, sizes)): (char, &(u64, &[u64]))| Machine {
             name: name.into(),
@@ -44,7 +44,7 @@ impl HostCapacity {
             rates.observe(
                 source,
                 destination,
-                Reading { path_rate: 1 << 30, ..Reading::default() },
+                Reading { path_rate: 1 << 20, ..Reading::default() },
                 0,
             );
         }

@@ -1,8 +1,8 @@
 //! First drains of modelled fleets whose links differ. The controller is told no rate.
 
-use decant_api::VmState;
 use decant_api::agent::MemoryStats;
 use decant_api::controller::Drain;
+use decant_api::{DomainSettings, LIBVIRT, MigrationEngine, VmState};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -15,6 +15,13 @@ const SOURCE: &str = "source";
 
 /// A guest's GiB, the share of that which is not zero, and the GB a second that it dirties.
 type Guest = (u64, f64, f64);
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Own,
+    /// libvirt takes most of a second to prepare its move.
+    Domain,
+}
 
 /// As in `workloads/host.toml`.
 fn twelve() -> Vec<Guest> {
@@ -51,15 +58,24 @@ struct Trial {
 impl Trial {
     /// Each destination has a capacity in GiB, and a link in Gbit/s.
     fn new(source_gbit: f64, guests: &[Guest], destinations: &[(u64, f64)]) -> Self {
+        Self::of(Kind::Own, source_gbit, guests, destinations)
+    }
+
+    fn of(kind: Kind, source_gbit: f64, guests: &[Guest], destinations: &[(u64, f64)]) -> Self {
         let host = |host: String, gib: u64| Report {
             host,
             capacity_mib: gib << 10,
-            vmms: vec![String::new()],
+            vmms: vec![String::new(), LIBVIRT.into()],
             ..Report::default()
         };
         let mut source = host(SOURCE.into(), guests.iter().map(|guest| guest.0).sum());
         for (index, &(gib, nonzero, dirty)) in guests.iter().enumerate() {
-            let spec = VmSpec::new(&format!("vm{index}"), gib << 10, "");
+            let (name, engine) = (format!("vm{index}"), Some(MigrationEngine::Decant));
+            let domain = DomainSettings { uuid: name.clone(), engine, why: None };
+            let spec = match kind {
+                Kind::Own => VmSpec::new(&name, gib << 10, ""),
+                Kind::Domain => domain.into_spec(&name, gib << 10),
+            };
             let nonzero_bytes = (gib as f64 * GIB * nonzero) as u64;
             let stats = MemoryStats { nonzero_bytes, dirty_rate: (dirty * 1e9) as u64 };
             source.memory_stats.insert(spec.name.clone(), stats);
@@ -73,7 +89,10 @@ impl Trial {
         let nowhere = HostIntent::new(([0; 4], 0).into(), None);
         let hosts = reports.iter().map(|it| (it.host.clone(), nowhere.clone())).collect();
         let intent = Intent { hosts, ..Intent::default() };
-        let model = move |vm: &VmSpec, rate| work(stats[&vm.name], rate);
+        let model = move |vm: &VmSpec, rate| match kind {
+            Kind::Own => work(stats[&vm.name], rate),
+            Kind::Domain => Work { setup_ms: 750, ..work(stats[&vm.name], rate) },
+        };
         let mut simulator = FleetSimulator::new(intent, reports, rate(source_gbit), model);
         for (index, destination) in destinations.iter().enumerate() {
             simulator.set_link_rate(&format!("h{index}"), rate(destination.1));
@@ -131,6 +150,15 @@ fn learning_that_paths_are_equal_leaves_the_link_no_gap() {
     let mut trial = Trial::new(25.0, &twelve()[1..], &[(16, 25.0); 3]);
     assert_at_most(trial.ratio(), 1.04);
     assert_eq!(trial.moves, 11);
+}
+
+#[test]
+fn only_the_first_domains_preparation_leaves_the_link_idle() {
+    let small = [(1, 0.5, 0.0); 30];
+    for (gbit, guests) in [(25.0, &twelve()[1..]), (50.0, &twelve()[1..]), (25.0, &small[..])] {
+        let mut trial = Trial::of(Kind::Domain, gbit, guests, &[(16, gbit); 3]);
+        assert_at_most((trial.ratio() - 1.0) * trial.wire_s, 0.9);
+    }
 }
 
 #[test]
@@ -207,6 +235,16 @@ fn lower_bound_s(wire_s: f64, guests: &[Guest], source_gbit: f64, hosts: &[(u64,
 /// `--nocapture` shows the figures.
 #[test]
 fn drawn_fleets_drain_near_their_lower_bound() {
+    assert_drawn_fleets_near_bound(Kind::Own, 0.0);
+}
+
+#[test]
+fn drawn_fleets_of_domains_drain_near_their_lower_bound() {
+    assert_drawn_fleets_near_bound(Kind::Domain, 0.75);
+}
+
+/// `setup_s` passes before any drain's first byte.
+fn assert_drawn_fleets_near_bound(vm_kind: Kind, setup_s: f64) {
     // VMs, destinations, their room over what is needed, and the limit on the mean ratio.
     let kinds = [
         ("roomy", 12, 2..6, 2.5, 1.2),
@@ -232,11 +270,11 @@ fn drawn_fleets_drain_near_their_lower_bound() {
             };
             let hosts: Vec<_> = (0..count).map(host).collect();
             let source_gbit = *[10.0, 25.0, 25.0].choose(&mut random).unwrap();
-            let mut trial = Trial::new(source_gbit, &guests, &hosts);
+            let mut trial = Trial::of(vm_kind, source_gbit, &guests, &hosts);
             // Some fleets have no room for all.
             if trial.run_until(1000.0) == Drain::Drained {
                 let bound_s = lower_bound_s(trial.wire_s, &guests, source_gbit, &hosts);
-                ratios.push(trial.seconds() / bound_s);
+                ratios.push(trial.seconds() / (setup_s + bound_s));
                 redirects += trial.moves - vms;
             }
         }
