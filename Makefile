@@ -122,8 +122,11 @@ soak: build
 	shuf -i 1-999999 -n 6 | xargs -P 6 -I {} $(SUDO) target/release/decant-lab soak local --seed {} --compressible --logs target/soak/{}
 
 # Hostile guests with regions, a balloon and direct reads, moved under faults on three fresh seeds. Each checks every page.
-page-soak: sabotage
+# Then busy ones, whose chunks are compared: as they are, and with each deliberate bug of that.
+page-soak: sabotage nextest
 	shuf -i 1-30000 -n 3 | tee /dev/stderr | xargs -P 3 -n 1 $(SUDO) env DECANT_BIN=target/sabotage/debug REGIONS=1 checks/findings/pages/soak.sh 300
+	shuf -i 1-30000 -n 3 | tee /dev/stderr | xargs -P 3 -n 1 $(SUDO) env DECANT_BIN=target/sabotage/debug REGIONS=1 COMPARED=1 checks/findings/pages/soak.sh 200
+	scripts/test --test lab --run-ignored only sabotage::hostile_guests
 
 # Domains that virsh started: 60 moves, a drain and a rollout, 300 moves under faults, and hugetlbfs. About 45 minutes.
 libvirt-soak: build test-packages nextest

@@ -460,6 +460,10 @@ pub struct Stats {
     /// The longest of those waits.
     #[serde(default)]
     pub longest_disk_wait_us: u64,
+    /// Bytes of RAM that were hashed to find its dirty pages, which spares a busy guest the faults of
+    /// write tracking. A page counts in each round.
+    #[serde(default)]
+    pub compared_bytes: u64,
     /// Each round of precopy.
     pub rounds: Vec<Round>,
     /// Bulk streams that were lost or stalled, and replaced.

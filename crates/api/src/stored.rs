@@ -498,6 +498,8 @@ struct StoredStats {
     disk_wait_us: u64,
     #[serde(default)]
     longest_disk_wait_us: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    compared_bytes: u64,
     #[serde(with = "self")]
     rounds: Vec<Round>,
     streams_replaced: u64,

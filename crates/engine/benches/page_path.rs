@@ -73,7 +73,7 @@ fn read(
             pages.get(index + 1).filter(|_| prefetch).inspect(|&&next| ram.prefetch(next));
         };
         body.page_or_delta(Span::page(page), true, copy, |copy| {
-            encoder.as_ref().and_then(|(encoder, batch)| encoder.encode(batch, page, copy))
+            encoder.as_ref().and_then(|(encoder, batch)| encoder.encode(batch, page, copy, None))
         });
     }
 }
@@ -211,7 +211,7 @@ impl Precopy {
             times = [times[0] + (encoded - started), times[1] + encoded.elapsed()];
             // A changed block that kept its tag. The page goes whole, as in a move.
             for page in refused {
-                self.encoder.encode(&Batch::empty(self.round), page, None);
+                self.encoder.encode(&Batch::empty(self.round), page, None, None);
                 self.send(&[page]);
             }
         }

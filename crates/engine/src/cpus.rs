@@ -1,6 +1,9 @@
-//! Keeps the engine's threads to the CPUs that the operator allows.
+//! Keeps the engine's threads to the CPUs that the operator allows, and times them there.
+
+use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::Error;
 
@@ -31,6 +34,11 @@ impl Cpus {
         _ = sched_setaffinity(None, &own);
         started
     }
+}
+
+/// The CPU time of all the agent's threads so far.
+pub fn process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
 }
 
 #[cfg(test)]

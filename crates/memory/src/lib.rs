@@ -80,7 +80,7 @@ pub use ram::Ram;
 pub use realtime::make_thread_realtime;
 pub use region::Region;
 pub use resident::{ResidentPages, likely_ram};
-pub use tracker::Tracker;
+pub use tracker::{Coarse, Tracker};
 pub use userfault::create_userfaultfd;
 pub use view::GuestView;
 pub use widelz::{fastest_widelz, widelz_variants};

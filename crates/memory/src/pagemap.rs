@@ -90,6 +90,17 @@ impl Query {
     pub const TAKE_WRITTEN: Self =
         Self { flags: Self::WRITTEN.flags | sys::PM_SCAN_WP_MATCHING, ..Self::WRITTEN };
 
+    /// Pages in a huge mapping, which the scan also write-protects, whole.
+    pub const PROTECT_HUGE: Self =
+        Self { all_of: sys::PAGE_IS_HUGE | sys::PAGE_IS_PRESENT, ..Self::TAKE_WRITTEN };
+
+    /// Pages in a huge mapping that is write-protected.
+    pub const PROTECTED_HUGE: Self = Self {
+        all_of: Self::PROTECT_HUGE.all_of,
+        none_of: sys::PAGE_IS_WRITTEN,
+        ..Self::OF_TRACKED
+    };
+
     /// Tracked pages with no entry at all.
     pub const UNMAPPED: Self = Self { none_of: HAS_ENTRY, ..Self::OF_TRACKED };
 

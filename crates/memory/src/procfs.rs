@@ -43,6 +43,12 @@ pub fn corrupted_kib() -> u64 {
     size.and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
+/// How many minor page faults the threads of a process have taken. KVM's count as its vCPUs'.
+pub(crate) fn minor_faults(pid: i32) -> Option<u64> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(7)?.parse().ok()
+}
+
 /// The mappings of a `process` (a pidfd), one a line, in order of address.
 pub(crate) fn maps(process: BorrowedFd) -> io::Result<String> {
     let maps = fs::read(format!("/proc/{}/maps", fdinfo(process, "Pid")?))?;

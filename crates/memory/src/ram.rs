@@ -138,6 +138,11 @@ impl Ram {
         Ok(())
     }
 
+    /// Whether [`read`](Self::read) copies from the agent's own mapping, with no system call.
+    pub fn is_mapped(&self) -> bool {
+        self.regions().all(|it| it.region.shared_file().is_some_and(|file| !file.has_balloon))
+    }
+
     /// Starts loading a page into the cache, for a [`read`](Self::read) that follows soon. It does
     /// nothing for a hole, or for a page that this mapping has never touched.
     pub fn prefetch(&self, page: Page) {

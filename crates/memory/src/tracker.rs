@@ -17,7 +17,7 @@ use decant_sabotage::Sabotage;
 
 use crate::pagemap::{Pagemap, Query};
 use crate::process::Process;
-use crate::procfs::Origin;
+use crate::procfs::{self, Origin};
 use crate::region::{self, Piece};
 use crate::userfault::Mode;
 use crate::view::Mapped;
@@ -28,8 +28,20 @@ use crate::{Error, GuestView, PAGE_BYTES, WriteFaultServer, WriteFaults};
 pub struct Tracker {
     view: Arc<GuestView>,
     pagemap: Pagemap,
+    pid: i32,
     /// `None` if the kernel resolves write faults by itself.
     synchronous: Option<Synchronous>,
+}
+
+/// How a chunk can be spared the faults of tracking by page, if its dirty pages are found otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coarse {
+    /// It is not spared: it is on hugetlbfs, or the kernel has no `PAGEMAP_SCAN`.
+    Nothing,
+    /// It is left unprotected. It is anonymous, and a write would split its protected huge page.
+    Unprotected,
+    /// It is [protected whole](Tracker::protect_whole). A write lifts that, and the mapping stays huge.
+    ProtectedWhole,
 }
 
 /// What tracking takes without `UFFD_FEATURE_WP_ASYNC`.
@@ -53,7 +65,7 @@ impl Tracker {
         // Registering works only while the process lives, which proves that `pid` had not been
         // reused.
         view.register(Mode::TrackWrites)?;
-        Ok(Self { view, pagemap, synchronous })
+        Ok(Self { view, pagemap, pid, synchronous })
     }
 
     /// The faults that the guest's writes wait in, if they wait at all. This tracker answers them, so
@@ -70,6 +82,38 @@ impl Tracker {
     pub fn arm(&self, span: Span) -> Result<(), Error> {
         self.populate(span)?;
         self.view.write_protect(span)
+    }
+
+    /// What `chunk` allows in place of [`Self::arm`].
+    pub fn coarse(&self, chunk: Span) -> Coarse {
+        let any = |is: fn(&Mapped) -> bool| self.view.split(chunk).any(|piece| is(piece.region));
+        match () {
+            () if !self.uses_ioctl() || any(|region| region.is_hugetlb) => Coarse::Nothing,
+            () if any(|region| region.origin == Origin::Anonymous) => Coarse::Unprotected,
+            () => Coarse::ProtectedWhole,
+        }
+    }
+
+    /// Write-protects the huge mappings of `span` without splitting them, and leaves its other pages alone.
+    pub fn protect_whole(&self, span: Span) -> Result<(), Error> {
+        self.scan(span, Query::PROTECT_HUGE).map(drop)
+    }
+
+    /// The parts of `span` that cannot have been written since [`Self::protect_whole`], in order.
+    ///
+    /// A file's huge mapping leaves no marker when it is split or swapped out, and some kernels call
+    /// what remains clean. So this asks which pages are protected, and not which were written.
+    pub fn unwritten_whole(&self, span: Span) -> Result<Vec<Span>, Error> {
+        let unwritten = self.scan(span, Query::PROTECTED_HUGE)?;
+        if Sabotage::UnmappedChunkTrusted.is_on() {
+            return Ok(union(unwritten, self.scan(span, Query::UNMAPPED)?));
+        }
+        Ok(unwritten)
+    }
+
+    /// How many page faults the VMM has taken in its life, or `None` if it has exited.
+    pub fn faults(&self) -> Option<u64> {
+        procfs::minor_faults(self.pid)
     }
 
     /// Without `UFFD_FEATURE_WP_UNPOPULATED`, an anonymous page with no entry cannot be protected, and

@@ -37,7 +37,7 @@ pub struct GuestView {
 pub(crate) struct Mapped {
     pub address: u64,
     pub origin: Origin,
-    is_hugetlb: bool,
+    pub is_hugetlb: bool,
     name: String,
 }
 

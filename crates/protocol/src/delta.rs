@@ -167,6 +167,11 @@ impl Hasher {
 }
 
 impl Hashes {
+    /// The digest of the whole page.
+    pub fn digest(&self) -> Digest {
+        self.page
+    }
+
     /// The signature to keep, for a later delta against this copy.
     pub fn signature(&self) -> Signature {
         let tags = self.blocks.map(|[low, high, ..]| u16::from_le_bytes([low, high]));

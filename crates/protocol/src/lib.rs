@@ -5,6 +5,7 @@
 //! - [`page_versions`] keeps an older copy of a page from overwriting a newer one on the
 //!   destination.
 //! - [`delta`] encodes a page that is sent again as its changed blocks.
+//! - [`digests`] tells which pages are clean where the kernel does not track them.
 //! - [`handover`] decides which host may run the guest.
 
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
@@ -18,6 +19,7 @@ mod buffer;
 pub mod cast;
 pub mod compression;
 pub mod delta;
+pub mod digests;
 pub mod frame;
 pub mod handover;
 pub mod handshake;

@@ -46,6 +46,16 @@ pub enum Sabotage {
     ProtectedBeyondScan,
     /// Without `WP_ASYNC`: a page is protected again after its first write by vhost's worker.
     VhostWritesIgnored,
+    /// A compared chunk that goes over to pages is protected after its last comparison, and not before.
+    ComparedBeforeProtected,
+    /// That comparison does not wait for the disk reads that began before the protection.
+    ComparedBeforeDisks,
+    /// The source remembers the digest of the guest's live page, not of the copy that it sent.
+    DigestFromLivePage,
+    /// A page that is read again, to be retransmitted, keeps the digest of its earlier copy.
+    DigestOutlivesItsCopy,
+    /// A compared chunk whose huge mapping is gone passes for clean, as the kernel may say of one.
+    UnmappedChunkTrusted,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.
@@ -74,7 +84,7 @@ impl Sabotage {
     /// Whether this is the bug to have.
     #[inline(always)]
     pub fn is_on(self) -> bool {
-        static IS_ON: [OnceLock<bool>; 32] = [const { OnceLock::new() }; _];
+        static IS_ON: [OnceLock<bool>; 64] = [const { OnceLock::new() }; _];
         let is_chosen = || std::env::var(VARIABLE).is_ok_and(|it| it == format!("{self:?}"));
         IS_ARMED && *IS_ON[self as usize].get_or_init(is_chosen)
     }

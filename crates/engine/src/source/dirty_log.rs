@@ -5,28 +5,50 @@
 //! a hole is never armed, unless only reading it shows that, which is then done once and not in the
 //! last scan. From then on the page tables list an armed chunk's dirty pages.
 //!
-//! # The hazard
+//! Tracking by page costs a guest a fault for each page that it touches. Where the
+//! [policy](super::policy::Tracking) finds that too dear, a chunk is *compared* instead: its dirty pages are
+//! found by [their digests](super::comparer). It is protected whole, once, or not at all, and is a
+//! *suspect* unless the kernel shows that protection. In the end each suspect goes over to tracking by
+//! page, so that little is left to compare after the pause.
+//!
+//! ```text
+//! unarmed ─┬──────────────────────────────────────┬─> by page
+//!          └─> compared: protected ──> suspect ───┘
+//! ```
+//!
+//! # The hazards
 //!
 //! The page tables know nothing of writes to a chunk that is not armed, and some kernels call such
 //! a chunk clean. So they are never asked: **in an unarmed chunk, every page that is not a hole is
 //! dirty.** A page that is a hole holds zeros, and that is clean only if it was sent as a hole. So a
 //! chunk that is sent as data is armed, even if the guest's balloon has made it a hole since.
+//!
+//! A comparison can miss a write that comes during it. A suspect stays one, so the next finds that
+//! write. But the last has no next: **protect by page, wait for the disks, and only then compare.**
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use decant_memory::{DiscardLog, Error as MemoryError, Ram, Tracker};
+use decant_core::timeout::TICK;
+use decant_memory::{Coarse, DiscardLog, Error as MemoryError, Ram, Tracker};
 use decant_protocol::backlog::DiskTicket;
-use decant_protocol::{CHUNK_PAGES, PageSet, Span};
+use decant_protocol::delta::Key;
+use decant_protocol::{CHUNK_PAGES, PageSet, Round, Span};
 use decant_sabotage::Sabotage;
 use decant_threads::spawn_scoped;
+use parking_lot::Mutex;
 
+use super::comparer::Comparer;
 use super::disk_barrier::DiskBarrier;
 use crate::{Error, Guest, stand_in};
 
 /// A scan of all memory uses up to `WALKERS` threads, each with a multiple of `WALK_PAGES` (1 GiB).
 const WALKERS: u32 = 8;
 const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
+
+/// A peek compares one page in this many. It is prime, so as not to fall in step with the guest.
+const PROBE_STRIDE: u32 = 257;
 
 pub struct DirtyLog {
     pub disks: DiskBarrier,
@@ -36,6 +58,40 @@ pub struct DirtyLog {
     /// Whether each chunk has been write-protected.
     is_armed: Vec<AtomicBool>,
     was_hole: OnceLock<Vec<bool>>,
+    comparer: OnceLock<Comparer>,
+    advice: Mutex<Advice>,
+}
+
+/// Which chunks to compare. Any advice is safe.
+#[derive(Default)]
+pub struct Advice {
+    /// For each chunk, whether the guest writes much of it. None is, beyond the list's end.
+    pub is_hot: Vec<bool>,
+    /// Every chunk that can be protected whole, too.
+    pub spares_reads: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tracked {
+    Unarmed,
+    Compared,
+    ByPage,
+}
+
+/// What a peek finds. It may miss a page, so it is only for planning.
+#[derive(Default)]
+pub struct Peek {
+    pub dirty: Vec<Span>,
+    pub suspects: Suspects,
+}
+
+#[derive(Default)]
+pub struct Suspects {
+    /// In order.
+    pub chunks: Vec<Span>,
+    /// How many pages of data they have; `dirty` is about how many of those are dirty.
+    pub pages: u64,
+    pub dirty: u64,
 }
 
 impl DirtyLog {
@@ -49,7 +105,8 @@ impl DirtyLog {
                 .map_err(Error::Guard)?;
         }
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
-        Ok(Self { disks, discards, tracker, ram, is_armed, was_hole: OnceLock::new() })
+        let (was_hole, comparer, advice) = Default::default();
+        Ok(Self { disks, discards, tracker, ram, is_armed, was_hole, comparer, advice })
     }
 
     /// Precopy will send these pages as holes, unless they are found dirty.
@@ -58,68 +115,128 @@ impl DirtyLog {
         _ = self.was_hole.set(chunks.map(|chunk| holes.count(chunk) == chunk.len()).collect());
     }
 
+    /// Lets [advice](Self::advise) have effect. `key` is that of the deltas.
+    pub fn allow_comparing(&self, key: &Key) {
+        self.comparer.get_or_init(|| Comparer::new(&self.ram, key));
+    }
+
+    /// It must see every read of a batch.
+    pub fn comparer(&self) -> Option<&Comparer> {
+        self.comparer.get()
+    }
+
+    /// Changes the advice, which each chunk follows at its next scan. None goes back from pages.
+    pub fn advise(&self, change: impl FnOnce(&mut Advice)) {
+        change(&mut self.advice.lock());
+    }
+
+    /// See [`Tracker::faults`].
+    pub fn faults(&self) -> Option<u64> {
+        self.tracker.faults()
+    }
+
     pub fn is_armed(&self, chunk: Span) -> bool {
         self.is_armed[chunk.chunk()].load(Ordering::Acquire)
+    }
+
+    pub fn tracked(&self, chunk: Span) -> Tracked {
+        match self.comparer() {
+            _ if !self.is_armed(chunk) => Tracked::Unarmed,
+            Some(comparer) if comparer.has(chunk) => Tracked::Compared,
+            _ => Tracked::ByPage,
+        }
     }
 
     /// The dirty pages of `span`, which is whole chunks, in no order. It clears no dirty bit, so it
     /// causes the guest no faults.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
-        self.find_dirty(span, Ram::data_in)
+        let (mut dirty, suspects) = self.find_dirty(span, Ram::data_in)?;
+        dirty.extend(self.compare(&suspects)?);
+        Ok(dirty)
     }
 
-    fn likely_dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
-        self.find_dirty(span, Ram::likely_data_in)
-    }
-
+    /// The dirty pages of `span` that the kernel knows of, and its suspects.
     fn find_dirty(
         &self,
         span: Span,
         data_in: fn(&Ram, Span) -> Result<Vec<Span>, MemoryError>,
-    ) -> Result<Vec<Span>, MemoryError> {
-        let mut dirty = Vec::new();
-        for (run, is_armed) in self.runs(span.split(CHUNK_PAGES)) {
-            dirty.extend(match is_armed {
-                true => {
-                    [self.tracker.dirty(run)?, self.discards.discarded(&self.ram, run)?].concat()
-                }
-                false if Sabotage::UnarmedChunkTrusted.is_on() => Vec::new(),
-                false => data_in(&self.ram, run)?,
-            });
+    ) -> Result<(Vec<Span>, Vec<Span>), MemoryError> {
+        let (mut dirty, mut suspects) = (Vec::new(), Vec::new());
+        for (run, tracked) in runs(span.split(CHUNK_PAGES), |it| self.tracked(it)) {
+            match tracked {
+                Tracked::Unarmed if Sabotage::UnarmedChunkTrusted.is_on() => {}
+                Tracked::Unarmed => dirty.extend(data_in(&self.ram, run)?),
+                Tracked::Compared => suspects.extend(self.suspects(run)?),
+                Tracked::ByPage => dirty.extend(self.tracker.dirty(run)?),
+            }
+            if tracked != Tracked::Unarmed {
+                dirty.extend(self.discards.discarded(&self.ram, run)?);
+            }
         }
-        Ok(dirty)
+        Ok((dirty, suspects))
     }
 
-    /// Like [`Self::dirty`], for all memory and on several threads. It may miss a page of an unarmed
-    /// chunk, so it is only for planning.
-    pub fn all_dirty(&self) -> Result<Vec<Span>, MemoryError> {
+    /// Like [`Self::dirty`], for all memory and on several threads, but it only samples the suspects.
+    pub fn peek(&self) -> Result<Peek, MemoryError> {
         let all = self.ram.all();
         let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
         let first = parts.next();
         std::thread::scope(|scope| {
             let others: Vec<_> = parts
-                .map(|part| (part, spawn_scoped(scope, "walker", move || self.likely_dirty(part))))
+                .map(|part| (part, spawn_scoped(scope, "walker", move || self.peek_at(part))))
                 .collect();
-            let mut dirty = first.map_or(Ok(Vec::new()), |part| self.likely_dirty(part))?;
+            let mut all = first.map_or(Ok(Peek::default()), |part| self.peek_at(part))?;
             for (part, walker) in others {
-                dirty.extend(match walker {
+                let Peek { dirty, suspects } = match walker {
                     Ok(walker) => walker.join().expect("a walker panicked")?,
-                    Err(_) => self.likely_dirty(part)?,
-                });
+                    Err(_) => self.peek_at(part)?,
+                };
+                all.dirty.extend(dirty);
+                all.suspects.chunks.extend(suspects.chunks);
+                all.suspects.pages += suspects.pages;
+                all.suspects.dirty += suspects.dirty;
             }
-            Ok(dirty)
+            Ok(all)
         })
     }
 
-    /// Returns the dirty pages of `chunks` and write-protects them, so that they count as clean
-    /// from now on. They may be read once the ticket has passed. Two threads must not take one
-    /// chunk at once.
-    pub fn take_dirty(&self, chunks: &[Span]) -> Result<(Vec<Span>, DiskTicket), MemoryError> {
-        let mut dirty = Vec::new();
+    fn peek_at(&self, span: Span) -> Result<Peek, MemoryError> {
+        let (dirty, chunks) = self.find_dirty(span, Ram::likely_data_in)?;
+        let mut suspects = Suspects::default();
+        for (run, ()) in runs(chunks.iter().copied(), |_| ()) {
+            for data in self.ram.likely_data_in(run)? {
+                let probes = data.pages().filter(|page| page.is_multiple_of(PROBE_STRIDE));
+                let dirty = probes.filter(|&page| self.compared().seems_dirty(&self.ram, page));
+                suspects.dirty += dirty.count() as u64 * u64::from(PROBE_STRIDE);
+                suspects.pages += u64::from(data.len());
+            }
+        }
+        Ok(Peek { dirty, suspects: Suspects { chunks, ..suspects } })
+    }
+
+    /// Returns the dirty pages of `chunks`, to be queued in `round`. They count as clean from now on,
+    /// and may be read once the ticket has passed. Two threads must not take one chunk at once.
+    pub fn take_dirty(
+        &self,
+        chunks: &[Span],
+        round: Round,
+    ) -> Result<(Vec<Span>, DiskTicket), Error> {
+        let (mut dirty, mut suspects) = (Vec::new(), Vec::new());
         // One call for neighbouring chunks, since each call flushes the TLBs of all the guest's cores.
-        for (run, is_armed) in self.runs(chunks.iter().copied()) {
-            dirty.extend(if is_armed { self.tracker.take_dirty(run)? } else { self.arm(run)? });
+        for (run, tracked) in runs(chunks.iter().copied(), |it| self.tracked(it)) {
+            match tracked {
+                Tracked::Unarmed => dirty.extend(self.arm(run)?),
+                Tracked::Compared => suspects.extend(self.suspects(run)?),
+                Tracked::ByPage => dirty.extend(self.tracker.take_dirty(run)?),
+            }
             dirty.extend(self.discards.take_discarded(&self.ram, run)?);
+        }
+        let (staying, leaving): (Vec<_>, Vec<_>) =
+            suspects.into_iter().partition(|&it| self.advised(it) != Coarse::Nothing);
+        dirty.extend(self.compare(&staying)?);
+        dirty.extend(self.go_over_to_pages(&leaving)?);
+        if let Some(comparer) = self.comparer().filter(|it| chunks.iter().any(|&at| it.has(at))) {
+            dirty.iter().for_each(|&span| comparer.on_queued(span, round));
         }
         self.discards.watch(&self.ram, &dirty)?;
         let ticket = if dirty.is_empty() { DiskTicket::default() } else { self.disks.request() };
@@ -135,9 +252,16 @@ impl DirtyLog {
             chunks.extend((!is_spared).then_some(chunk));
         }
         let mut data = Vec::new();
-        for (run, _) in self.runs(chunks) {
-            self.tracker.arm(run)?;
+        for (run, coarse) in runs(chunks, |it| self.advised(it)) {
+            match coarse {
+                Coarse::Nothing => self.tracker.arm(run)?,
+                Coarse::ProtectedWhole => self.tracker.protect_whole(run)?,
+                Coarse::Unprotected => {}
+            }
             for chunk in run.split(CHUNK_PAGES) {
+                if coarse != Coarse::Nothing {
+                    self.compared().begin(chunk);
+                }
                 self.is_armed[chunk.chunk()].store(true, Ordering::Release);
             }
             // List the pages after arming, so that a hole that is filled from now on shows as
@@ -147,18 +271,67 @@ impl DirtyLog {
         Ok(data)
     }
 
-    /// Merges neighbouring chunks that are both armed or both unarmed. The flag says which.
-    fn runs(&self, chunks: impl IntoIterator<Item = Span>) -> Vec<(Span, bool)> {
-        let mut runs: Vec<(Span, bool)> = Vec::new();
-        for chunk in chunks {
-            let is_armed = self.is_armed(chunk);
-            match runs.last_mut() {
-                Some((run, was_armed)) if (run.end, *was_armed) == (chunk.start, is_armed) => {
-                    run.end = chunk.end
-                }
-                _ => runs.push((chunk, is_armed)),
-            }
-        }
-        runs
+    fn advised(&self, chunk: Span) -> Coarse {
+        let (coarse, advice) = (self.tracker.coarse(chunk), self.advice.lock());
+        let is_advised = advice.is_hot.get(chunk.chunk()) == Some(&true)
+            || advice.spares_reads && coarse == Coarse::ProtectedWhole;
+        if is_advised && self.comparer().is_some() { coarse } else { Coarse::Nothing }
     }
+
+    /// Those chunks of a compared `run` that may have been written.
+    fn suspects(&self, run: Span) -> Result<Vec<Span>, MemoryError> {
+        let unwritten = self.tracker.unwritten_whole(run)?;
+        let is_unwritten = |chunk: &Span| {
+            let place = unwritten.partition_point(|it| it.end < chunk.end);
+            unwritten.get(place).is_some_and(|it| it.start <= chunk.start)
+        };
+        Ok(run.split(CHUNK_PAGES).filter(|chunk| !is_unwritten(chunk)).collect())
+    }
+
+    fn compare(&self, chunks: &[Span]) -> Result<Vec<Span>, MemoryError> {
+        let mut dirty = Vec::new();
+        for &chunk in chunks {
+            dirty.extend(self.compared().dirty(&self.ram, chunk)?);
+        }
+        Ok(dirty)
+    }
+
+    /// Tracks compared `chunks` by page from now on, and gives the pages that were dirtied until then.
+    fn go_over_to_pages(&self, chunks: &[Span]) -> Result<Vec<Span>, Error> {
+        if chunks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let too_early = Sabotage::ComparedBeforeProtected.is_on().then(|| self.compare(chunks));
+        // As if the thread had been preempted.
+        too_early.iter().for_each(|_| std::thread::sleep(Duration::from_millis(2)));
+        for (run, ()) in runs(chunks.iter().copied(), |_| ()) {
+            self.tracker.arm(run)?;
+        }
+        // A page that passes for clean may have been a hole when its chunk was last watched.
+        self.discards.watch(&self.ram, chunks)?;
+        let ticket = self.disks.request();
+        while !(Sabotage::ComparedBeforeDisks.is_on() || self.disks.wait(ticket, TICK)?) {}
+        let dirty = too_early.unwrap_or_else(|| self.compare(chunks))?;
+        chunks.iter().for_each(|&chunk| self.compared().end(chunk));
+        Ok(dirty)
+    }
+
+    fn compared(&self) -> &Comparer {
+        self.comparer().expect("no chunk is compared until that is allowed")
+    }
+}
+
+/// Merges neighbouring chunks that are of one `kind`.
+fn runs<T: PartialEq>(
+    chunks: impl IntoIterator<Item = Span>,
+    kind: impl Fn(Span) -> T,
+) -> Vec<(Span, T)> {
+    let mut runs: Vec<(Span, T)> = Vec::new();
+    for (chunk, kind) in chunks.into_iter().map(|chunk| (chunk, kind(chunk))) {
+        match runs.last_mut() {
+            Some((run, last)) if run.end == chunk.start && *last == kind => run.end = chunk.end,
+            _ => runs.push((chunk, kind)),
+        }
+    }
+    runs
 }

@@ -10,6 +10,9 @@
 //! ARCHITECTURE.md lists the threads, and the order of the locks.
 
 mod codec_choice;
+mod comparer;
+#[cfg(test)]
+mod comparer_tests;
 mod connections;
 mod deltas;
 mod dialer;

@@ -16,6 +16,8 @@ pub struct Epoch(u64);
 struct State {
     epoch: Epoch,
     parked: Vec<Thread>,
+    /// How many workers [stand aside](Parking::stand_aside).
+    aside: usize,
 }
 
 impl Parking {
@@ -34,11 +36,20 @@ impl Parking {
         }
     }
 
-    /// Wakes a worker, if more than `keep` are parked.
+    /// Does a long `task`, for which the link must not wait. Another worker takes the caller's place.
+    pub fn stand_aside<T>(&self, task: impl FnOnce() -> T) -> T {
+        self.0.lock().aside += 1;
+        self.wake_one();
+        let result = task();
+        self.0.lock().aside -= 1;
+        result
+    }
+
+    /// Wakes a worker, if more than `keep` are parked or stand aside.
     pub fn wake_above(&self, keep: usize) {
         let mut state = self.0.lock();
         state.epoch.0 += 1;
-        let woken = if state.parked.len() > keep { state.parked.pop() } else { None };
+        let woken = if state.parked.len() + state.aside > keep { state.parked.pop() } else { None };
         drop(state);
         if let Some(woken) = woken {
             woken.unpark();

@@ -18,12 +18,15 @@ use decant_vmm::Vmm;
 use super::connections::{Machine, StuckSockets};
 use super::deltas::Encoder;
 use super::dialer::Dialer;
+use super::dirty_log::{Advice, DirtyLog};
 use super::mirror::Mirror;
 use super::outbox::{DirtySnapshot, Outbox, Totals};
-use super::policy::{Decision, Policy, PrecopyStats, Ration};
+use super::policy::{Costs, Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
 use super::sampler::Sampler;
 use super::throttle::Throttle;
+use super::worker;
+use crate::cpus::process_cpu_time;
 use crate::link::Flow;
 use crate::net::WeakSender;
 use crate::{Error, Move};
@@ -44,6 +47,9 @@ const MAX_ACK_WAIT: Duration = Duration::from_secs(3);
 
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
+
+/// Comparing a chunk takes about as long as sending this many pages.
+const COMPARISON_COST_PAGES: u32 = 128;
 
 /// At ten bytes each, so many fit in a small frame.
 const MAX_ALLOCATE_SPANS: usize = 100_000;
@@ -97,6 +103,24 @@ pub struct Precopy<'a> {
     round_began: (Instant, u64),
     /// Pages that can be sent before another peek is likely to change the policy's decision.
     pages_until_peek: u64,
+    /// As precopy began. `None` if no chunk may be compared.
+    usage: Option<Usage>,
+    /// How many the agent may use.
+    cores: usize,
+}
+
+/// The VMM's page faults and the agent's CPU time, at one moment.
+#[derive(Clone, Copy)]
+struct Usage {
+    at: Instant,
+    faults: u64,
+    cpu_time: Duration,
+}
+
+impl Usage {
+    fn read(log: &DirtyLog) -> Option<Self> {
+        Some(Self { at: Instant::now(), faults: log.faults()?, cpu_time: process_cpu_time() })
+    }
 }
 
 /// What a peek shows of one chunk.
@@ -110,9 +134,18 @@ struct ChunkEstimate {
     heat: u32,
 }
 
+impl ChunkEstimate {
+    /// A peek samples too few pages to tell suspects apart, so each is taken to have their `mean` of
+    /// dirty pages. That also keeps them in one order, round after round.
+    fn suspect(&mut self, mean: u32) {
+        self.heat = (mean + 1).ilog2() + self.heat / CHUNK_PAGES * CHUNK_PAGES;
+        self.planned.pages = mean.max(COMPARISON_COST_PAGES);
+    }
+}
+
 /// Runs precopy to its end, and returns the reason for the switchover.
 pub fn run(
-    Dialer { this, flow, .. }: &Dialer,
+    Dialer { this, flow, deltas: Encoder { key, .. }, .. }: &Dialer,
     outbox: &Outbox,
     machine: &Machine,
     control: Option<&WeakSender>,
@@ -130,6 +163,13 @@ pub fn run(
     let chunks = outbox.all().split(CHUNK_PAGES);
     let plan =
         chunks.map(|chunk| Planned { chunk, pages: chunk.len() - holes.count(chunk) }).collect();
+    // With postcopy forced, no round follows in which to go over to pages. With it forbidden, one write
+    // to a chunk that is protected whole would put its comparison in the pause, beyond the forecast.
+    let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto;
+    if may_compare {
+        // The other workers send.
+        outbox.allow_comparing(key, narrow(*worker::COUNT * 3 / 4));
+    }
     outbox.start(holes, plan);
 
     let began = Instant::now();
@@ -154,6 +194,8 @@ pub fn run(
         began,
         round_began: (began, 0),
         pages_until_peek: 0,
+        usage: may_compare.then(|| Usage::read(outbox.dirty_log())).flatten(),
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
     };
     let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
     let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
@@ -205,6 +247,7 @@ impl Precopy<'_> {
                 self.this.stats(|stats| stats.brownout_miss = Some(BrownoutMiss::Forced));
                 return Ok("an operator asked for postcopy".into());
             }
+            self.count_costs(progress.sent);
             let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
             if is_due {
                 due = progress.sent
@@ -241,17 +284,22 @@ impl Precopy<'_> {
             self.machine.await_empty_sockets(self.flow.min_rtt(), &mut self.stuck_sockets);
         }
         let (elapsed, round) = (self.began.elapsed(), self.round);
-        let DirtySnapshot { stale, unsent_holes, unsent, queued, totals } =
+        let DirtySnapshot { stale, suspects, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;
         let Totals { sent, delivered, first, resent } = totals;
         // Later rounds keep the shortest scan time. The first keeps the latest, since it grows as
         // chunks are armed.
         let scan = self.began.elapsed() - elapsed;
         self.scan = if round == Round::FIRST { scan } else { self.scan.min(scan) };
-        let missing = u64::from(stale.len()) + queued;
-        let chunks: Vec<_> =
+        let missing = u64::from(stale.len()) + suspects.dirty + queued;
+        let mut chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
-        let dirty: u64 = chunks.iter().map(|it| u64::from(it.dirty)).sum();
+        let dirty = chunks.iter().map(|it| u64::from(it.dirty)).sum::<u64>() + suspects.dirty;
+        for suspect in &suspects.chunks {
+            chunks[suspect.chunk()].suspect(narrow(suspects.dirty / suspects.chunks.len() as u64));
+        }
+        let comparer = self.outbox.comparer();
+        let comparing = comparer.map(|it| it.time_for(suspects.pages)).unwrap_or_default();
         // Peek less often after the first round: rounds of deltas are CPU-bound, and peeks take
         // CPU.
         self.pages_until_peek = if round == Round::FIRST {
@@ -275,6 +323,7 @@ impl Precopy<'_> {
             round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
+            comparison: comparing / narrow::<u32, _>(*worker::COUNT),
             rtt: self.flow.min_rtt(),
             path_rate: self
                 .flow
@@ -292,6 +341,7 @@ impl Precopy<'_> {
             true => self.policy.decide_within(parameters, stats),
             false => self.policy.decide(stats),
         };
+        self.advise();
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
         }
@@ -338,6 +388,33 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
+    }
+
+    /// Tells the policy what the first round has cost the guest and the agent.
+    fn count_costs(&mut self, sent: u64) {
+        let (log, tracking) = (self.outbox.dirty_log(), &mut self.policy.tracking);
+        if let Some(base) = self.usage.filter(|_| self.round == Round::FIRST)
+            && let Some(now) = Usage::read(log)
+        {
+            let busy_cores = (now.cpu_time - base.cpu_time).div_duration_f64(now.at - base.at);
+            tracking.on_costs(Costs {
+                sent,
+                faults: now.faults.saturating_sub(base.faults),
+                held: self.flow.time_held(),
+                spare_cores: self.cores as f64 - busy_cores,
+            });
+            log.advise(|advice| advice.spares_reads = tracking.spares_reads());
+        }
+    }
+
+    /// Tells the dirty log which chunks to compare.
+    fn advise(&self) {
+        let (tracking, chunks) = (&self.policy.tracking, self.outbox.all().split(CHUNK_PAGES));
+        let is_hot = tracking.hot_spacing().map_or(Vec::new(), |spacing| {
+            chunks.map(|chunk| self.sampler.is_amid_changes(chunk, narrow(spacing))).collect()
+        });
+        let spares_reads = tracking.spares_reads();
+        self.outbox.dirty_log().advise(|advice| *advice = Advice { is_hot, spares_reads });
     }
 
     /// Whether another round may follow this one. See [`Ration`].

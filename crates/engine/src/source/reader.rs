@@ -15,6 +15,7 @@ use decant_sabotage::Sabotage;
 use decant_vmm::Vmm;
 use parking_lot::Mutex;
 
+use super::comparer::{Comparer, Reading};
 use super::deltas::Encoder;
 use crate::marker::{self, Note};
 use crate::{Error, Guest};
@@ -153,8 +154,10 @@ impl Reader {
         batch: &Batch,
         body: &mut Builder,
         encoder: Option<&Encoder>,
+        comparer: Option<&Comparer>,
         on_read: impl Fn(Page, &[u8]),
     ) -> Result<(), Error> {
+        let mut reading = comparer.map(|it| it.begin_read(batch));
         let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
         body.clear();
         let read = if self.is_mapped {
@@ -165,15 +168,18 @@ impl Reader {
                 next_pages.next().inspect(|&next| self.ram.prefetch(next));
                 Ok(())
             };
-            self.encode(batch, body, encoder, load, |_, _| ())
+            self.encode(batch, body, encoder, &mut reading, load, |_, _| ())
         } else {
             // One system call for the batch is five times as fast as one for each page.
             let spans = Vec::from_iter(data);
             let read =
                 self.ram.read_sparse(&spans, body.load(spans.iter().map(|it| it.len()).sum()));
-            read.and_then(|()| self.encode(batch, body, encoder, |_, _| Ok(()), on_read))
+            read.and_then(|()| {
+                self.encode(batch, body, encoder, &mut reading, |_, _| Ok(()), on_read)
+            })
         };
         read.inspect_err(|error| _ = self.failed.get_or_init(|| error.to_string()))?;
+        reading.into_iter().for_each(|it| it.finish(|page, into| self.copy(page, into)));
         if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
             self.tag_live_pages(batch, encoder);
         }
@@ -186,6 +192,7 @@ impl Reader {
         batch: &Batch,
         body: &mut Builder,
         encoder: Option<&Encoder>,
+        reading: &mut Option<Reading>,
         mut load: impl FnMut(Page, &mut Builder) -> Result<(), decant_memory::Error>,
         on_read: impl Fn(Page, &[u8]),
     ) -> Result<(), decant_memory::Error> {
@@ -195,7 +202,8 @@ impl Reader {
                     load(page, body)?;
                     body.add_loaded(page, self.elide_zeros, |copy| {
                         copy.inspect(|&copy| on_read(page, copy));
-                        encoder?.encode(batch, page, copy)
+                        let hashes = reading.as_mut().and_then(|it| it.on_copy(page, copy));
+                        encoder?.encode(batch, page, copy, hashes)
                     });
                 }
             } else {
@@ -212,7 +220,7 @@ impl Reader {
         let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);
         for page in data.flat_map(|run| run.span.split(1)) {
             self.copy(page.start, &mut live);
-            encoder.encode(batch, page.start, Some(&live));
+            encoder.encode(batch, page.start, Some(&live), None);
         }
     }
 

@@ -119,6 +119,20 @@ impl Sampler {
         HEAT_WINDOWS.map(share).iter().sum::<f64>() / HEAT_WINDOWS.len() as f64
     }
 
+    /// Whether the guest has changed one of the `reach` samples on each side of `chunk`. So memory beside
+    /// a hot region does not count. RAM's two ends are taken to meet.
+    pub fn is_amid_changes(&self, chunk: Span, reach: usize) -> bool {
+        let (middle, count) = (self.nearest(chunk), self.samples.len());
+        let before = |index: usize| {
+            index / count * self.changed_before[count] as usize
+                + self.changed_before[index % count] as usize
+        };
+        let (middle, reach) = (middle + count, reach.min(count / 2));
+        reach > 0
+            && before(middle - reach) < before(middle)
+            && before(middle) < before(middle + reach)
+    }
+
     fn nearest(&self, chunk: Span) -> usize {
         self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2)
     }

@@ -7,6 +7,7 @@ use decant_api::{BrownoutMiss, Postcopy};
 use decant_core::{Carrier, Status};
 use decant_protocol::cast::{floor, micros};
 
+use super::comparer::Comparer;
 use super::dialer::Dialer;
 use super::disk_barrier::Waits;
 use super::outbox::Outbox;
@@ -54,10 +55,12 @@ impl Publisher {
         // Until the commit, precopy's scans know better what remains.
         let pending = outbox.filter(|_| status.is_committed).map(Outbox::pending_bytes);
         let disks = outbox.and_then(Outbox::disk_waits);
+        let compared = outbox.and_then(Outbox::comparer).map(Comparer::compared_bytes);
         flow.set_remaining(this.stats(|stats| {
             stats.transfer_rate = rate.unwrap_or(stats.transfer_rate);
             stats.path_rate = path_rate;
             stats.remaining_bytes = pending.unwrap_or(stats.remaining_bytes);
+            stats.compared_bytes = compared.unwrap_or(stats.compared_bytes);
             if let Some(Waits { longest, total, .. }) = disks {
                 stats.disk_wait_us = micros(total);
                 stats.longest_disk_wait_us = micros(longest);

@@ -49,7 +49,7 @@ fn a_chunk_that_the_balloon_empties_before_its_turn_is_armed_all_the_same() {
     let (puppet, outbox, _home) = start(&[]);
     let (emptied, hole) = (chunk(0), chunk(CHUNKS - 1));
     puppet.discard(emptied);
-    outbox.dirty_log().take_dirty(&[emptied, hole]).unwrap();
+    outbox.dirty_log().take_dirty(&[emptied, hole], Round::FIRST).unwrap();
     assert_eq!([emptied, hole].map(|chunk| outbox.dirty_log().is_armed(chunk)), [true, false]);
 }
 

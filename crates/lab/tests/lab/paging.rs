@@ -11,7 +11,7 @@ use decant_lab::guest::wire::Event;
 use decant_lab::progress::progress;
 use decant_lab::testbed::{Testbed, kib};
 use decant_lab::verdict::violations;
-use decant_memory::HUGE_PAGE_BYTES;
+use decant_memory::{HUGE_PAGE_BYTES, Kernel};
 use decant_nested::kernel::{self, Cgroup, Migrator};
 
 use crate::support::{PATIENCE, attempt_within, fleet, options, sandboxed, two_hosts};
@@ -57,9 +57,20 @@ fn small_pages_survive_paging_without_a_break() {
     with_small_pages(&RELENTLESS);
 }
 
+#[test]
+#[ignore = "it takes minutes; `make paging` runs it"]
+fn compared_chunks_survive_paging_without_a_break() {
+    in_nested_machine(|| {
+        let [counts] = move_to_and_fro(&RELENTLESS, [Postcopy::Auto]);
+        assert!(counts["thp_file_alloc"] > 0 && counts["thp_migration_success"] > 0);
+        println!("compared_bytes {}", counts["compared_bytes"]);
+        assert_eq!(counts["compared_bytes"] > 0, Kernel::probe().unwrap().pagemap_scan);
+    });
+}
+
 fn with_huge_pages(pressure: &Pressure) {
     in_nested_machine(|| {
-        for counts in move_to_and_fro(pressure) {
+        for counts in move_to_and_fro(pressure, [Postcopy::Never, Postcopy::Force]) {
             assert!(counts["thp_file_alloc"] > 0 && counts["thp_migration_success"] > 0);
         }
     });
@@ -68,7 +79,7 @@ fn with_huge_pages(pressure: &Pressure) {
 fn with_small_pages(pressure: &Pressure) {
     in_nested_machine(|| {
         kernel::deny_huge_pages().unwrap();
-        for counts in move_to_and_fro(pressure) {
+        for counts in move_to_and_fro(pressure, [Postcopy::Never, Postcopy::Force]) {
             assert_eq!(counts["thp_file_alloc"], 0);
         }
     });
@@ -91,8 +102,8 @@ fn in_nested_machine(test: impl FnOnce()) {
     decant_nested::test(KERNEL_ARGS, || sandboxed(test));
 }
 
-/// Returns what the kernel did during the moves in precopy, and during those in postcopy.
-fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
+/// Returns what the kernel did during the moves in each of the `modes`.
+fn move_to_and_fro<const N: usize>(pressure: &Pressure, modes: [Postcopy; N]) -> [Counts; N] {
     progress("starting the hosts");
     let testbed = Testbed::start(fleet(&fleet_file(pressure.scale)), options()).unwrap();
     let hosts = Cgroup::create("hosts").unwrap();
@@ -102,7 +113,7 @@ fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
     progress("booting the guest");
     testbed.boot().unwrap();
 
-    [Postcopy::Never, Postcopy::Force].map(|postcopy| {
+    modes.map(|postcopy| {
         let mut counts = Counts::new();
         for host in ["b", "a"].repeat(2) {
             let parameters =
@@ -111,12 +122,15 @@ fn move_to_and_fro(pressure: &Pressure) -> [Counts; 2] {
             let migrate = || attempt_within(pressure.seconds_a_move, &testbed, &order);
             let migration = while_paging(pressure, &hosts, &mut counts, migrate);
             *counts.entry("remote_faults".into()).or_default() += migration.stats.remote_faults;
+            *counts.entry("compared_bytes".into()).or_default() += migration.stats.compared_bytes;
             // The pages come first, so that a timeout can be told from a wrong page.
             check_every_page(&testbed);
             assert_eq!(migration.phase, Phase::Completed, "{:?}", migration.failure);
             progress(format_args!("moved to {host} with postcopy {postcopy:?}"));
         }
-        assert_eq!(counts["remote_faults"] > 0, postcopy == Postcopy::Force);
+        if postcopy != Postcopy::Auto {
+            assert_eq!(counts["remote_faults"] > 0, postcopy == Postcopy::Force);
+        }
         for counter in [
             "ram_pages_migrated",
             "ram_kib_swapped",

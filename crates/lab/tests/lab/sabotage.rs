@@ -124,6 +124,27 @@ fn the_soak_test_notices_a_stale_page_and_a_second_copy() {
     }
 }
 
+/// `make page-soak` makes the same run without a bug. Each run ends at its first wrong page.
+#[test]
+#[ignore = "it can take minutes; `make page-soak` runs it"]
+fn hostile_guests_catch_each_bug_of_compared_chunks() {
+    for sabotage in [
+        Sabotage::ComparedBeforeProtected,
+        Sabotage::ComparedBeforeDisks,
+        Sabotage::DigestFromLivePage,
+        Sabotage::DigestOutlivesItsCopy,
+        Sabotage::UnmappedChunkTrusted,
+    ] {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let mut soak = Command::new(root.join("checks/findings/pages/soak.sh"));
+        soak.args(["400", "1"]).envs([("REGIONS", "1"), ("COMPARED", "1")]);
+        soak.env("DECANT_BIN", armed("decant").parent().unwrap());
+        let output = soak.env(VARIABLE, format!("{sabotage:?}")).output().unwrap();
+        let is_caught = !output.status.success() && text(&output).contains("WRONG page");
+        assert!(is_caught, "{sabotage:?}: {}", text(&output));
+    }
+}
+
 /// `kinds::local_disks_move_while_in_use` is the same run without the bug.
 #[test]
 fn a_guest_finds_the_writes_that_a_mirror_misses_if_it_ends_before_the_pause() {

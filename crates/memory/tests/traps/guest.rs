@@ -128,6 +128,11 @@ impl Guest {
         self.mapping.write(page as usize * PAGE_BYTES, &[byte]);
     }
 
+    /// Drops the guest's page table entries, and leaves the pages in the file.
+    pub fn unmap(&self, span: Span) {
+        self.mapping.discard(span.bytes()).unwrap();
+    }
+
     /// Whether a thread can write all of `span`, slowly. The limit only turns a hang into a failure.
     pub fn writes_end(&self, span: Span) -> bool {
         let (mapping, (done, ended)) = (self.mapping.clone(), std::sync::mpsc::channel());

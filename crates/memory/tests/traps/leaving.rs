@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
-use decant_memory::{Error, Kernel, Tracker};
+use decant_memory::{Coarse, Error, Kernel, Tracker};
 use decant_protocol::Span;
 
 use crate::guest::{ALL, CHUNKS, Guest, chunk};
@@ -24,6 +24,33 @@ fn tracking_of_huge_pages_is_exact() {
     assert_eq!(tracker.take_dirty(ALL).unwrap(), written);
     guest.write(3, 3);
     assert_eq!(tracker.dirty(ALL).unwrap(), [Span::page(3)]);
+}
+
+#[test]
+fn a_chunk_that_is_protected_whole_stays_huge_and_shows_every_write() {
+    let guest = Guest::new();
+    ALL.pages().for_each(|page| guest.write(page, 1));
+    let tracker = guest.unarmed();
+    if !Kernel::probe().unwrap().pagemap_scan {
+        return assert_eq!(tracker.coarse(chunk(0)), Coarse::Nothing);
+    }
+    assert_eq!(tracker.unwritten_whole(ALL).unwrap(), []);
+    tracker.protect_whole(ALL).unwrap();
+    assert_eq!(guest.read(&guest.view(), chunk(3).start).unwrap(), 1);
+    assert_eq!(tracker.unwritten_whole(ALL).unwrap(), [ALL]);
+
+    [7, chunk(1).start].into_iter().for_each(|page| guest.write(page, 2));
+    assert_eq!(guest.huge_chunks(), CHUNKS);
+    // As swap does: once after a write, and once before one.
+    guest.unmap(Span::new(chunk(1).start, chunk(2).end));
+    assert_eq!(guest.read(&guest.view(), chunk(2).start).unwrap(), 1);
+    guest.write(chunk(2).start, 2);
+    assert_eq!(tracker.unwritten_whole(ALL).unwrap(), [chunk(3)]);
+}
+
+#[test]
+fn chunks_are_protected_whole_on_debians_kernel() {
+    decant_nested::test("", a_chunk_that_is_protected_whole_stays_huge_and_shows_every_write);
 }
 
 /// Reading a hole would allocate its chunk, so holes are sent unread, and must be tracked too.

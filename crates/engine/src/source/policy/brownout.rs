@@ -81,7 +81,7 @@ impl Reason {
 pub struct Forecast {
     /// How long the missing pages would take to send.
     pub rest: Duration,
-    /// How long the guest would wait for pages: `rest`, and the last dirty scan.
+    /// How long the guest would wait for pages: `rest`, and the last dirty scan and comparison.
     pub brownout: Duration,
     /// See the [module](self). It is 0 until the rates are reliable and all cold memory has been
     /// sent.
@@ -121,12 +121,18 @@ impl Forecast {
         let written = stats.writes.pages_per_second * sampled_cost;
         Self {
             rest,
-            brownout: rest + stats.scan,
+            brownout: rest + stats.scan + stats.comparison,
             waste: if is_telling { waste } else { 0.0 },
             load: written / link,
             load_alone: written / link.max(stats.path_rate),
             pass: Duration::from_secs_f64(pages * meter.first_cost / link),
         }
+    }
+
+    /// Takes the waste to be no less than at the guest's own pace. A guest that tracking has just begun
+    /// to slow dirties less, but further rounds would then cost it more than they spare it.
+    pub fn expect_full_pace(&mut self) {
+        self.waste = self.waste.max(self.load.min(BREAK_EVEN_WASTE));
     }
 
     /// With postcopy forced, there is one round at most.
@@ -169,7 +175,9 @@ impl Brownout {
             _ if stats.round >= MAX_ROUNDS => Some(Reason::NoProgress),
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
-            Some(goal) if now.rest <= allowance(goal, stats.scan) => Some(Reason::GoalMet),
+            Some(goal) if now.rest <= allowance(goal, stats.scan + stats.comparison) => {
+                Some(Reason::GoalMet)
+            }
             Some(goal) if is_at_floor && now.brownout <= goal.mul_f64(FLOOR_ALLOWANCE) => {
                 Some(Reason::GoalMet)
             }

@@ -3,7 +3,7 @@
 //!
 //! The [`meter`] turns [`PrecopyStats`] into transfer and dirty rates. [`brownout`] decides if
 //! postcopy is allowed. If it is not, [`mod@never`] decides by the downtime limit, and sets the
-//! auto-converge throttle.
+//! auto-converge throttle. [`tracking`] decides how dirty pages are found meanwhile.
 
 mod brownout;
 mod meter;
@@ -11,6 +11,7 @@ mod never;
 mod ration;
 #[cfg(test)]
 mod tests;
+mod tracking;
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
 use self::never::Never;
 pub use self::ration::Ration;
+pub use self::tracking::{Costs, Tracking};
 
 /// A guest is hot if its writes need more than this share of the link.
 const HOT_LOAD: f64 = 0.25;
@@ -46,6 +48,8 @@ pub struct PrecopyStats {
     pub writes: Writes,
     /// How long a dirty scan of all memory takes.
     pub scan: Duration,
+    /// How long all the workers would take to compare the suspect chunks, beside that scan.
+    pub comparison: Duration,
     /// The path's round-trip time, with no queue.
     pub rtt: Duration,
     /// Bytes a second that the path carries when this migration has the link to itself, or 0 if
@@ -95,6 +99,7 @@ pub enum Decision {
 }
 
 pub struct Policy {
+    pub tracking: Tracking,
     postcopy: Postcopy,
     meter: Meter,
     brownout: Brownout,
@@ -106,6 +111,7 @@ pub struct Policy {
 impl Policy {
     pub fn new(parameters: Parameters, missing: u64) -> Self {
         Self {
+            tracking: Tracking::new(missing),
             postcopy: parameters.postcopy,
             meter: Meter::new(missing),
             brownout: Brownout::new(
@@ -124,7 +130,13 @@ impl Policy {
         tracing::debug!(?stats, rates = ?self.meter.rates, forecast = ?self.forecast);
         let rest = self.forecast.rest;
         self.reason = match self.postcopy {
-            Postcopy::Auto => self.brownout.decide(&self.forecast, &self.meter, &stats),
+            Postcopy::Auto => {
+                let is_held_up = self.tracking.holds_up(&stats, rest);
+                if self.tracking.is_finishing() && !stats.cold_left {
+                    self.forecast.expect_full_pace();
+                }
+                self.brownout.decide(&self.forecast, &self.meter, &stats).filter(|_| !is_held_up)
+            }
             Postcopy::Force => self.forecast.forced(&stats),
             Postcopy::Never => return self.never.decide(&stats),
         };

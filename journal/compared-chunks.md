@@ -1,0 +1,77 @@
+# Compared chunks: finding dirty pages by their digests
+
+## The problem
+
+In `make bench` a hot KVM guest lost 0.19 s of work to a move, and one that also reads lost 1.4 s. Under QEMU's own migration they lose 0.04 and 0.22.
+Write-protecting a range from outside makes KVM drop its mappings, where its own dirty log only makes them read-only. So each page costs a fault when it is next read,
+and another when it is written.
+
+`database-with-checkpoints` has no KVM, and lost 1.2 s. Its checkpointer has 4.8 µs for each page, and the two faults take about that.
+
+## The idea
+
+A write to a protected *huge* mapping of a tmpfs leaves it huge, so tracking by chunk costs two faults for 2 MiB. We had rejected that, since one write then dirties 512 pages.
+But hashing those takes 0.25 to 0.5 ms, and the deltas already have a keyed 128-bit digest of each page that they send.
+
+## Options
+
+One run of each, unless two figures are given, on an idle machine with 32 cores. TLS, 25 Gbit/s, 8 GiB. Lost work, then the move's time, in s. No run had a wrong page.
+
+| | hot | reading | hot domain, anonymous RAM |
+| --- | --- | --- | --- |
+| QEMU's multifd, or `virsh` | 0.036; 4.40 | 0.22; 4.43 | 0.050; 4.95 |
+| By page throughout | 0.185; 3.26 | 1.43; 3.06 | 0.28; 4.08 |
+| Compared to the end, with the last comparison in postcopy | 0.132; 3.84 | | 0.164; 5.03 |
+| Over to pages when the sending left is 4 comparisons | 0.118; 3.35 | | 0.189; 4.31 |
+| At 2 | 0.093, 0.096; 3.43, 3.38 | 0.168; 3.39 | 0.154, 0.157; 4.07, 4.16 |
+| At 2, comparing only what the sampler finds hot | | 1.59; 3.19 | |
+| **At 1** | **0.067; 3.49** | **0.125; 3.53** | 0.158; 4.34 |
+
+A *comparison* there is the forecast time for all eight workers to hash the suspects. Comparing to the end fails twice over: rounds cannot get shorter than a comparison, so three more were
+spent at that floor, and then the guest waited 115 to 175 ms in postcopy. Both grow with the hot set.
+
+A guest that keeps its pace writes more, so 0.5 to 1.2 GB more is sent. That is most of the added time.
+
+## What is compared
+
+Each comparison cost 0.25 CPU-s a GiB on that machine, and 0.13 on a Zen 5. So it is used only where it pays.
+
+- **Hot chunks,** by the sampler. Our first rule compared every chunk of a busy guest that the samples had not yet shown to be cold. By its arithmetic that is the first fifth of the cold memory too.
+  Now a changed sample must lie on both sides of the chunk, within a distance that shrinks as the first round goes on.
+- **Every chunk of a file, once the VMM faults much.** No sample shows reads. But KVM's faults on a file's unmapped pages count as the VMM's minor faults, so the first few MiB are tracked by page, and show it.
+  This alone takes the reading guest from 1.59 s to 0.17.
+- **Nothing, unless the agent has two cores to spare.** Otherwise the time would come out of the drain.
+- **Nothing with postcopy forced,** which has no round in which to go over to pages. **Nor with it forbidden:** one write to a chunk that is protected whole would put a comparison in the pause, beyond the forecast.
+  Such guests lose what they did.
+
+The first prototype protected a written chunk whole again in each round, and so had to wait for the disks before each comparison. A chunk that is worth comparing is written in every round anyway.
+So it is protected once, and only going over to pages waits.
+
+**What it costs where it gains nothing.** A guest without KVM has cheap faults. `hot` and `oltp` lost 0.04 s either way, and their threads were busy for a quarter less, but alone on a link they took 3% and 9% longer.
+`database-with-checkpoints` differs from `oltp` mainly by one thread's pace, which nothing outside can see. It went from 1.18 s lost to 0.04, and took 7% longer.
+In `host` other moves fill the link meanwhile: 9.06 s, against 9.03 and 8.93.
+
+## The rules, and what catches their breach
+
+`protocol/tests/digests.rs` runs the real backlog, digests and page versions through every order of two rounds, and random walks through four. It finds a stale page without any one of these rules.
+`make page-soak` plants each in the real agent, under guests that have an exact oracle, a balloon and direct reads. Each was caught within 25 s.
+
+| rule | deliberate bug |
+| --- | --- |
+| Protect by page before the last comparison | `ComparedBeforeProtected` |
+| Wait for the disks between the two | `ComparedBeforeDisks` |
+| Hash the very bytes that are sent | `DigestFromLivePage` |
+| Every read forgets its page's digest first | `DigestOutlivesItsCopy` |
+| A chunk is unwritten only while it is mapped huge and protected | `UnmappedChunkTrusted` |
+
+The prototype forgot a digest at a retransmission. But a read that fails is repeated too, so the rule now names no cause.
+A sixth rule came from reading the code: a page can be a hole when it is queued, be filled before it is read, and then compare clean, so that nobody watches it for the balloon. A chunk is watched whole as it goes over to pages.
+
+Digests die with their agent and their attempt, and a session that opens after the pause takes every page that is not final for missing. So restarts need no rule.
+
+## What we got wrong
+
+- **The soak missed the first two bugs,** in 100 moves each. Its guests were so small that a comparison was never worth ending. With guests of 193 MiB, both showed in 9 s.
+- **A comparison is a long scan, and no worker was woken for the link meanwhile.** Scans also waited for each other until the queue had nearly run dry. Rounds at the floor took 90 to 130 ms, and 70 once that was mended (on a busy machine).
+- **We timed domains on a busy machine,** and saw them lose 1 to 3 s while they were not even tracked. Their vCPUs were waiting for cores. That run also forecast a comparison of 63 ms, by CPU time, before a postcopy of 929. The forecast now goes by the clock.
+- **Prefetching** 1, 4 or 32 pages ahead of the hash, or none: 133, 126, 190 and 160 ms a GiB on the busy Zen 5. On the idle machine 1, 4 and none were all within 8%.
