@@ -15,6 +15,12 @@ const PAGES_PER_FAULT: u64 = 16;
 /// The guest's faults are counted over at least this many pages sent.
 const FAULT_WINDOW: u64 = 8192;
 
+/// A last comparison this short is not worth another round.
+const BRIEF: Duration = Duration::from_millis(3);
+
+/// Going over to pages takes one whole round, and holds up the switchover for no more than this many.
+const FINISH_ROUNDS: u8 = 3;
+
 /// With fewer cores to spare than this, comparing would take them from the sending.
 const SPARE_CORES: f64 = 2.0;
 
@@ -80,8 +86,64 @@ impl Tracking {
         self.finish.is_none() && self.latest.spare_cores >= SPARE_CORES
     }
 
-    /// Nothing holds up a switchover: the last comparison falls in postcopy.
-    pub fn holds_up(&mut self, _: &PrecopyStats, _: Duration) -> bool {
-        false
+    /// Starts the finish once a round's comparison would outlast its sending, which takes `rest`.
+    /// Returns whether a switchover must wait for it, since the last comparison falls in postcopy.
+    pub fn holds_up(&mut self, stats: &PrecopyStats, rest: Duration) -> bool {
+        if stats.comparison <= rest {
+            return false;
+        }
+        let began = *self.finish.get_or_insert(stats.round);
+        stats.comparison > BRIEF && stats.round - began < FINISH_ROUNDS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PASS: u64 = 100 * FAULT_WINDOW;
+
+    fn costs(windows: u64, faults: u64) -> Costs {
+        Costs { sent: windows * FAULT_WINDOW, faults, held: Duration::ZERO, spare_cores: 8.0 }
+    }
+
+    fn after(costs: &[Costs]) -> Tracking {
+        let mut tracking = Tracking::new(PASS);
+        costs.iter().for_each(|&costs| tracking.on_costs(costs));
+        tracking
+    }
+
+    fn holds_up(tracking: &mut Tracking, round: u8, comparison_ms: u64, rest_ms: u64) -> bool {
+        let [comparison, rest] = [comparison_ms, rest_ms].map(Duration::from_millis);
+        tracking.holds_up(&PrecopyStats { round, comparison, ..PrecopyStats::default() }, rest)
+    }
+
+    #[test]
+    fn fewer_changed_samples_make_a_chunk_hot_early_in_the_first_round() {
+        let spacings = [0, 10, 100, 300].map(|windows| after(&[costs(windows, 0)]).hot_spacing());
+        assert_eq!(spacings, [None, Some(160), Some(16), Some(16)]);
+    }
+
+    #[test]
+    fn reads_are_spared_after_many_faults_unless_they_came_while_another_move_had_the_link() {
+        assert!(!after(&[costs(1, 500), costs(2, 1000)]).spares_reads());
+        assert!(after(&[costs(1, 0), costs(2, 1000), costs(3, 1000)]).spares_reads());
+        assert!(!after(&[Costs { held: BRIEF, ..costs(1, 1000) }]).spares_reads());
+    }
+
+    #[test]
+    fn an_agent_that_is_short_of_cores_compares_nothing() {
+        let tracking = after(&[Costs { spare_cores: 1.0, ..costs(1, 1000) }]);
+        assert_eq!((tracking.hot_spacing(), tracking.spares_reads()), (None, false));
+    }
+
+    #[test]
+    fn the_finish_starts_by_the_forecast_and_holds_up_the_switchover_for_a_few_rounds_at_most() {
+        let tracking = &mut after(&[costs(1, 1000)]);
+        assert!(!holds_up(tracking, 9, 40, 100) && tracking.spares_reads());
+        assert!(holds_up(tracking, 10, 40, 30));
+        assert!(!holds_up(tracking, 11, 2, 1), "the suspects have gone over to pages");
+        assert_eq!((tracking.hot_spacing(), tracking.spares_reads()), (None, false));
+        assert_eq!([12, 13].map(|round| holds_up(tracking, round, 40, 1)), [true, false]);
     }
 }
