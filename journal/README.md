@@ -68,7 +68,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Placing domains by their networks](placing-by-networks.md), and [telling a cloud's hosts](clouds-hosts.md).
 - [One leader for a zone](one-leader.md).
 - [Events from stored outcomes](events-from-outcomes.md).
-- [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links.
+- [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links; [starting moves ahead](starting-ahead.md); [sampling domains](sampling-domains.md).
 - [A drain leaves a destination that nobody hears](leaving-a-silent-destination.md).
 - [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
@@ -84,7 +84,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 ## Proof, and what it broke
 
-- The lab: [its structure](lab-structure.md), [its checker](lab-checker.md), [its links](lab-links.md), [its libvirt hosts](libvirt-in-the-lab.md), [fair comparisons](fair-comparisons.md), and [the bugs that it must catch](sabotage.md).
+- The lab: [its structure](lab-structure.md), [its checker](lab-checker.md), [its links](lab-links.md), [its libvirt hosts](libvirt-in-the-lab.md), [fair comparisons](fair-comparisons.md), [a drain against virsh](drain-against-virsh.md), and [the bugs that it must catch](sabotage.md).
 - [A corpus of real memory](corpus.md): how far six real guests shrink, and a dump that was wrong and said nothing.
 - [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found. [A smaller model](one-trial.md#the-model-in-place-of-the-simulation) has replaced it.
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
