@@ -29,8 +29,10 @@ One run each. The simulated zones have VMs coming and going, hosts that never re
 | Simulated, 400 hosts, seed 32 | 26 ms, 15,098, 89 min | 754 | 10 ms, 499 |
 | The same with 5% spare, seed 33 | 26 ms, 14,848, 98 min | 1,246 | 30 ms, 249 |
 | 1,000 stand-ins at speed 8, leader killed half way | 39,995 moves, 482 s | 0 | |
+| 4,000 stand-ins of 12 VMs at speed 4, the same | 47,996 moves, 360 s | 0 | |
 
 With the stand-ins no VM is created and every host returns. In the zone a tenth of the VMs are new by the morning, and they stay where they were put.
+In the last run no host was falsely called unreachable, the slowest status took 1.4 s, the slowest takeover 11.7 s, and a controller peaked at 1,619 MiB, at a load of 73.
 A spread after `back` took the 400 hosts from 55-100% full to 88-93%, and the 4,000 from 57-100% to 79-96%.
 
 ## What went wrong

@@ -25,8 +25,9 @@ Only the last was built. [Those events](events-from-outcomes.md) were written ex
 | --- | --- | --- | --- |
 | The simulated zone, seed 31: 4,000 hosts, a leader killed | 177,167 | 177,167 | 4 ms of CPU under the lock, for the hosts; 15 ms outside it, for the totals |
 | `decant-lab scale --hosts 1000 --speed 8 --whole`: etcd, two leaders killed | 44,019 completed | 44,019 | `report` 0.60 s, `--csv moves` 0.36 s, `--summary` 0.08 s |
+| The same with `--hosts 4000 --vms 12 --speed 4 --seed 41` | 53,466 completed | 53,466 | 0.68 s, 0.41 s, 0.11 s |
 
-Each is one run, on a machine with a load of 50 to 70. The simulator stores no ends by itself, and was patched to for that run.
+Each is one run, on a machine with a load of 50 to 75. No real controller was run through a whole night of 160,000 VMs. The simulator stores no ends by itself, and was patched to for that run.
 
 ## Names
 
