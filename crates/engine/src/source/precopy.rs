@@ -168,7 +168,7 @@ pub fn run(
     let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto;
     if may_compare {
         // The other workers send.
-        outbox.allow_comparing(key, narrow(*worker::COUNT * 3 / 4));
+        outbox.allow_comparing(key, narrow(worker::count(this) * 3 / 4));
     }
     outbox.start(holes, plan);
 
@@ -323,7 +323,7 @@ impl Precopy<'_> {
             round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
-            comparison: comparing / narrow::<u32, _>(*worker::COUNT),
+            comparison: comparing / narrow::<u32, _>(worker::count(self.this)),
             rtt: self.flow.min_rtt(),
             path_rate: self
                 .flow

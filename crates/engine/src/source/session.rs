@@ -18,7 +18,7 @@ use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
 use super::outbox::Outbox;
 use super::replies::Replies;
-use super::worker::{self, Workers};
+use super::worker::Workers;
 use crate::moves::Cancel;
 use crate::net::{Connection, WeakSender};
 use crate::priority;
@@ -145,7 +145,7 @@ impl Session {
             finals.iter().for_each(|finals| workers.outbox().resume_from(finals));
             thread::scope(|scope| {
                 // One worker is enough, if there are no more threads.
-                let others = (1..*worker::COUNT)
+                let others = (1..workers.count())
                     .map_while(|_| spawn_scoped(scope, "worker", || workers.run()).ok());
                 workers.set_count(1 + others.count());
                 workers.run();

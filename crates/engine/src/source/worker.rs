@@ -28,12 +28,19 @@ use super::codec_choice::{CodecChoice, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
-use crate::Error;
+use crate::{Error, Move};
 use decant_core::timeout::TICK;
 
-/// How many workers a move has. Each can fill about 15 Gbit/s.
-pub static COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 8));
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+
+/// A move with fewer streams than this still has use for as many workers, which also scan.
+const SCANNING_WORKERS: usize = 8;
+
+/// How many workers a move has: one for each stream, as far as there are cores. Each can fill about 15 Gbit/s.
+pub fn count(this: &Move) -> usize {
+    (*CORES).clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
+}
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
@@ -55,7 +62,7 @@ pub struct Workers {
     codec_choice: Mutex<CodecChoice>,
     /// Of the frames that wait for the destination's cores, as last read.
     destination_queue: Mutex<Duration>,
-    /// [`COUNT`], unless the host lacked the threads.
+    /// [`count()`], unless the host lacked the threads.
     count: AtomicUsize,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
@@ -79,6 +86,7 @@ impl Workers {
         outbox: Option<Arc<Outbox>>,
         features: BTreeSet<String>,
     ) -> Self {
+        let count = count(&dialer.this);
         Self {
             dialer,
             outbox,
@@ -86,7 +94,7 @@ impl Workers {
             codec_choice: CodecChoice::new(&features).into(),
             features,
             destination_queue: Mutex::default(),
-            count: (*COUNT).into(),
+            count: count.into(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             is_compressing: false.into(),
@@ -97,6 +105,10 @@ impl Workers {
 
     pub fn outbox(&self) -> &Outbox {
         self.outbox.as_ref().expect("no worker runs without an outbox")
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.load(Relaxed)
     }
 
     pub fn set_count(&self, count: usize) {
