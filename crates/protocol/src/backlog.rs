@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use decant_sabotage::Sabotage;
 
-use crate::pages::{Fill, MAX_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
+use crate::pages::{Fill, MAX_DATA_PAGES, MAX_LARGE_DATA_PAGES, MAX_PAGES, MAX_RUNS, Run};
 use crate::{BatchId, Page, PageSet, Round, Span, StreamId};
 
 /// Numbers a drain of the guest's disk I/O, which must end before pages are read. When a ticket has
@@ -63,6 +63,16 @@ impl Batch {
     /// How many of the batch's pages must be read from RAM, which leaves out holes and clean pages.
     pub fn data_pages(&self) -> u32 {
         self.data_pages
+    }
+
+    /// Whether `next` fits in one large frame with this batch, and may be read as soon. A clean list
+    /// goes alone, since the guest waits for it.
+    fn can_join(&self, next: &Self) -> bool {
+        (self.round == next.round && self.ticket >= next.ticket && !self.is_retransmission)
+            && self.data_pages.min(next.data_pages) > 0
+            && self.data_pages + next.data_pages <= MAX_LARGE_DATA_PAGES
+            && self.pages + next.pages <= MAX_PAGES
+            && self.runs.len() + next.runs.len() <= MAX_RUNS
     }
 
     /// Adds as much of `run` as fits in a batch of `limit` data pages, and returns the rest.
@@ -254,6 +264,17 @@ impl Backlog {
         self.retransmissions.pop_front().or_else(|| self.queued.pop_front())
     }
 
+    /// Like [`Self::take`], but it joins the next two batches if they can share a large frame.
+    pub fn take_large(&mut self) -> Option<Batch> {
+        let mut batch = self.take()?;
+        if let Some(next) = self.queued.pop_front_if(|next| batch.can_join(next)) {
+            batch.runs.extend(next.runs);
+            batch.pages += next.pages;
+            batch.data_pages += next.data_pages;
+        }
+        Some(batch)
+    }
+
     /// Records that `batch` is in flight on `stream`. Its pages are read after this call.
     pub fn on_sent(&mut self, stream: StreamId, batch: Batch) -> BatchId {
         // Batch 0 marks the answer to a fetch.
@@ -281,7 +302,7 @@ impl Backlog {
             let mut again = Batch { is_retransmission: true, ..Batch::empty(batch.round) };
             let data = batch.runs.iter().filter(|run| run.fill == Fill::Data);
             for page in data.flat_map(|run| run.span.pages()).filter(|it| refused.contains(it)) {
-                again.add(Run { span: Span::page(page), fill: Fill::Data }, MAX_DATA_PAGES);
+                again.add(Run { span: Span::page(page), fill: Fill::Data }, batch.data_pages);
             }
             self.retransmissions.push_back(again);
         }
@@ -430,6 +451,29 @@ mod tests {
         backlog.on_ack(first_copy);
         assert_eq!(send_next(&mut backlog).0, [Span::page(170)]);
         assert_eq!(send_next(&mut backlog).0, [Span::new(0, 64)]);
+    }
+
+    #[test]
+    fn a_large_batch_has_no_page_of_another_round_nor_one_that_waits_longer_for_the_disks() {
+        let mut backlog = Backlog::new(PageSet::empty(1000));
+        backlog.cut(Span::new(0, 384));
+        backlog.hold_until(DiskTicket(1));
+        backlog.cut(Span::new(384, 512));
+        backlog.next_round();
+        backlog.cut(Span::new(512, 700));
+        let sizes = std::iter::from_fn(|| backlog.take_large()).map(|it| it.data_pages());
+        assert_eq!(Vec::from_iter(sizes), [256, 128, 128, 188]);
+    }
+
+    #[test]
+    fn every_refused_page_of_a_large_batch_goes_again() {
+        let mut backlog = Backlog::new(PageSet::empty(1000));
+        backlog.cut(Span::new(0, 1000));
+        let batch = backlog.take_large().unwrap();
+        let id = backlog.on_sent(STREAM, batch);
+        backlog.on_partial_ack(id, &Vec::from_iter(0..256));
+        let again = backlog.take_large().unwrap();
+        assert_eq!((again.is_retransmission, again.data_pages()), (true, 256));
     }
 
     #[test]

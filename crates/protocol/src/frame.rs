@@ -76,7 +76,8 @@ impl Kind {
         match self {
             Kind::Handshake => 16 << 10,
             Kind::Message => 256 << 20,
-            Kind::Pages | Kind::ZstdPages | Kind::WideLzPages => pages::MAX_BODY_BYTES,
+            Kind::Pages => pages::MAX_LARGE_BODY_BYTES,
+            Kind::ZstdPages | Kind::WideLzPages => pages::MAX_BODY_BYTES,
             Kind::Relayed => relay::MAX_BODY_BYTES,
         }
     }

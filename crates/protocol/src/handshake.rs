@@ -70,7 +70,12 @@ impl Format {
             page_bytes: narrow(PAGE_BYTES),
             requires: ["crc32c", zero_pages.feature()].map(String::from).into(),
             offers: (ALWAYS_USED.into_iter())
-                .chain([delta::FEATURE, frame::TLS_INTEGRITY, WIDELZ_CLASSES])
+                .chain([
+                    delta::FEATURE,
+                    frame::TLS_INTEGRITY,
+                    crate::pages::LARGE_FRAMES,
+                    WIDELZ_CLASSES,
+                ])
                 .chain(Codec::ALL.map(Codec::feature))
                 .map(String::from)
                 .collect(),

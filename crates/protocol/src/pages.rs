@@ -18,8 +18,14 @@ use crate::delta::{BLOCK_BYTES, Delta};
 use crate::malformed::Malformed;
 use crate::{Buffer, PAGE_BYTES, Page, Round, Span};
 
-/// The most pages whose contents one frame carries.
+/// The most pages whose contents an ordinary frame carries.
 pub const MAX_DATA_PAGES: u32 = 128;
+
+/// The feature that lets a frame carry [`MAX_LARGE_DATA_PAGES`], unless it is compressed.
+pub const LARGE_FRAMES: &str = "large-frames";
+
+/// Any more would not stay in a core's cache between its passes (journal/page-path.md).
+pub const MAX_LARGE_DATA_PAGES: u32 = 2 * MAX_DATA_PAGES;
 
 /// The most pages that one frame covers, zero markers and clean pages included.
 pub const MAX_PAGES: u32 = 1 << 15;
@@ -30,10 +36,18 @@ pub const MAX_RUNS: usize = MAX_PAGES as usize / 2;
 /// Bytes in a run.
 pub const RUN_BYTES: usize = size_of::<WireRun>();
 
-/// The longest body. Each page that is read may turn out to be a run of its own.
-pub const MAX_BODY_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES
-    + (MAX_RUNS + MAX_DATA_PAGES as usize) * RUN_BYTES
-    + size_of::<U32>();
+/// The longest body of an ordinary frame.
+pub const MAX_BODY_BYTES: usize = max_body_bytes(MAX_DATA_PAGES);
+
+/// The longest body with [`LARGE_FRAMES`].
+pub const MAX_LARGE_BODY_BYTES: usize = max_body_bytes(MAX_LARGE_DATA_PAGES);
+
+/// Each page that is read may turn out to be a run of its own.
+const fn max_body_bytes(data_pages: u32) -> usize {
+    data_pages as usize * PAGE_BYTES
+        + (MAX_RUNS + data_pages as usize) * RUN_BYTES
+        + size_of::<U32>()
+}
 
 /// What a run of pages holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -218,7 +232,7 @@ impl<'a> Pages<'a> {
         }
         let delta_pages = pages_of(|run| run.fill == Fill::Delta);
         // Limit the deltas: each costs the peer a few bytes, and us the hash of a whole page.
-        if delta_pages > u64::from(MAX_DATA_PAGES) {
+        if delta_pages > u64::from(MAX_LARGE_DATA_PAGES) {
             return Err(invalid("it has too many deltas"));
         }
         let (data, deltas) = <[Delta]>::ref_from_suffix_with_elems(data, narrow(delta_pages))

@@ -22,7 +22,7 @@ use super::machine::Machine;
 use super::relay::Relay;
 use super::stage;
 use crate::link::Link;
-use crate::net::{Connection, Error, Receiver, SMALL_FRAME_BYTES, Sender};
+use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{Move, priority};
 
 /// What a migration's connections deal with.
@@ -111,7 +111,7 @@ impl Incoming {
 
     fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
         loop {
-            let is_large = receiver.next_body_bytes(Kind::IN_SESSION)? > SMALL_FRAME_BYTES;
+            let is_large = receiver.is_next_large_message(Kind::IN_SESSION)?;
             if is_large && !self.machine.begin_large_message(self.id) {
                 return Err(Malformed::Invalid("another large message is on its way").into());
             }

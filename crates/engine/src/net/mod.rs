@@ -30,8 +30,8 @@ use self::writer::Writer;
 use crate::link::SocketQueues;
 use decant_core::timeout;
 
-/// Enough for any frame but the device state and the bitmap of final pages.
-pub const SMALL_FRAME_BYTES: usize = 1 << 20;
+/// Enough for any message but the device state and the bitmap of final pages.
+const SMALL_FRAME_BYTES: usize = 1 << 20;
 
 /// What a [`Hello`]'s ticket begins with if it is only a proof of the ticket.
 const PROOF: &str = "proof:";
@@ -395,9 +395,10 @@ impl Receiver {
         self.max_body_bytes = self.max_body_bytes.max(bytes);
     }
 
-    /// Reads the next frame's header, but not yet its body.
-    pub fn next_body_bytes(&mut self, kinds: &[Kind]) -> Result<usize, Error> {
-        Ok(self.expect(kinds)?.body_bytes)
+    /// Whether the next frame is a message of over [`SMALL_FRAME_BYTES`]. It reads only the header.
+    pub fn is_next_large_message(&mut self, kinds: &[Kind]) -> Result<bool, Error> {
+        let Expected { header, body_bytes, .. } = self.expect(kinds)?;
+        Ok(header.kind == Kind::Message && body_bytes > SMALL_FRAME_BYTES)
     }
 
     /// Gives back the memory of the frame that was read last.
@@ -433,7 +434,7 @@ impl Receiver {
             self.filled += self.reader.read(&mut self.header[self.filled..], self.wait)?;
         }
         let expected = Header::open(self.header, kinds)?;
-        if expected.body_bytes > self.max_body_bytes {
+        if expected.header.kind == Kind::Message && expected.body_bytes > self.max_body_bytes {
             return Err(Malformed::Invalid("it is too long for this connection").into());
         }
         self.filled = 0;

@@ -135,7 +135,7 @@ fn a_message_may_have_1_mib_and_where_more_is_allowed_256() {
         let answered = Connection::answer(listener.accept().unwrap().0, None, || false).unwrap().0;
         let mut receiver = answered.with_timeout(None).receiver;
         receiver.allow_messages_of(allowed);
-        receiver.next_body_bytes(&[Kind::Message]).is_ok()
+        receiver.is_next_large_message(&[Kind::Message]).is_ok()
     };
     assert!(is_taken(0, 1 << 20) && !is_taken(0, (1 << 20) + 1) && is_taken(usize::MAX, 256 << 20));
     // `a_length_is_bounded_by_the_kinds_expected` shows that no header may claim more than this.

@@ -88,6 +88,10 @@ impl Writer {
                 Err(error) => return Err(error),
             }
         }
+        // Otherwise each stream would keep room for a frame or two that it seldom needs.
+        if self.unsent.is_empty() {
+            self.unsent.shrink_to_fit();
+        }
         Ok(())
     }
 }

@@ -79,10 +79,10 @@ fn no_batch_is_launched_before_a_drain_that_began_after_its_whole_scan() {
     };
     assert!(has_begun.recv().unwrap(), "the drain began before the last chunk was armed");
     // As for a worker that was told to send a batch which another has taken since.
-    assert!(outbox.take_batch(StreamId(0)).is_none());
+    assert!(outbox.take_batch(StreamId(0), false).is_none());
     end.send(Ok(())).unwrap();
     assert!(outbox.dirty_log().disks.wait(ticket, Duration::from_secs(60)).unwrap());
-    assert!(outbox.take_batch(StreamId(0)).is_some());
+    assert!(outbox.take_batch(StreamId(0), false).is_some());
 }
 
 #[test]

@@ -19,7 +19,7 @@ use decant_protocol::backlog::Batch;
 use decant_protocol::cast::narrow;
 use decant_protocol::compression::{Compressor, Level, looks_compressible};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
-use decant_protocol::pages::{Builder, MAX_DATA_PAGES};
+use decant_protocol::pages::{Builder, LARGE_FRAMES, MAX_DATA_PAGES, MAX_LARGE_DATA_PAGES};
 use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -45,6 +45,7 @@ pub fn count(this: &Move) -> usize {
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
+const LARGE_FRAME_BYTES: usize = MAX_LARGE_DATA_PAGES as usize * PAGE_BYTES;
 
 /// Below this many bytes a second, hashing every page takes under a tenth of a core.
 const SLOW_LINK: f64 = 1.5e9;
@@ -205,7 +206,9 @@ impl Workers {
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
-        if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream) {
+        let may_be_large =
+            frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !self.is_compressing.load(Relaxed);
+        if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream, may_be_large) {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
             }
@@ -234,6 +237,7 @@ impl Workers {
         let is_candidate = lease.is_bulk && looks_compressible(plain);
         let codec = is_candidate.then(|| self.choose_codec(backpressure, plain.len())).flatten();
         self.is_compressing.store(codec.is_some(), Relaxed);
+        let codec = codec.filter(|_| batch.data_pages() <= MAX_DATA_PAGES);
         let compressed =
             codec.and_then(|it| Some((it.codec().kind(), self.compress(it, plain, compressor)?)));
         let (kind, body) = compressed.unwrap_or((Kind::Pages, plain));
@@ -336,7 +340,10 @@ impl Workers {
     }
 
     fn frame_bytes(&self) -> usize {
-        self.dialer.flow.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
+        match self.dialer.flow.frame_bytes() {
+            LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
+            bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
+        }
     }
 
     /// Another worker is of no use while a frame waits for the link's scheduler.

@@ -10,7 +10,7 @@ use decant_protocol::frame::Kind;
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
 use decant_protocol::message::{self, ToDestination, ToSource};
-use decant_protocol::pages::{Builder, Fill, MAX_DATA_PAGES, Run};
+use decant_protocol::pages::{Builder, Fill, MAX_LARGE_DATA_PAGES, Run};
 use decant_protocol::{BatchId, Round, Span, StreamId};
 
 use crate::guest::PAGES;
@@ -93,7 +93,7 @@ fn a_frame_has_no_more_deltas_than_it_could_have_pages() {
         let hashes = Hasher::new(&key).hash(copy?);
         Some(hashes.delta_on(&hashes.signature()))
     };
-    for (pages, is_allowed) in [(MAX_DATA_PAGES, true), (MAX_DATA_PAGES + 1, false)] {
+    for (pages, is_allowed) in [(MAX_LARGE_DATA_PAGES, true), (MAX_LARGE_DATA_PAGES + 1, false)] {
         let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
         let hello = hello(&pair.attempt, Lane::Control);
         peer.greet(&Hello { session: pages.into(), delta_key: Some(key), ..hello });
