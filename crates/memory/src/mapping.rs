@@ -112,13 +112,6 @@ impl Mapping {
     /// where a store raises `SIGBUS`, and can be repeated.
     pub(crate) fn try_write(&self, offset: usize, from: &[u8]) -> io::Result<()> {
         let into = self.pointer(offset, from.len());
-        if decant_protocol::experiment!("syscall").is_some() {
-            return crate::process::write(
-                rustix::process::getpid().as_raw_pid(),
-                into as u64,
-                from,
-            );
-        }
         cfg_select! {
             target_arch = "x86_64" => {
                 // SAFETY: as in `read`.

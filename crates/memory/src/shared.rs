@@ -125,15 +125,7 @@ impl SharedFile {
 
     pub fn write(&self, span: Span, from: &[u8]) -> Result<(), Error> {
         let offset = span.bytes().start;
-        let write = || {
-            self.mapping.access(|mapping| {
-                if decant_protocol::experiment!("memcpy").is_some() {
-                    Ok(mapping.write(offset, from))
-                } else {
-                    mapping.try_write(offset, from)
-                }
-            })
-        };
+        let write = || self.mapping.access(|mapping| mapping.try_write(offset, from));
         if !self.has_balloon {
             write().unwrap_or_else(|_| self.mapping.set_faulted());
             return Ok(());

@@ -35,17 +35,3 @@ mod units;
 pub use buffer::Buffer;
 pub use page_set::PageSet;
 pub use units::{BatchId, CHUNK_PAGES, PAGE_BYTES, Page, Round, Span, StreamId};
-
-/// The value of an experiment's switch in `DECANT_X=name,name=value,...`.
-#[macro_export]
-macro_rules! experiment {
-    ($name:literal) => {{
-        static VALUE: std::sync::LazyLock<Option<usize>> = std::sync::LazyLock::new(|| {
-            std::env::var("DECANT_X").ok()?.split(',').find_map(|it| {
-                let (name, value) = it.split_once('=').unwrap_or((it, "1"));
-                (name == $name).then(|| value.parse().ok())?
-            })
-        });
-        *VALUE
-    }};
-}

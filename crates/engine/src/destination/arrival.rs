@@ -205,9 +205,6 @@ impl Arrival {
     }
 
     fn keep_ahead(&self, arrived: u32) {
-        if decant_protocol::experiment!("inline").is_some() {
-            return;
-        }
         self.prealloc
             .lock()
             .advance(arrived)

@@ -26,11 +26,7 @@ impl Cipher {
             }
             _ => { false }
         };
-        if decant_protocol::experiment!("ring").map_or(is_ring_faster, |it| it == 1) {
-            Self::ring(key)
-        } else {
-            Self::aws_lc(key)
-        }
+        if is_ring_faster { Self::ring(key) } else { Self::aws_lc(key) }
     }
 
     fn aws_lc(key: &[u8]) -> Self {

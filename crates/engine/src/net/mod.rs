@@ -305,10 +305,6 @@ impl Sender {
         self.has_room()
     }
 
-    pub fn reclaim(&self, in_flight: usize) {
-        self.writer.lock().reclaim(in_flight);
-    }
-
     /// The bytes that wait for room in the socket.
     pub fn unsent_bytes(&self) -> usize {
         self.writer.lock().unsent_bytes()

@@ -141,31 +141,6 @@ impl Key {
         Ok(Wrapping { header, tail })
     }
 
-    pub fn seal_into(&mut self, contents: &[u8], record: &mut [u8]) -> Result<usize, Error> {
-        let [high, low] = u16::to_be_bytes(narrow(contents.len() + TAIL_BYTES));
-        let (header, nonce) = ([DATA, 3, 3, high, low], self.next_nonce()?);
-        record[..HEADER_BYTES].copy_from_slice(&header);
-        let (hidden, tail) = record[HEADER_BYTES..].split_at_mut(contents.len());
-        if let Cipher::AwsLc(key) = &self.cipher {
-            use aws_lc_rs::aead::{Aad, Nonce};
-            key.seal_out_of_place_scatter(
-                Nonce::assume_unique_for_key(nonce),
-                Aad::from(header),
-                contents,
-                hidden,
-                &[DATA],
-                &mut tail[..TAIL_BYTES],
-            )
-            .expect("the lengths fit");
-        } else {
-            hidden.copy_from_slice(contents);
-            tail[0] = DATA;
-            let (text, tag) = record[HEADER_BYTES..].split_at_mut(contents.len() + 1);
-            tag[..TAG_BYTES].copy_from_slice(&self.cipher.seal(nonce, &header, text));
-        }
-        Ok(HEADER_BYTES + contents.len() + TAIL_BYTES)
-    }
-
     /// Decrypts `record` to the start of `into`, and returns the length of its contents.
     pub fn open(&mut self, record: &[u8], into: &mut [u8]) -> Result<usize, Error> {
         let (header, body) = record.split_at(HEADER_BYTES);

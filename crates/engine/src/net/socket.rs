@@ -145,8 +145,6 @@ impl Socket {
     }
 
     fn set_low_water(&self, bytes: usize) -> io::Result<()> {
-        let bytes =
-            bytes.min(decant_protocol::experiment!("lowat").map_or(usize::MAX, |it| it << 10));
         if self.low_water.swap(bytes, Ordering::Relaxed) != bytes {
             setsockopt(&self.stream, LowWater, &bytes)?;
         }

@@ -84,10 +84,7 @@ pub fn shake_hands(
     Handshake { mut tls, secrets }: Handshake,
     wait: Wait,
 ) -> io::Result<Agreed> {
-    let mut intake = Intake::new(
-        socket.clone(),
-        decant_protocol::experiment!("intake").map_or(INTAKE_BYTES, |it| it << 10),
-    );
+    let mut intake = Intake::new(socket.clone(), INTAKE_BYTES);
     send_flight(socket, &mut tls, wait)?;
     while tls.is_handshaking() {
         // Give rustls one record at a time, so that it consumes nothing that follows the handshake.

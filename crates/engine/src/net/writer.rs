@@ -19,81 +19,11 @@ pub struct Writer {
     /// Bytes that the socket had no room for. They go before any later frame.
     unsent: VecDeque<u8>,
     largest_body: usize,
-    lent: VecDeque<&'static mut [u8]>,
-}
-
-static FREE: parking_lot::Mutex<Vec<&'static mut [u8]>> = parking_lot::Mutex::new(Vec::new());
-
-#[allow(unsafe_code)]
-impl Writer {
-    pub fn reclaim(&mut self, in_flight: usize) {
-        if self.lent.len() > in_flight {
-            FREE.lock().extend(self.lent.drain(..self.lent.len() - in_flight));
-        }
-    }
-
-    /// Seals into a buffer that is lent to the socket until its batch is acknowledged.
-    fn splice(&mut self, socket: &Socket, header: &[u8], body: &[u8]) -> io::Result<()> {
-        use nix::libc;
-        use std::io::Read;
-        use std::os::fd::{AsFd, AsRawFd};
-        thread_local! {
-            static PIPE: (io::PipeReader, io::PipeWriter) = {
-                let pipe = io::pipe().unwrap();
-                assert!(unsafe { libc::fcntl(pipe.0.as_raw_fd(), libc::F_SETPIPE_SZ, 1 << 20) } > 0);
-                pipe
-            };
-        }
-        let free = FREE.lock().pop();
-        let buffer = free.unwrap_or_else(|| {
-            let mapping = Box::leak(Box::new(decant_memory::Mapping::anonymous(16 << 20).unwrap()));
-            let all =
-                unsafe { std::slice::from_raw_parts_mut(mapping.address() as *mut u8, 16 << 20) };
-            let mut free = FREE.lock();
-            free.extend(all.chunks_exact_mut(
-                (decant_protocol::experiment!("frame").unwrap_or(512) + 160) << 10,
-            ));
-            free.pop().unwrap()
-        });
-        let mut len = 0;
-        for piece in [header].into_iter().chain(body.chunks(CONTENT_BYTES)) {
-            len += self.key.as_mut().unwrap().seal_into(piece, &mut buffer[len..]).unwrap();
-        }
-        PIPE.with(|(from, to)| {
-            for part in buffer[..len].chunks(768 << 10) {
-                if !self.unsent.is_empty() {
-                    self.unsent.extend(part);
-                    continue;
-                }
-                let iov = libc::iovec { iov_base: part.as_ptr() as *mut _, iov_len: part.len() };
-                assert_eq!(
-                    unsafe { libc::vmsplice(to.as_raw_fd(), &iov, 1, 0) },
-                    part.len() as isize
-                );
-                let (null, fd) = (std::ptr::null_mut(), socket.as_fd().as_raw_fd());
-                let sent = unsafe {
-                    libc::splice(
-                        from.as_raw_fd(),
-                        null,
-                        fd,
-                        null,
-                        part.len(),
-                        libc::SPLICE_F_NONBLOCK,
-                    )
-                };
-                let mut rest = vec![0; part.len() - sent.max(0) as usize];
-                { from }.read_exact(&mut rest).unwrap();
-                self.unsent.extend(&rest);
-            }
-        });
-        self.lent.push_back(buffer);
-        Ok(())
-    }
 }
 
 impl Writer {
     pub fn new(key: Option<Key>) -> Self {
-        Self { key, unsent: VecDeque::new(), largest_body: 0, lent: VecDeque::new() }
+        Self { key, unsent: VecDeque::new(), largest_body: 0 }
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -115,14 +45,6 @@ impl Writer {
         }
         if self.key.as_ref().is_some_and(Key::needs_update) {
             self.update_key()?;
-        }
-        if decant_protocol::experiment!("splice").is_some()
-            && self.key.is_some()
-            && self.unsent.is_empty()
-            && header[4] == 3
-            && body.len() > 64 << 10
-        {
-            return self.splice(socket, &header, body);
         }
         let sealed = self.key.as_mut().map(|key| seal(key, &mut header, body));
         let wrappings = sealed.transpose()?.unwrap_or_default();

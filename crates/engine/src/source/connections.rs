@@ -56,7 +56,6 @@ pub struct Lease {
     pub sender: Sender,
     pub is_control: bool,
     pub is_bulk: bool,
-    pub in_flight: usize,
 }
 
 /// How full the send buffers of the usable streams are.
@@ -175,19 +174,7 @@ impl Connections {
     ) -> (Option<Lease>, Backpressure) {
         let Some(pool) = self.source.pool() else { return Default::default() };
         let carriers = pool.carriers(is_retransmission, now);
-        let stream = if decant_protocol::experiment!("first")
-            .or(decant_protocol::experiment!("lru"))
-            .is_some()
-        {
-            self.free(&carriers).min_by_key(|&id| {
-                (
-                    pool.batches_in_flight(id),
-                    decant_protocol::experiment!("lru").map(|_| pool.delivered_at(id)),
-                )
-            })
-        } else {
-            pool.least_queued(self.free(&carriers), now)
-        };
+        let stream = pool.least_queued(self.free(&carriers), now);
         self.unserved = stream.is_none().then_some(is_retransmission);
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
@@ -197,7 +184,6 @@ impl Connections {
                 stream,
                 sender: socket.sender.clone(),
                 is_control,
-                in_flight: pool.batches_in_flight(stream),
                 is_bulk: pool.is_bulk(stream),
             }
         });

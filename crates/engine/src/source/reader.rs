@@ -160,21 +160,7 @@ impl Reader {
         let mut reading = comparer.map(|it| it.begin_read(batch));
         let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
         body.clear();
-        let read = if self.is_mapped && decant_protocol::experiment!("bulk").is_some() {
-            let most = decant_protocol::experiment!("bulk").unwrap() as u32;
-            let mut spans = data.flat_map(|it| it.split(most)).peekable();
-            let load = |page, body: &mut Builder| {
-                if let Some(span) = spans.next_if(|it| it.start == page) {
-                    self.ram.read(span, body.load(span.len()))?;
-                    spans
-                        .peek()
-                        .filter(|it| it.start != span.end)
-                        .inspect(|it| self.ram.prefetch(it.start));
-                }
-                Ok(())
-            };
-            self.encode(batch, body, encoder, &mut reading, load, |_, _| ())
-        } else if self.is_mapped {
+        let read = if self.is_mapped {
             // Each page is fetched into the cache while the one before it is hashed.
             let mut next_pages = data.flat_map(Span::pages).skip(1);
             let load = |page, body: &mut Builder| {

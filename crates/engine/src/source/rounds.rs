@@ -76,9 +76,7 @@ impl Rounds {
     ) -> Option<Vec<Span>> {
         if self.plan.is_empty()
             || scans >= MAX_SCANS
-            || queued_batches as u64
-                > (self.lookahead * decant_protocol::experiment!("ahead").unwrap_or(1) as u64)
-                    >> (2 * scans)
+            || queued_batches as u64 > self.lookahead >> (2 * scans)
         {
             return None;
         }

@@ -39,9 +39,7 @@ const SCANNING_WORKERS: usize = 8;
 
 /// How many workers a move has: one for each stream, as far as there are cores. Each can fill about 15 Gbit/s.
 pub fn count(this: &Move) -> usize {
-    (*CORES)
-        .clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
-        .min(decant_protocol::experiment!("workers").unwrap_or(64))
+    (*CORES).clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
 }
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
@@ -215,7 +213,6 @@ impl Workers {
                 self.wake_another();
             }
             lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
-            lease.sender.reclaim(lease.in_flight);
             self.send(&lease, backpressure, id, &batch, buffers);
         }
         let has_room = lease.sender.has_room();
@@ -343,10 +340,7 @@ impl Workers {
     }
 
     fn frame_bytes(&self) -> usize {
-        match decant_protocol::experiment!("frame")
-            .map_or(self.dialer.flow.frame_bytes(), |it| it << 10)
-            .min(decant_protocol::experiment!("small").map_or(usize::MAX, |_| MAX_FRAME_BYTES))
-        {
+        match self.dialer.flow.frame_bytes() {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
             bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
         }

@@ -658,11 +658,6 @@ impl Pool {
         free.min_by_key(|id| self.open.get(id).map(queue))
     }
 
-    /// When it last delivered.
-    pub fn delivered_at(&self, id: StreamId) -> Instant {
-        self.open[&id].delivered_at
-    }
-
     /// The size on the wire of all the batches that await an acknowledgement.
     pub fn bytes_in_flight(&self) -> usize {
         self.in_flight.values().map(|batch| batch.bytes).sum()
