@@ -64,9 +64,9 @@ bench-stream: build test-packages test-guests
 corpus: corpus-packages
 	printf '%s\n' $(CORPUS) | xargs -P 0 -I {} $(SUDO) guests/corpus/build {} $(CORPUS_CACHE)/{}.zst
 
-# Each step of the page path on one core, in a minute. For some only: make microbench BENCH=deltas
+# Each step of the page path on one core, in two minutes. For some only: make microbench BENCH=deltas
 microbench: rust
-	cargo bench --locked -p decant-engine --bench page_path \
+	cargo bench --locked -p decant-engine --bench page_path --bench compression \
 		--config 'target."cfg(all())".runner = "$(SUDO) $(CURDIR)/scripts/with-huge-tmpfs"' -- $(BENCH)
 
 # The lints and the quick tests. It installs nothing and needs no root.
