@@ -155,6 +155,8 @@ pub struct Outcome {
     /// At each reading: the time, the queue that a fault would meet, and the path's reported rate.
     pub readings: Vec<(f64, f64, Option<f64>)>,
     pub started_at: Option<f64>,
+    /// At the last reading, for how long it could have compressed a frame.
+    pub slack: Duration,
     /// When its guest was paused, and the longest queue from then to the commit.
     pub pause: Option<(f64, f64)>,
 }
@@ -308,6 +310,7 @@ impl World<'_> {
         let queues = SocketQueues { qdisc: run.in_qdisc.bytes, unacknowledged };
         scheduler.on_socket_queues(id, queues, now);
         let reported = scheduler.rate(id).map(|it| it / GBIT);
+        run.outcome.slack = scheduler.slack(id, 0, now);
         run.outcome.readings.push((self.time, queue, reported));
     }
 

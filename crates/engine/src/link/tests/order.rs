@@ -52,6 +52,17 @@ fn a_fast_path_whose_trial_met_a_busy_link_is_reported_as_fast_as_the_others() {
 }
 
 #[test]
+fn a_younger_move_has_as_long_to_compress_as_the_older_one_keeps_the_link_busy() {
+    let [older, younger] = run(&fleet(&[25.0, 40.0, 40.0], 0.5, vec![Move::to(1), Move::to(2)]));
+    assert!(
+        younger.slack.as_secs_f64() > 0.9 * older.slack.as_secs_f64(),
+        "{:?}",
+        (younger.slack, older.slack)
+    );
+    assert_above(older.slack.as_secs_f64(), 0.0005);
+}
+
+#[test]
 fn a_sender_that_cannot_fill_a_path_reports_no_rate_until_it_can() {
     let slow = Move { sender_gbit: Steps::new(5.0).then(1.0, 200.0), ..Move::to(1) };
     let [ours] = run(&fleet(&[25.0, 8.0], 2.0, vec![slow]));
