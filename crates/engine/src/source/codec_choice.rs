@@ -1,7 +1,7 @@
 //! Chooses a level of compression for each frame, so that it takes only time in which the link is busy anyway.
 //! No I/O: queues and CPU times go in.
 //!
-//! A frame gets the strongest level that will be done well before the link's backlog has drained.
+//! A frame gets the strongest level that will be done before the link's recent backlog would drain.
 //! Nothing counts the cores. If this host has too few, the backlog shrinks and frames get a faster
 //! level. If the destination has too few, frames queue there. That counts against Zstandard alone:
 //! WideLZ's stronger levels leave the destination fewer bytes to read, and take no longer to decode.
@@ -25,7 +25,7 @@ const FAST_LEVELS: usize = 2;
 /// A fast level that is not in use is tried on one frame in so many.
 const PROBE_INTERVAL: u32 = 64;
 
-/// The weight that a cost's history keeps at each new sample.
+/// The weight that a moving average keeps at each new sample.
 const DECAY: f64 = 31.0 / 32.0;
 
 /// The queues ahead of a frame, each as the time that the link takes for it.
@@ -40,6 +40,9 @@ pub struct Queues {
 pub struct CodecChoice {
     /// The levels that both hosts have, fastest first.
     ladder: Vec<Level>,
+    /// A moving average. The queues are read only every 20 frames or so on a fast link, and levels that
+    /// followed each reading would swing between the strongest and none.
+    queues: Queues,
     fast_levels: Vec<FastLevel>,
     /// Of a byte that is encrypted and written.
     writing: Cost,
@@ -65,11 +68,15 @@ impl CodecChoice {
         let unused =
             |&level| FastLevel { level, saving: Cost::default(), frames_since_use: PROBE_INTERVAL };
         let fast_levels = ladder.iter().take(FAST_LEVELS).map(unused).collect();
-        Self { ladder, fast_levels, writing: Cost::default() }
+        Self { ladder, queues: Queues::default(), fast_levels, writing: Cost::default() }
     }
 
     pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Level> {
-        let by_backlog = self.ladder.iter().copied().rfind(|&it| has_time(it, body_bytes, queues));
+        let average = |old: Duration, new: Duration| old.mul_f64(DECAY) + new.mul_f64(1.0 - DECAY);
+        self.queues.link = average(self.queues.link, queues.link);
+        self.queues.destination = average(self.queues.destination, queues.destination);
+        let by_backlog =
+            self.ladder.iter().copied().rfind(|&it| has_time(it, body_bytes, self.queues));
         let cheapest = self.cheapest();
         let mut candidates = self.fast_levels.iter().filter(|it| Some(it.level) >= by_backlog);
         let probe = candidates.rfind(|it| it.frames_since_use >= PROBE_INTERVAL);
@@ -130,12 +137,12 @@ fn usual_saving(level: Level) -> f64 {
     }
 }
 
-/// It allows two to three times what a core takes, since the backlog is a rough figure and the core may be slow.
+/// A fast level is given twice what a core takes. A strong one is given more, since it saves less for its time.
 fn has_time(level: Level, body_bytes: usize, Queues { link, destination }: Queues) -> bool {
     let (nanos_per_kib, slack) = match level {
-        Level::WideLz(Effort::Least) => (500, link),
-        Level::WideLz(Effort::Low) => (900, link),
-        Level::WideLz(Effort::Medium) => (1600, link),
+        Level::WideLz(Effort::Least) => (300, link),
+        Level::WideLz(Effort::Low) => (500, link),
+        Level::WideLz(Effort::Medium) => (1300, link),
         Level::WideLz(Effort::High) => (3000, link),
         Level::Zstd => (7000, link.saturating_sub(destination)),
     };
@@ -172,20 +179,32 @@ mod tests {
         Queues { link, destination }
     }
 
+    /// The level that most frames get once the queues have lasted.
+    fn settled(choice: &mut CodecChoice, body_bytes: usize, queues: Queues) -> Option<Level> {
+        let mut chosen = Vec::from_iter((0..400).map(|_| choice.choose(body_bytes, queues)));
+        *chosen.select_nth_unstable(300).1
+    }
+
     #[test]
-    fn a_longer_backlog_or_a_shorter_frame_brings_a_stronger_codec() {
-        let chosen = [0, 300, 500, 1000, 2000, 5000]
-            .map(|us| with_costs([3, 3]).choose(FRAME, queues(us, 0)));
-        assert!(
-            chosen.into_iter().eq([None].into_iter().chain(Level::all().map(Some))),
-            "{chosen:?}"
-        );
-        assert_eq!(ours().choose(FRAME / 16, queues(500, 0)), Some(Zstd));
+    fn a_longer_backlog_or_a_shorter_frame_brings_a_stronger_level() {
+        let chosen = [0, 200, 500, 1000, 2000, 5000]
+            .map(|us| settled(&mut with_costs([3, 3]), FRAME, queues(us, 0)));
+        let all = [None].into_iter().chain(Level::all().map(Some));
+        assert_eq!(chosen.to_vec(), Vec::from_iter(all));
+        assert_eq!(settled(&mut ours(), FRAME / 16, queues(500, 0)), Some(Zstd));
+    }
+
+    #[test]
+    fn the_level_holds_through_a_brief_gap_or_surge_in_the_backlog() {
+        for (link_us, choice) in [0, 2000].into_iter().zip(&mut [ours(), ours()]) {
+            let before = settled(choice, FRAME, queues(1200, 0));
+            assert!((0..15).all(|_| choice.choose(FRAME, queues(link_us, 0)) == before));
+        }
     }
 
     #[test]
     fn a_destination_that_is_behind_gets_the_fewest_bytes_that_it_can_decode_quickly() {
-        assert_eq!(with_costs([3, 3]).choose(FRAME, queues(5000, 20_000)), Some(WideLz(High)));
+        assert_eq!(settled(&mut ours(), FRAME, queues(5000, 20_000)), Some(WideLz(High)));
     }
 
     #[test]
@@ -203,7 +222,7 @@ mod tests {
     fn only_levels_that_both_hosts_have_are_chosen() {
         let choose = |features: &[&str]| {
             let mut choice = CodecChoice::new(&features.iter().map(|&it| it.into()).collect());
-            let chosen = choice.choose(FRAME, queues(50_000, 0));
+            let chosen = settled(&mut choice, FRAME, queues(50_000, 0));
             assert!(!choice.has_stronger_than(chosen));
             chosen
         };
