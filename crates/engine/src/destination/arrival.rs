@@ -23,7 +23,6 @@ use super::machine::Machine;
 use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
 use super::stage::{self, Publish, Stage};
-use crate::buffer_pool::{BufferPool, SharedPool};
 use crate::{Guest, Move, priority};
 
 /// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
@@ -58,14 +57,13 @@ impl Threads {
     }
 }
 
-static DECOMPRESSORS: SharedPool<Decompressor> = SharedPool::new();
-
 pub struct Arrival {
     pub this: Move,
     pub machine: Arc<Machine>,
     pub stage: Stage<GuestMemory>,
     pub waits: Mutex<Waits>,
-    pub decompressors: Arc<BufferPool<Decompressor>>,
+    /// Those that are idle. Streams share them, so that few are needed and those stay in cache.
+    pub decompressors: Mutex<Vec<Decompressor>>,
     pub load: Arc<Mutex<Load>>,
     fetches: Mutex<Fetches>,
     guest: Guest,
@@ -96,8 +94,7 @@ impl Arrival {
             load: Arc::default(),
             fetches: Mutex::default(),
             guest,
-            decompressors: DECOMPRESSORS
-                .join(|| Decompressor::new(decant_memory::fastest_widelz())),
+            decompressors: Mutex::default(),
             soon,
             later,
             prealloc: Mutex::default(),

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use decant_core::destination::ConnectionId;
 use decant_core::timeout;
-use decant_protocol::compression::Codec;
+use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::delta::Hasher;
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handover::destination::Step;
@@ -168,7 +168,12 @@ impl Incoming {
         body: &[u8],
     ) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
-        arrival.decompressors.lend(|it| self.place(header, it.decompress(codec, body)?))
+        let idle = arrival.decompressors.lock().pop();
+        let mut decompressor =
+            idle.unwrap_or_else(|| Decompressor::new(decant_memory::fastest_widelz()));
+        self.place(header, decompressor.decompress(codec, body)?)?;
+        arrival.decompressors.lock().push(decompressor);
+        Ok(())
     }
 
     /// A failure of this host's memory ends the attempt, but not the connection, which may be the

@@ -28,8 +28,6 @@ use super::codec_choice::{CodecChoice, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
-use super::parking::Epoch;
-use crate::buffer_pool::SharedPool;
 use crate::{Error, Move};
 use decant_core::timeout::TICK;
 
@@ -76,7 +74,7 @@ pub struct Workers {
     wire_bytes_per_page: AtomicUsize,
 }
 
-/// The buffers of a worker that is awake.
+/// One worker's buffers.
 struct Buffers {
     builder: Builder,
     compressor: Compressor,
@@ -155,26 +153,15 @@ impl Workers {
 
     /// Runs one worker until the session ends.
     pub fn run(&self) {
-        static BUFFERS: SharedPool<Buffers> = SharedPool::new();
-        let pool = BUFFERS.join(|| Buffers {
-            builder: Builder::default(),
-            compressor: Compressor::new(decant_memory::fastest_widelz()),
-        });
-        while let Some(epoch) = pool.lend(|buffers| self.work_until_idle(buffers)) {
-            self.outbox().parking.park(epoch);
-        }
-        self.set_sockets_full(false);
-    }
-
-    /// Gives the epoch to park at, unless the session has ended.
-    fn work_until_idle(&self, buffers: &mut Buffers) -> Option<Epoch> {
+        let compressor = Compressor::new(decant_memory::fastest_widelz());
+        let mut buffers = Buffers { builder: Builder::default(), compressor };
         loop {
             let epoch = self.outbox().parking.epoch();
             if self.is_stopped.load(Relaxed) {
-                return None;
+                return self.set_sockets_full(false);
             }
-            if self.waiting_frames.load(Relaxed) >= MAX_WAITING_FRAMES || !self.work(buffers) {
-                return Some(epoch);
+            if self.waiting_frames.load(Relaxed) >= MAX_WAITING_FRAMES || !self.work(&mut buffers) {
+                self.outbox().parking.park(epoch);
             }
         }
     }
