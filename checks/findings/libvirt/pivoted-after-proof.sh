@@ -18,5 +18,7 @@ runs b web || await 60 advances a web || bug "the guest does not run on: a $(sta
 runs b web || fine "it does not run on b: a $(state a web), b $(state b web)"
 for fd in /proc/"$(qemu_pid b web)"/fd/*; do
     [ ! "$fd" -ef "$W/own/web.qcow2" ] || bug "the guest has moved onto a file that nobody has proven"
+    [ ! "$fd" -ef "$W/shared/web.qcow2" ] || has_proven=yes
 done
+[ -e "$W/changed" ] || [ -z "$has_proven" ] || fine "the pivot was refused, and it has moved with its proven file"
 fail "it runs on neither file"
