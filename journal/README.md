@@ -56,7 +56,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Judging a path by one trial, and sharing a destination](one-trial.md) among its sources; [why moves starved in the link's model](starvation.md).
 - [The start of a move, and where lost work comes from](fixed-costs.md): a slow random generator, and two leads that were wrong.
 - [The urgent path](urgent-path.md), and [both ports of a bond](bonds.md).
-- [Where the processor time goes](cpu.md).
+- [Where the processor time goes](cpu.md), and [the page path at 100 Gbit/s](page-path.md): what each change gained, and the bars that are missed.
 
 ## The fleet
 
