@@ -169,10 +169,8 @@ impl Workers {
     /// Does the next task, and says whether there was one that could be done.
     fn work(&self, buffers: &mut Buffers) -> bool {
         let frame_bytes = self.frame_bytes();
-        let most =
-            if self.may_be_large(frame_bytes) { MAX_LARGE_DATA_PAGES } else { MAX_DATA_PAGES };
-        let frame_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
-        match self.outbox().next_task(narrow(frame_pages.min(most as usize))) {
+        let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
+        match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
             Some(Task::Scan(chunks)) => self.outbox().scan(&chunks),
             Some(Task::LastScan(range)) => self.outbox().last_scan(range),
             Some(Task::AwaitDisks(ticket)) => {
@@ -208,7 +206,8 @@ impl Workers {
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
-        let may_be_large = lease.is_bulk && self.may_be_large(frame_bytes);
+        let may_be_large =
+            frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !self.is_compressing.load(Relaxed);
         if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream, may_be_large) {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
@@ -345,11 +344,6 @@ impl Workers {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
             bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
         }
-    }
-
-    /// Only frames that are not compressed may be large.
-    fn may_be_large(&self, frame_bytes: usize) -> bool {
-        frame_bytes == LARGE_FRAME_BYTES && !self.is_compressing.load(Relaxed)
     }
 
     /// Another worker is of no use while a frame waits for the link's scheduler.
