@@ -53,6 +53,8 @@ Means of two runs on the Xeon, against 591 + 562 for source and destination.
 | Allocating each chunk just before its first store | 610 + 621 | |
 | Waking a receiver for each 128 KiB | 607 + 584 | |
 
+With large frames the queue holds only eight, for sixteen workers. One run on the EPYC suggested scanning further ahead (1.01 s against 1.09). Twice as far took 0.82 s against 0.79* on the Xeon, in seven runs each.
+
 Not tried: LTO, since our own Rust is about a tenth of the profile and most of that waits for memory; and fusing the CRC or the encryption with the read, since digests must be of the very bytes that are sent.
 The source's runner takes half a core at 80 Gbit/s with frames of 512 KiB, and large frames halve its acknowledgements, so it stays one thread.
 
@@ -69,6 +71,7 @@ On the EPYC, in seconds; every run is shown, but for the KVM guest's medians of 
 | `host-4-cores` | 9.88, 9.94 | 9.75, 9.79 | 9.1 | missed |
 | Quiet KVM guest, 100 Gbit/s, plain TCP | QEMU: 1.05 (worst 1.09) | 1.09 (1.22) | QEMU's | missed |
 
+- `host` at 25 Gbit/s was timed only on the Xeon, where it is 1% slower: 8.91 and 8.95 s, against 8.83 twice. That build also compares chunks. We did not part the causes.
 - The KVM guest is copied as fast as by QEMU: 0.95 s against 0.97. Its start takes 0.14 s against 0.08.
 - Neither mover passes 72 Gbit/s there, which may be the limit of the lab's link. At that rate `host` needs 2.9 s. Its first 0.7 s moved three small VMs at 20 Gbit/s, and the rest ran at about 50.
 - With four cores the source is the limit, and it has gained only 4%. The destination gained 15%. The newer build also hashes more, to spare the guest.
