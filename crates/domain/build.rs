@@ -10,7 +10,10 @@ fn main() {
     let out = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let status = Command::new(std::env::var_os("CC").unwrap_or("cc".into()))
         .args(["-shared", "-fPIC", "-Os", "-s", "-Wall", "-pthread"])
-        .args(["ram.c", "trim.c", "pace.c", "devices.c"].map(|it| format!("{SOURCES}/{it}")))
+        .args(
+            ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c"]
+                .map(|it| format!("{SOURCES}/{it}")),
+        )
         .arg("-o")
         .arg(out.join("align.so"))
         .status();

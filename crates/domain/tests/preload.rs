@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 /// Prints, for each way to give a file away, whether it waited for the last page, or `x` if it was refused.
-const PROGRAM: &str = r#"
+const DEVICES: &str = r#"
     #define _GNU_SOURCE
     #include <errno.h>
     #include <linux/userfaultfd.h>
@@ -53,11 +53,63 @@ const PROGRAM: &str = r#"
         give("before", ram, 0), give("other", other, 1), give("postcopy", ram, 1), give("after", ram, 0);
     }"#;
 
-#[test]
-fn a_device_gets_a_ram_file_once_none_of_its_pages_is_hidden() {
+/// Reads a socket byte by byte, as QEMU's monitor does. For each byte it prints that byte, `+` if a descriptor
+/// came with it, and how many bytes the socket still holds.
+const MONITOR: &str = r#"
+    #define _GNU_SOURCE
+    #include <poll.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <sys/eventfd.h>
+    #include <sys/ioctl.h>
+    #include <sys/socket.h>
+    #include <sys/un.h>
+    #include <unistd.h>
+    static int qemu, libvirt, wakeup;
+    static union { char bytes[CMSG_SPACE(sizeof(int))]; struct cmsghdr header; } control;
+    static void reconnect(const char *path) {
+        struct sockaddr_un address = { AF_UNIX };
+        strcpy(address.sun_path, path), unlink(path);
+        int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+        bind(listener, (void *)&address, sizeof address), listen(listener, 1);
+        connect(libvirt = socket(AF_UNIX, SOCK_STREAM, 0), (void *)&address, sizeof address);
+        qemu = dup2(accept4(listener, 0, 0, SOCK_NONBLOCK), 100);
+    }
+    static void say(char *text, int has_descriptor) {
+        memset(&control, 0, sizeof control);
+        control.header = (struct cmsghdr){ CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS };
+        struct iovec bytes = { text, strlen(text) };
+        sendmsg(libvirt, &(struct msghdr){ 0, 0, &bytes, 1, &control, has_descriptor ? sizeof control : 0 }, 0);
+    }
+    static void hear(int count) {
+        struct pollfd fds[] = { { wakeup, POLLIN }, { qemu, POLLIN } };
+        while (count-- && poll(fds, 2, 0) > 0 && fds[1].revents) {
+            char byte = '$';
+            int left;
+            struct msghdr message = { 0, 0, &(struct iovec){ &byte, 1 }, 1, &control, sizeof control };
+            write(wakeup, &(eventfd_t){ 1 }, 8), recvmsg(qemu, &message, MSG_CMSG_CLOEXEC);
+            ioctl(qemu, FIONREAD, &left);
+            printf("%c%s%d", byte, message.msg_controllen ? "+" : "", left);
+        }
+        putchar(' ');
+    }
+    int main(void) {
+        eventfd_t wakeups;
+        wakeup = eventfd(0, 0);
+        reconnect("./monitor.sock"), say("abcde", 0), hear(9);
+        eventfd_read(wakeup, &wakeups), printf("wakeups %d\n", (int)wakeups);
+        say("ab", 0), say("cde", 1), hear(9), puts("descriptor");
+        say("abcd", 0), hear(2), poll(&(struct pollfd){ wakeup, POLLIN }, 1, 0), hear(9), puts("suspended");
+        say("abcd", 0), hear(2), reconnect("./monitor.sock"), say("xy", 0), poll(0, 0, 0), hear(9), puts("replaced");
+        say("ab", 0), close(libvirt), hear(3), puts("closed");
+        reconnect("./serial.sock"), say("abc", 0), hear(9), puts("other");
+    }"#;
+
+/// What a program prints, with the library preloaded.
+fn run(program: &str) -> String {
     let directory = tempfile::tempdir().unwrap();
     let path = |name| directory.path().join(name);
-    fs::write(path("qemu.c"), PROGRAM).unwrap();
+    fs::write(path("qemu.c"), program).unwrap();
     let mut cc = Command::new("cc");
     assert!(
         cc.current_dir(&directory)
@@ -67,7 +119,25 @@ fn a_device_gets_a_ram_file_once_none_of_its_pages_is_hidden() {
             .success()
     );
     fs::write(path("align.so"), include_bytes!(concat!(env!("OUT_DIR"), "/align.so"))).unwrap();
-    let output = Command::new(path("qemu")).env("LD_PRELOAD", path("align.so")).output().unwrap();
-    let waits = String::from_utf8_lossy(&output.stdout);
-    assert_eq!(waits, "before 000, other 001, postcopy 111, after 000, ");
+    let mut qemu = Command::new(path("qemu"));
+    let output = qemu.current_dir(&directory).env("LD_PRELOAD", path("align.so")).output().unwrap();
+    String::from_utf8_lossy(&output.stdout).into()
+}
+
+#[test]
+fn a_device_gets_a_ram_file_once_none_of_its_pages_is_hidden() {
+    assert_eq!(run(DEVICES), "before 000, other 001, postcopy 111, after 000, ");
+}
+
+#[test]
+fn the_monitor_is_read_ahead_and_gets_each_byte_and_descriptor_once_and_in_its_place() {
+    let expected = [
+        "a5b5c5d5e0 wakeups 2",
+        "a4b3c+2d2e0 descriptor",
+        "a4b4 c2d0 suspended",
+        "a4b4 x2y0 replaced",
+        "a2b0$0 closed",
+        "a2b1c0 other",
+    ];
+    assert_eq!(Vec::from_iter(run(MONITOR).lines()), expected);
 }

@@ -62,6 +62,8 @@ void keep_pace(void)
 
 ssize_t write(int fd, const void *bytes, size_t length)
 {
+    if (is_repeated_wakeup(fd, bytes, length))
+        return length;
     keep_pace();
     return syscall(SYS_write, (long)fd, bytes, length);
 }

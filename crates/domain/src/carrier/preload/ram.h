@@ -49,6 +49,10 @@ int64_t time_ns(clockid_t clock);
 /* Waits for the trimmer, if it is behind and the calling thread may be the cause. */
 void keep_pace(void);
 
+/* Whether a write only signals an eventfd again that the monitor's own thread has yet to read. GLib does
+ * that twice for each byte of a command. */
+int is_repeated_wakeup(int fd, const void *bytes, size_t length);
+
 /* Starts the thread that trims all regions. Returns an `errno`. */
 int start_trimmer(void);
 
