@@ -2,11 +2,7 @@
 //! goes to libvirt, which is root.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read};
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -20,13 +16,12 @@ use parking_lot::Mutex;
 use crate::Libvirt;
 use crate::carrier::abilities::check_disk_reads;
 use crate::carrier::confinement::Confinement;
+use crate::carrier::emulator::{major_version, probe};
 use crate::disks::real_paths::Resolved;
 use decant_vmm::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// An offer that has passed every check.
 pub struct Accepted {
@@ -226,36 +221,6 @@ pub fn check_files(
 
 fn parse(text: &str) -> Result<DomainXml<'_>, String> {
     DomainXml::parse(text).map_err(|error| error.to_string())
-}
-
-/// Looks at an emulator that runs with no machine. It may be a script, and only the QEMU that it starts tells.
-fn probe<T>(emulator: &str, look: impl FnOnce(&Process) -> Result<T, String>) -> Result<T, String> {
-    let run = || {
-        let (mut monitor, theirs) = UnixStream::pair()?;
-        monitor.set_read_timeout(Some(PROBE_TIMEOUT))?;
-        let mut child = Command::new("setpriv")
-            .args(["--pdeathsig", "KILL", emulator, "-machine", "none", "-S", "-nodefaults"])
-            .args(["-no-user-config", "-display", "none", "-qmp", "stdio"])
-            .stdin(OwnedFd::from(theirs.try_clone()?))
-            .stdout(OwnedFd::from(theirs))
-            .stderr(Stdio::null())
-            .spawn()?;
-        let qemu = monitor.read_exact(&mut [0]).and_then(|()| Process::adopt(child.id()));
-        let seen = qemu.and_then(|it| Ok(look(&it.ok_or(io::ErrorKind::NotFound)?)));
-        _ = child.kill();
-        child.wait().and(seen)
-    };
-    run().map_err(|error| format!("{emulator} does not start: {error}"))?
-}
-
-/// libvirt keeps the monitor of an arriving domain to itself, so this asks its program.
-fn major_version(qemu: &Process) -> Result<u64, String> {
-    let program = Command::new(format!("/proc/{}/exe", qemu.pid())).arg("-version").output();
-    let words = program.map_err(|error| format!("QEMU's version cannot be told: {error}"))?.stdout;
-    let words = String::from_utf8_lossy(&words);
-    let version = words.split_once("version ").map_or("", |it| it.1);
-    let major = version.split('.').next().and_then(|it| it.parse().ok());
-    major.ok_or_else(|| "QEMU does not tell its version".into())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ pub(crate) mod abilities;
 mod block_search;
 pub(crate) mod confinement;
 pub(crate) mod device_stream;
+pub(crate) mod emulator;
 pub(crate) mod layout;
 pub(crate) mod loader;
 pub(crate) mod nesting;

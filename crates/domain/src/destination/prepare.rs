@@ -14,7 +14,7 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
 use crate::carrier::sockets::Sockets;
-use crate::carrier::{device_stream, layout, qemu};
+use crate::carrier::{device_stream, emulator, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::local_files::LocalFiles;
@@ -94,6 +94,8 @@ impl Arrival {
                 Some(qemu::prepare(&mut job, &offer, (stream, &sockets), timeout).map_err(failed)?)
             }
             None => {
+                // Vetting has found it among `emulators`.
+                xml.emulator().into_iter().for_each(emulator::ask_version_ahead);
                 let _ram_files = RamFiles::request(libvirt, domain, confinement).map_err(failed)?;
                 confinement.make_room_for(&socket).map_err(failed)?;
                 let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
