@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal};
 use rustix::process::{getppid, pidfd_getfd, pidfd_open, set_parent_process_death_signal};
 
-use super::{ONE_AT_A_TIME, find_userfaultfd, inject_userfaultfd, refused};
+use super::{await_turn, find_userfaultfd, inject_userfaultfd, refused};
 use crate::Error;
 
 /// The environment variable of an injector: its agent's pid, and the number there of the VMM's pidfd.
@@ -36,7 +36,7 @@ pub fn inject(
     detach: impl FnOnce(u32) -> io::Result<()>,
 ) -> Result<OwnedFd, Error> {
     let Some(arguments) = ARGUMENTS.get() else { return inject_userfaultfd(process) };
-    let _turn = ONE_AT_A_TIME.lock();
+    let _turn = await_turn(process)?;
     if let Some(found) = find_userfaultfd(process)? {
         return Ok(found);
     }

@@ -48,8 +48,13 @@ const DEVICE: &str = "/dev/userfaultfd";
 /// `_IO(0xAA, 0)`
 const USERFAULTFD_IOC_NEW: u64 = 0xaa00;
 
-/// Two at once would inject two, and a later agent might find the wrong one.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+/// Two injections into one process at once would give it two, and a later agent might find the wrong one.
+/// Those into other processes seldom share a lock, and so seldom wait.
+fn await_turn(process: BorrowedFd) -> Result<impl Sized, Error> {
+    static TURNS: [Mutex<()>; 251] = [const { Mutex::new(()) }; _];
+    let pid = Process::new(process).map_err(refused("find it"))?.pid();
+    Ok(TURNS[usize::try_from(pid).unwrap_or_default() % TURNS.len()].lock())
+}
 
 /// Checks what injection needs of this host, without touching any VMM.
 pub fn check_injection() -> Result<(), Error> {
@@ -91,7 +96,7 @@ pub fn find_userfaultfd(process: BorrowedFd) -> Result<Option<OwnedFd>, Error> {
 /// Like [`find_userfaultfd`], but injects one if there is none. If that fails, the VMM runs on as
 /// before.
 pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
-    let _turn = ONE_AT_A_TIME.lock();
+    let _turn = await_turn(process)?;
     if let Some(found) = find_userfaultfd(process)? {
         return Ok(found);
     }
