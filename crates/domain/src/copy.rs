@@ -209,7 +209,7 @@ impl DomainCopy {
     pub fn await_cleanup(&self) -> Result<(), Error> {
         let deadline = Instant::now() + CLEANUP_TIMEOUT;
         self.ask("be ended", |connection, domain| {
-            while connection.active_domains()?.contains(domain) && Instant::now() < deadline {
+            while connection.is_active(domain)? && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(10));
             }
             Ok(())

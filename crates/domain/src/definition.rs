@@ -239,7 +239,7 @@ fn undefine_locked(
 ) -> Result<bool, Error> {
     let failed = |error| Error::failed("be undefined", error);
     if connection.is_persistent(domain).map_err(failed)? {
-        let is_active = connection.active_domains().map_err(failed)?.contains(domain);
+        let is_active = connection.is_active(domain).map_err(failed)?;
         if is_active || !is_unchanged(domain, stamp)? {
             tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
             return Ok(false);

@@ -146,7 +146,7 @@ pub fn kill_copy(connection: &mut Connection, domain: &Domain) -> Result<(), Err
     tpm_placeholder::prepare(connection, domain, owners).map_err(failed)?;
     qemu.kill();
     let deadline = Instant::now() + CLEANUP_TIMEOUT;
-    while connection.active_domains()?.contains(domain) && Instant::now() < deadline {
+    while connection.is_active(domain)? && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(1));
     }
     tpm_placeholder::finish(connection, domain);

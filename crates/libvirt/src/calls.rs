@@ -19,6 +19,7 @@ const SET_AUTOSTART: Procedure = Procedure::remote(29);
 const SHUTDOWN: Procedure = Procedure::remote(33);
 const SUSPEND: Procedure = Procedure::remote(34);
 const GET_SECURITY_MODEL: Procedure = Procedure::remote(122);
+const IS_ACTIVE: Procedure = Procedure::remote(150);
 const IS_PERSISTENT: Procedure = Procedure::remote(151);
 const ABORT_JOB: Procedure = Procedure::remote(164);
 const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
@@ -152,7 +153,16 @@ impl Connection {
 
     /// Whether the domain has a definition, which outlives its QEMU.
     pub fn is_persistent(&mut self, domain: &Domain) -> Result<bool, Error> {
-        match self.call(IS_PERSISTENT, domain.encode()) {
+        self.ask_whether(IS_PERSISTENT, domain)
+    }
+
+    /// Whether the domain has a QEMU. A list would wait for every domain that libvirt is ending.
+    pub fn is_active(&mut self, domain: &Domain) -> Result<bool, Error> {
+        self.ask_whether(IS_ACTIVE, domain)
+    }
+
+    fn ask_whether(&mut self, question: Procedure, domain: &Domain) -> Result<bool, Error> {
+        match self.call(question, domain.encode()) {
             Err(error) if error.is_no_domain() => Ok(false),
             reply => Ok(Decoder::new(&reply?).u32()? != 0),
         }
