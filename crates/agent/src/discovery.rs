@@ -1,6 +1,6 @@
 //! Keeps the entries of libvirt's domains true, as others start, stop, change and move them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use decant_domain::{Activity, Found};
@@ -15,6 +15,18 @@ pub struct Baseline {
     entries: BTreeMap<String, Entry>,
     /// The domains that a move has in hand.
     pub moving: Vec<String>,
+}
+
+/// The domains on which the last scan was not the last word.
+pub struct Unsettled(BTreeSet<String>);
+
+impl Unsettled {
+    /// Adds the domains that have `changed`, and says whether a scan would now learn anything. It passes
+    /// over a moving domain, and costs libvirtd a dozen calls for each of the others.
+    pub fn needs_scan(&mut self, changed: BTreeSet<String>, moving: &[String]) -> bool {
+        self.0.extend(changed.into_iter().chain(moving.iter().cloned()));
+        self.0.iter().any(|name| !moving.contains(name))
+    }
 }
 
 impl Baseline {
@@ -33,8 +45,7 @@ impl Baseline {
     }
 
     /// Brings the entries up to date with a scan. Fails unless every domain is now accounted for.
-    /// Says whether the scan was the last word on all of them.
-    pub fn reconcile(&self, host: &mut HostState, found: &[Found]) -> Result<bool, String> {
+    pub fn reconcile(&self, host: &mut HostState, found: &[Found]) -> Result<Unsettled, String> {
         let now = Self::take(host);
         let is_settled = |name: &str| {
             self.entries.get(name) == now.entries.get(name)
@@ -47,8 +58,8 @@ impl Baseline {
                 host.discard(name);
             }
         }
-        let is_final = self.entries.keys().chain(now.entries.keys()).all(|name| is_settled(name));
-        let mut outcome = Ok(is_final);
+        let names = self.entries.keys().chain(now.entries.keys());
+        let mut outcome = Ok(Unsettled(names.filter(|name| !is_settled(name)).cloned().collect()));
         for domain in found.iter().filter(|it| is_settled(&it.name)) {
             if let Err(error) = record(host, domain) {
                 outcome = Err(format!("cannot list the domain `{}`: {error}", domain.name));
@@ -97,4 +108,19 @@ fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
         if let Activity::Stopped(reason) = activity { Some(reason) } else { None },
     );
     if host.inventory.entries[name] == entry { Ok(()) } else { host.save(entry) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moving_domains_event_brings_a_scan_once_its_move_has_ended_and_any_others_at_once() {
+        let (moving, event) = (["web".to_owned()], |name: &str| BTreeSet::from([name.into()]));
+        let mut unsettled = Unsettled(BTreeSet::new());
+        assert!(!unsettled.needs_scan(BTreeSet::new(), &[]));
+        assert!(!unsettled.needs_scan(event("web"), &moving));
+        assert!(unsettled.needs_scan(BTreeSet::new(), &[]));
+        assert!(unsettled.needs_scan(event("db"), &moving));
+    }
 }

@@ -1,6 +1,6 @@
 //! Finds the host's domains, and works out how each would be moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
@@ -16,8 +16,7 @@ use crate::disks::open_images::{Recorder, has_hung_image};
 use crate::disks::owners::{KeptOwners, OwnersBeforePrepare};
 use crate::offer::{HANGS, check_files};
 use crate::traits::{Demands, FactFinder, HostFacts};
-use crate::workarounds::interrupts;
-use crate::workarounds::stuck_prepare;
+use crate::workarounds::{definition_probe, interrupts, stuck_prepare};
 use crate::{Libvirt, STATUS_DIR, find_qemu, read_status, veto};
 use decant_vmm::Process;
 
@@ -136,18 +135,25 @@ impl Survey {
         Ok(Confinement::of_host(&mut self.connection)?.check_engine().err())
     }
 
-    /// Returns when a domain may have changed, or after `timeout`.
-    pub fn wait(&mut self, timeout: Duration) -> Result<(), Error> {
-        if self.connection.wait_for_event(timeout)? {
+    /// Waits up to `timeout` for an event, and gives the names of the domains that may have changed.
+    pub fn wait(&mut self, timeout: Duration) -> Result<BTreeSet<String>, Error> {
+        let mut names = self.connection.wait_for_names(timeout)?;
+        names.remove(definition_probe::NAME);
+        if !names.is_empty() {
             self.last_event = Some(Instant::now());
         }
-        Ok(())
+        Ok(names)
+    }
+
+    /// Whether [`Self::facts`] has left something for the next scan to ask.
+    pub fn owes_facts(&self) -> bool {
+        !self.fact_finder.has_asked()
     }
 
     /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
     pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
         KeptOwners::check_all();
-        crate::workarounds::definition_probe::remove_leftover(&mut self.connection);
+        definition_probe::remove_leftover(&mut self.connection);
         OwnersBeforePrepare::settle_all(&mut self.connection, &is_moving);
         crate::workarounds::tpm_placeholder::finish_all(&mut self.connection, is_moving);
     }

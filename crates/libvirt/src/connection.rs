@@ -1,5 +1,6 @@
 //! A client's connection to libvirtd, on which it makes one call at a time.
 
+use std::collections::BTreeSet;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
@@ -39,8 +40,8 @@ pub struct Connection {
     serial: u32,
     /// A URI is open, and the socket has not been lent to another holder, who may keep it open.
     needs_close: AtomicBool,
-    /// An event came while a reply was awaited.
-    has_event: bool,
+    /// The domains that events have named since the last wait. An event that names none counts as "".
+    named: BTreeSet<String>,
     followed: Option<Uuid>,
     history: Vec<Lifecycle>,
 }
@@ -75,7 +76,7 @@ impl Connection {
             socket,
             serial: 0,
             needs_close: false.into(),
-            has_event: false,
+            named: BTreeSet::new(),
             followed: None,
             history: Vec::new(),
         };
@@ -107,10 +108,15 @@ impl Connection {
 
     /// Waits for any event that was subscribed to, and says whether one has come since the last wait.
     pub fn wait_for_event(&mut self, timeout: Duration) -> Result<bool, Error> {
-        if !self.has_event && self.poll(PollFlags::IN, timeout) {
+        Ok(!self.wait_for_names(timeout)?.is_empty())
+    }
+
+    /// The same, but gives the names of the domains that those events were about.
+    pub fn wait_for_names(&mut self, timeout: Duration) -> Result<BTreeSet<String>, Error> {
+        if self.named.is_empty() && self.poll(PollFlags::IN, timeout) {
             self.receive()?;
         }
-        Ok(std::mem::take(&mut self.has_event))
+        Ok(std::mem::take(&mut self.named))
     }
 
     /// From now on keeps what events say of that domain, also those that come during a call.
@@ -180,7 +186,11 @@ impl Connection {
 
     fn receive(&mut self) -> Result<Message, Error> {
         let message = Message::read(&self.socket).map_err(|error| self.close(error))?;
-        self.has_event |= message.kind == Message::EVENT;
+        if message.kind == Message::EVENT {
+            let mut body = Decoder::new(&message.body);
+            let domain = body.u32().ok().and_then(|_callback| Domain::decode(&mut body).ok());
+            self.named.insert(domain.map(|it| it.name).unwrap_or_default());
+        }
         if message.procedure == LIFECYCLE_EVENT && self.followed.is_some() {
             let mut body = Decoder::new(&message.body);
             let (_callback, domain) = (body.u32()?, Domain::decode(&mut body)?);

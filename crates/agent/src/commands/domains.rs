@@ -16,14 +16,14 @@ use decant_vmm::Kind;
 
 use super::Agent;
 use crate::config::Config;
-use crate::discovery::Baseline;
+use crate::discovery::{Baseline, Unsettled};
 use crate::domains::{DomainMove, Engines, handle_of, leftover};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::moving::{from_engine, internal};
 
 /// Events bring nearly every change at once, and scans at this interval find the rest.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval while libvirtd is away, or after a scan that had to pass over a moving domain.
+/// The interval while libvirtd is away. The end of a move is noticed within it too.
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Agent {
@@ -56,22 +56,37 @@ impl Agent {
                 }
             }
             drop(agent);
-            let interval = if outcome == Ok(true) { IDLE_INTERVAL } else { BUSY_INTERVAL };
             if outcome.as_ref().err() != trouble.as_ref() {
-                trouble = outcome.err();
+                trouble = outcome.as_ref().err().cloned();
                 trouble
                     .iter()
                     .for_each(|cause| tracing::warn!(cause, "this host cannot be drained"));
             }
-            match &mut survey {
-                Some(survey) => drop(survey.wait(interval)),
-                None => std::thread::sleep(interval),
+            match (&mut survey, outcome) {
+                (Some(survey), Ok(unsettled)) if !survey.owes_facts() => {
+                    Self::await_change(this, survey, unsettled);
+                }
+                (Some(survey), _) => drop(survey.wait(BUSY_INTERVAL)),
+                (None, _) => std::thread::sleep(BUSY_INTERVAL),
             }
         }
     }
 
-    /// Says whether the scan was the last word on every domain.
-    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<bool, String> {
+    /// Returns when the next scan is due.
+    fn await_change(this: &Weak<Self>, survey: &mut Survey, mut unsettled: Unsettled) {
+        let began = Instant::now();
+        while began.elapsed() < IDLE_INTERVAL
+            && let Ok(changed) = survey.wait(BUSY_INTERVAL)
+            && let Some(agent) = this.upgrade()
+        {
+            let moving = Baseline::take(&agent.host.lock()).moving;
+            if unsettled.needs_scan(changed, &moving) {
+                return;
+            }
+        }
+    }
+
+    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<Unsettled, String> {
         let is_new = kept.is_none();
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;

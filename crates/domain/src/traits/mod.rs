@@ -128,6 +128,10 @@ pub(crate) struct FactFinder {
 }
 
 impl FactFinder {
+    pub fn has_asked(&self) -> bool {
+        self.asked.is_some()
+    }
+
     /// `moving` are the domains that the scan has skipped, since a move has them in hand.
     pub fn look<'a>(
         &mut self,
@@ -181,7 +185,8 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
     let names = |domains: Vec<Domain>| {
         Vec::from_iter(BTreeSet::from_iter(domains.into_iter().map(|it| it.name)))
     };
-    let shut_off = names(libvirt.inactive_domains().ok()?);
+    let mut shut_off = names(libvirt.inactive_domains().ok()?);
+    shut_off.retain(|it| it != crate::workarounds::definition_probe::NAME);
     Some(Definitions { shut_off, transient: names(libvirt.transient_domains().ok()?) })
 }
 

@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 
 use crate::definition::{self, DEFINITION_DIR, Stamp};
 
+/// The probe's name.
+pub(crate) const NAME: &str = "decant-definition-probe";
+
 /// libvirt's code for a failed system call.
 const SYSTEM_ERROR: i32 = 38;
 
@@ -21,7 +24,7 @@ static LOCK: Mutex<()> = Mutex::new(());
 
 fn probe() -> Domain {
     let uuid = "deca0000-7e57-4def-8000-5d1c93b2a6f4".parse().expect("it is a UUID");
-    Domain { name: "decant-definition-probe".into(), uuid }
+    Domain { name: NAME.into(), uuid }
 }
 
 /// Says why libvirtd could not write `xml` as the domain's definition, if it could not.
