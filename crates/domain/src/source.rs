@@ -162,13 +162,15 @@ impl Departure {
             activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
         }
         let (regions, small_blocks) = layout.map(|it| (it.regions, it.small_blocks)).unzip();
+        let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
+        let copied = Vec::from_iter(mirrored.iter().map(|it| &*it.target).chain(streamed));
         let record = Record {
             name: domain.name,
             uuid: domain.uuid.to_string(),
             process: process.identity().map_err(|_| Error::Exited)?,
             regions: regions.unwrap_or_default(),
             autostart: offer.autostart,
-            disk_owners: DiskOwner::of_all(&xml).map_err(|error| failed(&error))?,
+            disk_owners: DiskOwner::of_all_but(&xml, &copied).map_err(|error| failed(&error))?,
             mirrored_disks: mirrored.len(),
             keeps_definition: false,
             stamp: None,

@@ -148,6 +148,18 @@ pub fn services(stream: &Stream) -> &'static [Service] {
     }
 }
 
+/// The targets of the disks that the stream is told to copy.
+pub fn copied_disks(stream: &Stream) -> impl Iterator<Item = &str> {
+    stream.parameters.iter().filter_map(|(name, value)| match value {
+        StreamValue::Text(target)
+            if name == "migrate_disks" && stream.flags & COPIES_DISKS != 0 =>
+        {
+            Some(&**target)
+        }
+        _ => None,
+    })
+}
+
 /// Refuses what only a source that is trusted may ask of this host's libvirt.
 pub fn check_harmless(stream: &Stream) -> Result<(), String> {
     let names = stream.parameters.iter().map(|(name, _)| name.as_str());

@@ -27,6 +27,11 @@ pub struct DiskOwner {
 impl DiskOwner {
     /// Of each disk that the guest may write.
     pub fn of_all(xml: &DomainXml<'_>) -> io::Result<Vec<Self>> {
+        Self::of_all_but(xml, &[])
+    }
+
+    /// The same, but for the disks that are `copied`, by their targets. No other host's QEMU has those.
+    pub(crate) fn of_all_but(xml: &DomainXml<'_>, copied: &[&str]) -> io::Result<Vec<Self>> {
         let storage = Storage::spawn()?;
         let owner = |(_, path)| {
             let handle = storage.find(path)?;
@@ -37,7 +42,8 @@ impl DiskOwner {
         let is_missing = |it: &io::Result<Self>| {
             it.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
         };
-        xml.writable_files().map(owner).filter(|it| !is_missing(it)).collect()
+        let shared = xml.writable_files().filter(|(target, _)| !copied.contains(target));
+        shared.map(owner).filter(|it| !is_missing(it)).collect()
     }
 
     /// Gives back the disks that root has now.

@@ -233,6 +233,8 @@ fn goes_and_comes_back(metadata: &str) {
         assert_eq!(hosts.files("a")?.len(), 1);
         // The image's name says whose it was.
         assert!(left.starts_with(&format!("{disk}.decant-old-")), "{left}");
+        let log = std::fs::read_to_string(rig.testbed.host("a").agent.log())?;
+        assert!(!log.contains("giving a disk back"), "no QEMU needs what is left");
 
         hosts.migrate("web", "a")?;
         hosts.assert_same_image(("a", &left), &original)?;
