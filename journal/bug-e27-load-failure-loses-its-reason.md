@@ -17,3 +17,7 @@ By hand, with a thread added that published a page every 20 ms and the load's an
 
 **Second reader, running it.** No test failed if the engine did not consult the load, so those two were added. Each of the fix's four parts now has a test that fails without it. The test in `dying.rs` passed 60 times, four at once.
 `e27_only_absent_mappings_…` in `memory/src/procfs.rs` shows that another failure to read the mappings is not taken for an exit.
+
+**A second way to lose it.** `a_domain_moves_to_a_newer_qemu_if_virsh_can_move_it` failed once under load, with "libvirt says: migration successfully aborted" in place of the device's name.
+QEMU 11 gives its reason only to libvirt, which asks for it only once it has handled QEMU's event, and our cancelled Finish had come first. That order is our reading of libvirt, and was not traced.
+After QEMU's own refusal, Finish is now not cancelled, so it waits for that event and fails with the reason. No test forces this race.

@@ -40,18 +40,20 @@ impl Loader {
         this.load(head).map(|()| this)
     }
 
-    /// Writes the next part of the stream, and waits for QEMU to load it.
+    /// Writes the next part of the stream, and waits for QEMU to load it. The error is
+    /// [`io::ErrorKind::InvalidData`] only if QEMU has said that its migration has failed.
     pub fn load(&mut self, part: &[u8]) -> io::Result<()> {
         let logged_bytes = self.log.metadata().map_or(0, |it| it.len());
         self.socket.allow(LOAD_TIMEOUT);
         let loaded = self.socket.write_all(part);
         let error = match loaded.and_then(|()| device_stream::has_loaded(&mut self.socket)) {
             Ok(true) => return Ok(()),
-            Ok(false) => io::Error::other("QEMU refused it"),
+            Ok(false) => io::Error::new(io::ErrorKind::InvalidData, "QEMU refused it"),
             Err(error) => error,
         };
         // An older QEMU says only in its log which block or device disagreed. Nothing is decided by it.
-        Err(self.read_log_from(logged_bytes).map_or(error, io::Error::other))
+        let (kind, words) = (error.kind(), self.read_log_from(logged_bytes));
+        Err(words.map_or(error, |words| io::Error::new(kind, words)))
     }
 
     fn read_log_from(&self, offset: u64) -> Option<String> {

@@ -236,7 +236,9 @@ impl Arrival {
 
 /// Ends a QEMU that could not load its part of the stream. Newer ones say why only to libvirt.
 fn with_last_words(error: io::Error, job: &mut Connection, domain: &Domain) -> String {
-    match job.finish(domain, flags::LIVE, true) {
+    // A cancelled Finish does not wait until libvirt has heard of QEMU's refusal.
+    let is_cancelled = error.kind() != io::ErrorKind::InvalidData;
+    match job.finish(domain, flags::LIVE | flags::PAUSED, is_cancelled) {
         Err(words) => format!("{error}; {words}"),
         Ok(()) => error.to_string(),
     }
