@@ -14,11 +14,13 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::Error::{Disconnected, Unreachable};
 use decant_libvirt::{Connection, Domain, PauseReason, State, flags, perform_cookie};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
+use decant_vmm::storage::Storage;
 use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
@@ -114,6 +116,8 @@ impl Arrival {
     /// Makes the loaded QEMU an ordinary, paused domain, and checks that its guest may run here.
     fn finish(&self, waiting: Option<Waiting>) -> Result<Connection, Box<dyn std::error::Error>> {
         let (domain, proven) = (&self.copy.domain, self.copy.record().proven);
+        // It takes a millisecond to start, and the guest is paused.
+        let helper = std::thread::Builder::new().name("start-helper".into()).spawn(Storage::spawn);
         let mut connection = match waiting {
             Some(Waiting { mut job, carrier, .. }) => {
                 proven.iter().try_for_each(|it| it.before_finish())?;
@@ -147,8 +151,11 @@ impl Arrival {
             qemu.refresh_disk_sizes(&mut connection, domain)?;
         }
         let pid = self.copy.process()?.pid();
-        proven.iter().try_for_each(|it| it.before_resume(pid))?;
-        proven.iter().try_for_each(|it| it.check_network_disks(&mut connection, domain, pid))?;
+        if let Some(proven) = proven {
+            let started = helper.ok().filter(JoinHandle::is_finished).and_then(|it| it.join().ok());
+            proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)?;
+            proven.check_network_disks(&mut connection, domain, pid)?;
+        }
         if self.copy.stays_paused {
             activation::activate(&mut connection, domain)?;
         }

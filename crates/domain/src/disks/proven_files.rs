@@ -71,9 +71,9 @@ impl ProvenFiles {
 
     /// Fails unless the QEMU with that `pid` has these files open, and no other storage. Call it between
     /// Finish and Resume. After an error the guest must never run here.
-    pub fn before_resume(&self, pid: i32) -> Result<(), DiskError> {
-        // A helper of its own, since a helper keeps whatever it has found, and so a wrong mount busy.
-        let storage = Storage::spawn()?;
+    ///
+    /// It uses up a helper, since a helper keeps whatever it has found, and so a wrong mount busy.
+    pub fn before_resume(&self, storage: Storage, pid: i32) -> Result<(), DiskError> {
         self.state.check_written(&storage)?;
         let open = readable_files(&storage, pid)?;
         for ProvenImage { path, id, is_written } in &self.images {
@@ -192,7 +192,7 @@ mod tests {
         let mut qemu = Command::new("cat");
         qemu.stdin(Stdio::piped()).stdout(one.try_clone().unwrap());
         let mut qemu = qemu.stderr(two.try_clone().unwrap()).spawn().unwrap();
-        let checked = proven.before_resume(qemu.id().cast_signed());
+        let checked = proven.before_resume(Storage::spawn().unwrap(), qemu.id().cast_signed());
         qemu.wait().unwrap();
         assert!(matches!(checked, Ok(()) | Err(DiskError::Refused(_))), "{checked:?}");
         checked.is_ok()

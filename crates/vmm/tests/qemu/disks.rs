@@ -229,9 +229,7 @@ fn a_reader_that_forbids_writes_is_found_before_the_pause() {
     reader.prepare_pause().unwrap();
     reader.kill();
     drop((reader, of_reader));
-    crate::support::wait_until("the reader's locks have gone", || {
-        writer.prepare_pause().is_ok()
-    });
+    crate::support::wait_until("the reader's locks have gone", || writer.prepare_pause().is_ok());
 }
 
 #[test]
