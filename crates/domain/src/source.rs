@@ -8,7 +8,6 @@ mod mirror;
 mod stream;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -36,7 +35,7 @@ use crate::disks::unlocked::has_reloaded_bitmaps;
 use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
-use crate::steps::{BAR, RUN_AGAIN, SENT, STOP, Step};
+use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
@@ -52,8 +51,6 @@ pub struct Departure {
     copy: DomainCopy,
     /// One whose connection is closed has ended.
     job: Mutex<Option<Job>>,
-    /// Whether all of [`BAR`] has been done. Only who has the job uses it.
-    is_barred: AtomicBool,
     /// For calls during precopy, which may wait for a disk and must not hold up the job's.
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
@@ -243,7 +240,6 @@ impl Departure {
         let this = Self {
             copy,
             job,
-            is_barred: false.into(),
             monitor,
             saver,
             sending,
@@ -359,46 +355,6 @@ impl Departure {
         definition::is_unchanged(&self.copy.domain, self.copy.record().stamp)
     }
 
-    fn check_disks(&self) -> Result<(), Error> {
-        const ACTION: &str = "hand its disks over";
-        if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
-            return Err(Error::failed(ACTION, refusal));
-        }
-        self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
-        // `/proc` shows no request to a network disk.
-        if matches!(self.disks, Disks::Drain) || !self.servers.is_empty() {
-            await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
-        }
-        let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);
-        checked.map_err(|error| self.copy.blame(ACTION, error))
-    }
-
-    /// Raises the bar, unless that has been done, and gives the move's job. Only the first job will do:
-    /// without it, anything may have changed in the domain.
-    fn ready_to_pause<'a>(&self, job: &'a mut Option<Job>) -> Result<&'a mut Job, Error> {
-        let restarted = || self.copy.blame("pause", "libvirtd was restarted during the move");
-        let job = job.as_mut().filter(|job| !job.is_closed()).ok_or_else(restarted)?;
-        self.copy.process()?;
-        self.check_state(job, true)?;
-        if !self.copy.is_streamed() && !self.is_barred.load(Ordering::Relaxed) {
-            self.take_steps("pause", job, &BAR)?;
-            self.is_barred.store(true, Ordering::Relaxed);
-        }
-        Ok(job)
-    }
-
-    /// Fails unless the guest is paused for this move, or `may_run` and does. `virsh suspend` during the
-    /// job asks for the switchover, as it does in libvirt's own migration.
-    fn check_state(&self, job: &mut Job, may_run: bool) -> Result<(), Error> {
-        const STOPPED: &str = "its guest has stopped; `virsh domstate --reason` says why";
-        match job.state(&self.copy.domain).map_err(|it| self.copy.blame("pause", it))? {
-            State::Paused(Migration) => Ok(()),
-            State::Running if may_run => Ok(()),
-            state if self.copy.is_paused_as_before(state) => Ok(()),
-            _ => Err(self.copy.blame("pause", STOPPED)),
-        }
-    }
-
     fn take_steps(&self, action: &'static str, job: &mut Job, steps: &[Step]) -> Result<(), Error> {
         let (domain, failed) = (&self.copy.domain, |error| self.copy.blame(action, error));
         steps.iter().try_for_each(|step| match *step {
@@ -482,13 +438,31 @@ impl Vmm for Departure {
         self.copy.attachment()
     }
 
+    /// Only the first job will do: without it, anything may have changed in the domain.
     fn pause(&self) -> Result<(), Error> {
+        let failed = |error: &dyn ToString| self.copy.blame("pause", error.to_string());
         let mut job = self.job.lock();
-        let job = self.ready_to_pause(&mut job)?;
+        let job = job.as_mut().filter(|job| !job.is_closed());
+        let job = job.ok_or_else(|| failed(&"libvirtd was restarted during the move"))?;
+        self.copy.process()?;
+        let domain = &self.copy.domain;
+        let stopped = || failed(&"its guest has stopped; `virsh domstate --reason` says why");
+        // `virsh suspend` during the job asks for the switchover, as it does in libvirt's own migration.
+        let is_paused_for_us =
+            |state| state == State::Paused(Migration) || self.copy.is_paused_as_before(state);
+        let before = job.state(domain).map_err(|it| failed(&it))?;
+        if before != State::Running && !is_paused_for_us(before) {
+            return Err(stopped());
+        }
         self.stamp_definition(job)?;
+        // The job outlives this agent from here on, so a later one must know to end it.
+        if self.pause_reached() == Pause::None {
+            self.set_pause(Pause::Asked)?;
+        }
         job.keep_paused();
         self.take_steps("pause", job, if self.copy.is_streamed() { &SENT } else { &STOP })?;
-        self.check_state(job, false)
+        let after = job.state(domain).map_err(|it| failed(&it))?;
+        if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
@@ -606,15 +580,18 @@ impl Vmm for Departure {
         }
     }
 
-    fn prepare_pause(&self) -> Result<(), Error> {
-        if self.has_untracked_writes() {
-            self.check_disks()?;
+    fn check_before_pause(&self) -> Result<(), Error> {
+        const ACTION: &str = "hand its disks over";
+        if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
+            return Err(Error::failed(ACTION, refusal));
         }
-        self.ready_to_pause(&mut self.job.lock()).map(drop)
-    }
-
-    fn needs_preparing(&self) -> bool {
-        true
+        self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
+        // `/proc` shows no request to a network disk.
+        if matches!(self.disks, Disks::Drain) || !self.servers.is_empty() {
+            await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+        }
+        let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);
+        checked.map_err(|error| self.copy.blame(ACTION, error))
     }
 
     fn has_untracked_writes(&self) -> bool {

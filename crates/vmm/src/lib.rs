@@ -207,14 +207,9 @@ pub trait Vmm: Send + Sync {
     }
 
     /// Fails if a pause would last: a disk request hangs, or the disks could not be locked again.
-    /// It also does what else must come before the pause. The guest and other moves run on meanwhile.
-    fn prepare_pause(&self) -> Result<(), Error> {
+    /// The guest runs on meanwhile.
+    fn check_before_pause(&self) -> Result<(), Error> {
         Ok(())
-    }
-
-    /// `false` if [`prepare_pause`](Self::prepare_pause) has nothing to do. It never blocks.
-    fn needs_preparing(&self) -> bool {
-        self.has_untracked_writes()
     }
 
     /// `false` if [`await_device_writes`](Self::await_device_writes) is known to have nothing to

@@ -30,11 +30,9 @@ pub enum Step {
     RestoreAutostart,
 }
 
-/// Comes before the engine clears the link for the pause, so that other moves go on meanwhile.
-pub const BAR: [Step; 2] = [Step::Record(Pause::Asked), Step::RaiseBar];
-
-/// Follows [`BAR`]. The guest runs until the last.
-pub const STOP: [Step; 2] = [Step::RemoveAutostart, Step::Suspend];
+/// The guest runs until the last, so the others add nothing to its pause.
+pub const STOP: [Step; 4] =
+    [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
 
 /// What comes before and after QEMU's own stream, which pauses the guest whenever it sees fit.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +42,8 @@ pub struct AroundStream<'a> {
     pub after: &'a [Step],
 }
 
-pub const SEND: AroundStream = AroundStream { before: &BAR, after: &[] };
+pub const SEND: AroundStream =
+    AroundStream { before: &[Step::Record(Pause::Asked), Step::RaiseBar], after: &[] };
 
 /// For a QEMU whose bar must [follow its stream](crate::resume_blocker::follows_stream).
 pub const SEND_WITH_LATE_BAR: AroundStream = AroundStream {

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::{Action, Event, Step as Handover};
 
-use super::{AroundStream, BAR, Pause, RUN_AGAIN, SEND, SEND_WITH_LATE_BAR, SENT, STOP, Step};
+use super::{AroundStream, Pause, RUN_AGAIN, SEND, SEND_WITH_LATE_BAR, SENT, STOP, Step};
 
 #[derive(Clone, Copy)]
 struct Plan<'a> {
@@ -15,14 +15,11 @@ struct Plan<'a> {
     send: Option<AroundStream<'a>>,
     /// Whether QEMU is one after 10.0, which a bar keeps in the pause of a stream that fails.
     can_stick: bool,
-    /// What the engine has done by the end of its precopy.
-    bar: &'a [Step],
     stop: &'a [Step],
     run_again: &'a [Step],
 }
 
-const ENGINE: Plan =
-    Plan { send: None, can_stick: false, bar: &BAR, stop: &STOP, run_again: &RUN_AGAIN };
+const ENGINE: Plan = Plan { send: None, can_stick: false, stop: &STOP, run_again: &RUN_AGAIN };
 const STREAM: Plan = Plan { send: Some(SEND), stop: &SENT, ..ENGINE };
 const NEWER_STREAM: Plan = Plan { send: Some(SEND_WITH_LATE_BAR), can_stick: true, ..STREAM };
 
@@ -163,7 +160,7 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
         is_stuck: false,
         autostarts: true,
         has_job: true,
-        to_do: plan.send.map_or(plan.bar, |it| it.before).to_vec(),
+        to_do: plan.send.map(|it| it.before).unwrap_or_default().to_vec(),
     }];
     let mut seen = HashSet::new();
     while let Some(source) = open.pop() {
@@ -211,12 +208,11 @@ fn the_model_catches_a_newer_qemus_bar_that_is_early_missing_or_unchecked() {
 
 #[test]
 fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
-    let ([record, bar], [autostart, suspend]) = (BAR, STOP);
-    let whole = [record, bar, autostart, suspend];
+    let [record, autostart, bar, suspend] = STOP;
     let [asked, _, lower, resume, anchor, restore, done] = RUN_AGAIN;
     let faulty: [(&[Step], &[Step], _); 7] = [
         (
-            &whole,
+            &STOP,
             &[asked, lower, anchor, resume, restore, done],
             "a migration would abort an old QEMU",
         ),
@@ -224,12 +220,12 @@ fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
         (&[record, bar, suspend], &RUN_AGAIN, "a reboot would start a second copy"),
         (&[bar, record, autostart, suspend], &RUN_AGAIN, "the bar is left up"),
         (&[autostart, record, bar, suspend], &RUN_AGAIN, "autostart is lost"),
-        (&whole, &[asked, resume, lower, anchor, restore, done], "the guest is left paused"),
-        (&whole, &[asked, lower, resume, anchor, done, restore], "autostart is lost"),
+        (&STOP, &[asked, resume, lower, anchor, restore, done], "the guest is left paused"),
+        (&STOP, &[asked, lower, resume, anchor, done, restore], "autostart is lost"),
     ];
     for (stop, run_again, promise) in faulty {
         assert!(
-            check(Plan { bar: &[], stop, run_again, ..ENGINE }).contains(promise),
+            check(Plan { stop, run_again, ..ENGINE }).contains(promise),
             "{stop:?} {run_again:?}"
         );
     }

@@ -49,7 +49,7 @@ struct State {
     failure: Option<decant_vmm::Error>,
     is_closed: bool,
     has_thread: bool,
-    /// Whether [`Vmm::prepare_pause`] has been asked for, and has not passed.
+    /// Whether [`Vmm::check_before_pause`] has been asked for, and has not passed.
     is_check_due: bool,
 }
 
@@ -74,10 +74,10 @@ impl DiskBarrier {
         state.requested
     }
 
-    /// Returns once the VMM and its disks are fit for the pause. The wait counts as a drain's, so a disk that
+    /// Returns once the disks are fit for the pause. The wait counts as a drain's, so a disk that
     /// hangs ends the move, and with it this call.
-    pub fn prepare_pause(&self) -> Result<(), Error> {
-        if !self.0.vmm.needs_preparing() {
+    pub fn check_before_pause(&self) -> Result<(), Error> {
+        if !self.0.vmm.has_untracked_writes() {
             return Ok(());
         }
         let mut state = self.0.state.lock();
@@ -153,7 +153,7 @@ impl Shared {
             }
             state.draining_since = Some(Instant::now());
             let drained = MutexGuard::unlocked(&mut state, || match is_check {
-                true => self.vmm.prepare_pause(),
+                true => self.vmm.check_before_pause(),
                 false => self.vmm.await_device_writes(),
             });
             state.waits = Waits { current: Duration::ZERO, ..state.waits_until_now() };

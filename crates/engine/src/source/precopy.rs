@@ -200,7 +200,7 @@ pub fn run(
     let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
     let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
     precopy.end_round();
-    let reason = reason.and_then(|it| outbox.dirty_log().disks.prepare_pause().map(|()| it));
+    let reason = reason.and_then(|it| outbox.dirty_log().disks.check_before_pause().map(|()| it));
     // Wait for running scans even after a failure: one could clear a dirty bit that the next
     // attempt needs.
     let held = outbox.hold();

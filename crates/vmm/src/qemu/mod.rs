@@ -102,7 +102,7 @@ pub enum Disks {
 }
 
 impl Disks {
-    /// See [`Vmm::prepare_pause`]. QEMU's pause waits for every request with its big lock held.
+    /// See [`Vmm::check_before_pause`]. QEMU's pause waits for every request with its big lock held.
     pub fn check_before_pause(&self, pid: i32, timeout: Duration) -> io::Result<()> {
         match self {
             Self::None => return Ok(()),
@@ -358,7 +358,7 @@ impl Vmm for Qemu {
         }
     }
 
-    fn prepare_pause(&self) -> Result<(), Error> {
+    fn check_before_pause(&self) -> Result<(), Error> {
         const ACTION: &str = "hand its disks over";
         if let Disks::Drain = self.disks()? {
             await_completions(|name, with| self.talk(ACTION, |it| it.call(name, with)), CALL_TIME)?;

@@ -167,7 +167,7 @@ fn h11_a_reader_that_starts_in_the_pause_does_not_keep_the_writer_paused() {
     let (mut guest, home, of_reader) = (with_disk(), Home::new(), Home::new());
     let writer = guest.launch(&home, false, &[]).unwrap();
     writer.resume().unwrap();
-    writer.prepare_pause().unwrap();
+    writer.check_before_pause().unwrap();
     writer.pause().unwrap();
     guest.settings["disks"][0]["read_only"] = true.into();
     let _reader = guest.launch(&of_reader, false, &[]);
@@ -207,7 +207,7 @@ fn hand_over_despite<T>(third_party: impl FnOnce(&Guest) -> T) {
     let source = guest.launch(&old, false, &[]).unwrap();
     let destination = guest.launch(&new, true, &[]).unwrap();
     source.resume().unwrap();
-    source.prepare_pause().unwrap();
+    source.check_before_pause().unwrap();
     source.pause().unwrap();
     let state = source.save().unwrap();
     new.copy_ram_from(&old);
@@ -224,12 +224,14 @@ fn a_reader_that_forbids_writes_is_found_before_the_pause() {
     let writer = guest.launch(&home, false, &[]).unwrap();
     guest.settings["disks"][0]["read_only"] = true.into();
     let reader = guest.launch(&of_reader, false, &[]).unwrap();
-    let refusal = writer.prepare_pause().unwrap_err().to_string();
+    let refusal = writer.check_before_pause().unwrap_err().to_string();
     assert!(refusal.contains("forbids writes"), "{refusal}");
-    reader.prepare_pause().unwrap();
+    reader.check_before_pause().unwrap();
     reader.kill();
     drop((reader, of_reader));
-    crate::support::wait_until("the reader's locks have gone", || writer.prepare_pause().is_ok());
+    crate::support::wait_until("the reader's locks have gone", || {
+        writer.check_before_pause().is_ok()
+    });
 }
 
 #[test]

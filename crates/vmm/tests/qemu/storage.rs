@@ -71,7 +71,7 @@ fn a_hung_read_is_waited_for_while_qemu_runs_on() {
 #[test]
 fn a_hung_flush_is_waited_for_before_the_pause_while_qemu_runs_on() {
     let Booted { vmm, storage, .. } = &boot_on_fuse("write", "none");
-    assert_waits(vmm, storage.flushes.hang(), |vmm| vmm.prepare_pause());
+    assert_waits(vmm, storage.flushes.hang(), |vmm| vmm.check_before_pause());
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_hung_request_to_linux_aio_is_waited_for_without_a_drain() {
 #[should_panic(expected = "the pause waits for the storage")]
 fn known_issue_h2_a_request_that_begins_to_hang_after_the_check_freezes_the_guest() {
     let Booted { vmm, storage, .. } = &boot_on_fuse("write", "none");
-    vmm.prepare_pause().unwrap();
+    vmm.check_before_pause().unwrap();
     let (_hang, (done, paused), source) = (storage.flushes.hang(), mpsc::channel(), vmm.clone());
     std::thread::spawn(move || done.send(source.pause()));
     assert!(paused.recv_timeout(Duration::from_secs(2)).is_ok(), "the pause waits for the storage");
