@@ -326,29 +326,10 @@ impl Departure {
             let undefines =
                 undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
             let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
-            let _held = self.may_run_elsewhere().then(|| self.kill_unseen());
             job.confirm(domain, flags, false).map_err(failed)
         });
         *job = None;
         confirmed.or_else(|error| if self.copy.is_alive() { Err(error) } else { Ok(()) })
-    }
-
-    /// Kills QEMU, so that Confirm does not sleep for 200 ms after its own signal. libvirt notices no
-    /// crash for as long as the result keeps the monitor's socket open.
-    fn kill_unseen(&self) -> Option<Vec<std::os::fd::OwnedFd>> {
-        use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
-        let qemu = self.copy.process().ok()?;
-        let directory = std::path::PathBuf::from(format!("/proc/{}", qemu.pid()));
-        let sockets = std::fs::read_dir(directory.join("fd")).ok()?.flatten().filter_map(|it| {
-            it.path().read_link().ok().filter(|it| it.to_string_lossy().starts_with("socket:"))?;
-            pidfd_getfd(qemu, it.file_name().to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()
-        });
-        let (sockets, began) = (sockets.collect(), std::time::Instant::now());
-        qemu.kill();
-        while directory.exists() && began.elapsed() < Duration::from_secs(5) {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        Some(sockets)
     }
 
     /// After Confirm libvirt says that the last job completed, but only to the first who asks.
