@@ -57,6 +57,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The start of a move, and where lost work comes from](fixed-costs.md): a slow random generator, and two leads that were wrong.
 - [The urgent path](urgent-path.md), and [both ports of a bond](bonds.md).
 - [Where the processor time goes](cpu.md), and [the page path at 100 Gbit/s](page-path.md): what each change gained, and the bars that are missed.
+- [A domain's fixed costs](a-domains-fixed-costs.md): each step's time, QEMU's monitor, and two gains that were not safe.
 
 ## The fleet
 
