@@ -65,12 +65,12 @@ These four were not timed one by one.
 
 ## The bar, earlier
 
-The bar goes up after the link has been cleared for the pause. Its four commands take 6 ms or more, in which every other move waits. So we raised it at the end of precopy, which passed the model and the kills of either daemon.
+The bar goes up after the link has been cleared for the pause. Its four commands take 6 ms or more, in which every other move waits. So 82572f36 raised it at the end of precopy, which passed the model and the kills of either daemon.
 But `agent-stays-down.sh STOP` failed: the guard leaves a *frozen* agent's move alone in precopy, so the bar stayed up. We had thought only of an agent that dies. It was taken out.
 
 ## Confirm
 
-libvirt sends SIGTERM, and sleeps 200 ms before it first looks. Only a QEMU that has gone already avoids that. So a prototype copies QEMU's sockets, which hides its end from libvirt, kills it, and then calls Confirm. It was not timed. A small QEMU exits in 4 to 31 ms, so it would save at most 0.2 s.
+libvirt sends SIGTERM, and sleeps 200 ms before it first looks. Only a QEMU that has gone already avoids that. So a prototype (28b7db6c) copies QEMU's sockets, which hides its end from libvirt, kills it, and then calls Confirm. It was not timed. A small QEMU exits in 4 to 31 ms, so it would save at most 0.2 s.
 
 It lost on safety. If the agent dies in between, libvirt sees a crash: it gives the shared disks to root, and ends the job with the definition still there. And a monitoring query that reaches the dead QEMU gets no answer and no end of file, so it holds the domain against Confirm.
 Both are read from the code, and were not provoked. A drain pays the sleep once, since all but the last Confirm overlap other moves.
