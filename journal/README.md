@@ -266,6 +266,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M21](bug-m21-fraction-in-the-settings.md). A VM with a long fraction in its settings could never move.
 - [M22](bug-m22-patching-host-taken-for-empty.md). A host that had VMs after its handover was taken for empty, which made a second copy.
 - [M29](bug-m29-unsent-move-stays-in-doubt.md). A move that never began stayed `in-doubt` if its VM moved again first.
+- [M33](bug-m33-morning-by-the-clock.md). The report and `rebalance back` chose moves by the clock.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.

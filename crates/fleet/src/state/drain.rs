@@ -50,11 +50,10 @@ impl Fleet {
             ));
         }
         self.known(name)?;
-        // The clock is that of the last step, and the moves that have ended since are not this drain's.
-        let now_ms = self.time_of_day_ms().max(self.event_cursor() / 1000 + 1);
+        let start = self.bookmark(self.time_of_day_ms());
         self.amend(name, |intent| {
             if !intent.drain {
-                intent.drain_started_ms = Some(now_ms);
+                intent.drain_start = Some(start);
             }
             intent.set_cordon(true);
             (intent.drain, intent.is_consolidating) = (true, false);

@@ -247,3 +247,32 @@ fn no_vm_is_sent_back_on_one_hosts_word_that_it_came_from_there() {
         assert_eq!(plan.move_count, moves);
     }
 }
+
+#[test]
+fn a_report_has_just_its_rollouts_moves_however_the_clock_is_set() {
+    for [before_ms, during_ms, after_ms] in [[9000, 10, 10], [10, 9000, 9000], [10, 20, 30]] {
+        let (mut script, attempt) = (Script::new(), Script::draining().1);
+        let completed = going(&attempt, Phase::Completed);
+        tell_many(&mut script, &completed, 0..2, before_ms);
+        script.fleet.start_rollout(StartRollout::default(), 2000).unwrap();
+        tell_many(&mut script, &completed, 2..4, during_ms);
+        script.fleet.abort_rollout(3000).unwrap();
+        tell_many(&mut script, &completed, 4..6, after_ms);
+        let (report, moves) = report(&script.with_a_new_controller());
+        assert!(moves.iter().map(|it| it.summary.migration.0).eq(2..4) && report.hosts.len() == 2);
+    }
+}
+
+#[test]
+fn a_move_belongs_to_a_rollout_by_when_it_ran_and_not_by_when_its_end_was_stored() {
+    for (has_ended_before, moves) in [(true, 0), (false, 1)] {
+        let (mut script, attempt) = Script::draining();
+        if has_ended_before {
+            script = take_over_after(script, &attempt);
+        }
+        script.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+        script.fleet.abort_rollout(0).unwrap();
+        script = take_over_after(script, &attempt);
+        assert_eq!((publish(&mut script).len(), report(&script).1.len()), (1, moves));
+    }
+}

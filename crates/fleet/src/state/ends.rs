@@ -13,7 +13,7 @@ use decant_api::overview::MigrationSummary;
 use decant_api::{Migration, MigrationId, VmOutcome};
 
 use super::history::History;
-use super::{Change, Fleet, Summary, ToldEnd};
+use super::{Bookmark, Change, Fleet, Summary, ToldEnd};
 
 /// A reader can catch up on this many ends, and one more for each host, which covers a change of
 /// leader. The store always keeps those.
@@ -61,6 +61,12 @@ impl Fleet {
     /// The moves that have ended, and that a report would not have yet.
     pub fn untold_moves(&self) -> HashSet<MigrationId> {
         self.untold_ends().map(|it| it.migration).collect()
+    }
+
+    /// The place in the history that parts the moves which have ended from all others.
+    pub(super) fn bookmark(&self, at_ms: u64) -> Bookmark {
+        let pending = self.untold_moves().into_iter().collect();
+        Bookmark { at_ms, cursor: self.event_cursor(), pending }
     }
 
     /// Gives events their cursors, queues the ends among them for the store, and leaves out those
@@ -133,13 +139,13 @@ impl Fleet {
     }
 
     fn drop_old_ends(&mut self) {
-        let rollout_ms = self.rollout_started_ms().unwrap_or(0);
+        let last_outdated = self.rollout.as_ref().map_or(0, |it| it.start().cursor);
         let max_bytes = BASE_BYTES + BYTES_PER_VM * self.registry.len();
         let ToldEnds { history, names } = &mut self.told_ends;
         for count in 0..history.len.saturating_sub(REPLAYED + self.hosts.len()).min(EXCESS_PER_END)
         {
             let (cursor, oldest) = history.at(0);
-            let is_outdated = count < OUTDATED_PER_END && cursor / 1000 < rollout_ms;
+            let is_outdated = count < OUTDATED_PER_END && *cursor <= last_outdated;
             if !is_outdated && history.bytes <= max_bytes {
                 break;
             }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::intent::ToldEnd;
+use super::intent::{Bookmark, ToldEnd};
 
 const CHUNK: usize = 512;
 /// About what a record takes in the store, besides its names and its message.
@@ -65,15 +65,16 @@ impl History {
         (whole * CHUNK + rest).saturating_sub(self.dropped)
     }
 
-    /// The place of the first entry that was made at this time or later.
-    pub fn place_of_ms(&self, ms: u64) -> usize {
-        self.place_of(ms.saturating_mul(1000))
+    /// The places of the entries after a bookmark.
+    pub fn places_after(&self, start: &Bookmark) -> impl Iterator<Item = usize> {
+        let places = self.place_of(start.cursor.saturating_add(1))..self.len;
+        places.filter(|&place| !start.pending.contains(&self.at(place).1.summary.migration))
     }
 
-    /// When the latest entry that has been dropped was made, if that is at `since_ms` or later.
-    pub fn dropped_until_ms(&self, since_ms: u64) -> Option<u64> {
+    /// When the latest entry that has been dropped was made, if that is after a bookmark.
+    pub fn dropped_until_ms(&self, start: &Bookmark) -> Option<u64> {
         let previous = self.from(0).next()?.1.previous_cursor;
-        Some(previous / 1000).filter(|&ms| previous > 0 && ms >= since_ms)
+        (previous > start.cursor).then_some(previous / 1000)
     }
 }
 

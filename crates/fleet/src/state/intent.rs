@@ -100,6 +100,25 @@ pub struct ToldEnd {
     pub(super) is_hearsay: bool,
 }
 
+/// A place in the history of moves. A time would not do, since clocks are set, and leaders' differ.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The time of day then, which is only shown.
+    pub(super) at_ms: u64,
+    /// The cursor of the last end before it.
+    pub(super) cursor: u64,
+    /// The moves that count as before it too, though their ends are stored later.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) pending: BTreeSet<MigrationId>,
+}
+
+impl Bookmark {
+    /// The best guess, for when only a time is known.
+    pub(super) fn at(at_ms: u64) -> Self {
+        Self { at_ms, cursor: at_ms.saturating_mul(1000).saturating_sub(1), ..Self::default() }
+    }
+}
+
 /// The on-disk format, by the rules of [`decant_api::stored`].
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "MigrationSummary")]
@@ -244,9 +263,9 @@ pub struct HostIntent {
     pub cordoned: bool,
     /// The host's VMs must leave.
     pub drain: bool,
-    /// When an operator last began a drain of the host. It outlasts that drain.
+    /// When an operator last began a drain of the host. It lasts until the next rollout starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub drain_started_ms: Option<u64>,
+    pub drain_start: Option<Bookmark>,
     /// The host's VMs are leaving to gather spare memory. It then opens again, so it is never drained.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_consolidating: bool,
@@ -318,7 +337,7 @@ impl HostIntent {
             capacity_mib: None,
             cordoned: false,
             drain: false,
-            drain_started_ms: None,
+            drain_start: None,
             is_consolidating: false,
             max_brownout_ms: None,
             rollout_step: None,
@@ -398,13 +417,29 @@ pub struct RolloutIntent {
     /// The same of a check hook.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_check_hook: bool,
+    /// Where the rollout's moves begin. A controller of 39a7c91 stores no bookmark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moves_from: Option<Bookmark>,
+    /// Where they end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moves_until: Option<Bookmark>,
+}
+
+impl RolloutIntent {
+    pub(super) fn start(&self) -> Bookmark {
+        self.moves_from.clone().unwrap_or(Bookmark::at(self.started_ms))
+    }
+
+    pub(super) fn end(&self) -> Option<Bookmark> {
+        self.moves_until.clone().or(self.ended_ms.map(Bookmark::at))
+    }
 }
 
 /// A rebalance. Its plan is not stored: each leader makes its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RebalanceIntent {
-    /// VMs go back to where they were at this time. With `None`, they are spread.
-    pub(super) back_to_ms: Option<u64>,
+    /// VMs go back to where they were then. With `None`, they are spread.
+    pub(super) back_to: Option<Bookmark>,
     /// Only the VMs that were on this host go back.
     pub(super) host: Option<String>,
     pub(super) max_concurrent: Option<usize>,

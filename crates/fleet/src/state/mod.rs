@@ -90,8 +90,8 @@ pub use hooks::{HookEnd, HookRun, Hooks};
 use host::HostRecord;
 use intent::Changes;
 pub use intent::{
-    Change, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent, RolloutIntent, RolloutStep,
-    Summary, ToldEnd,
+    Bookmark, Change, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent, RolloutIntent,
+    RolloutStep, Summary, ToldEnd,
 };
 use move_records::MoveRecords;
 use moves::MoveRecord;

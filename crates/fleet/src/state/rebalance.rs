@@ -63,7 +63,7 @@ impl Fleet {
     pub fn rebalance(&self) -> Result<Rebalance, Error> {
         let it = self.rebalance.as_ref().ok_or(Error::NoRebalance)?;
         Ok(Rebalance {
-            goal: it.back_to_ms.map_or(RebalanceGoal::Spread, |_| RebalanceGoal::Back),
+            goal: it.back_to.as_ref().map_or(RebalanceGoal::Spread, |_| RebalanceGoal::Back),
             state: match it.ended_ms {
                 None => RebalanceState::Running,
                 Some(_) if it.is_aborted => RebalanceState::Aborted,
@@ -83,7 +83,7 @@ impl Fleet {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         self.check_no_rollout()?;
         let history = &self.told_ends.history;
-        let back_to_ms = match (goal, self.start_of_period(host.as_deref(), ago_ms)?) {
+        let back_to = match (goal, self.start_of_period(host.as_deref(), ago_ms)?) {
             _ if max_concurrent == Some(0) => {
                 return invalid("with a limit of 0, no VM could move");
             }
@@ -97,15 +97,15 @@ impl Fleet {
                      (`--to`), or a time (`--ago`)",
                 );
             }
-            (RebalanceGoal::Back, Some(ms)) if history.dropped_until_ms(ms).is_some() => {
+            (RebalanceGoal::Back, Some(start)) if history.dropped_until_ms(&start).is_some() => {
                 return invalid(
                     "the store no longer has every move since then; give a later time (`--ago`)",
                 );
             }
-            (RebalanceGoal::Back, ms) => ms,
+            (RebalanceGoal::Back, start) => start,
         };
         Ok(RebalanceIntent {
-            back_to_ms,
+            back_to,
             host,
             max_concurrent,
             started_ms: self.time_of_day_ms(),
@@ -117,10 +117,12 @@ impl Fleet {
     }
 
     fn goal_of(&self, intent: &RebalanceIntent) -> Goal {
-        let Some(since_ms) = intent.back_to_ms else { return Goal::Spread };
+        let Some(start) = &intent.back_to else { return Goal::Spread };
         let (history, mut origins) = (&self.told_ends.history, Origins::default());
         // A host must not draw VMs in by inventing that they have left it.
-        for (_, end) in history.from(history.place_of_ms(since_ms)).filter(|it| !it.1.is_hearsay) {
+        for end in
+            history.places_after(start).map(|it| &history.at(it).1).filter(|it| !it.is_hearsay)
+        {
             let it = &end.summary;
             if it.failure.as_ref().is_none_or(|it| it.vm_outcome == VmOutcome::InDoubt) {
                 origins.follow(&it.vm, &it.source, &it.destination, it.failure.is_some());

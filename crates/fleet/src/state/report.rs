@@ -5,19 +5,19 @@ use std::ops::Range;
 use decant_api::report::{MoveTotals, NightReport, PastMove, ReportQuery, ReportedHost};
 use decant_api::rollout::{Member, Skipped, Stage};
 use decant_api::{MigrationEngine, Phase, VmOutcome, word};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::history::History;
 use super::rollout_view::describe;
-use super::{Error, Fleet, RolloutIntent, ToldEnd};
+use super::{Bookmark, Error, Fleet, RolloutIntent, ToldEnd};
 
 /// The moves that had ended at one moment, and which of them are wanted.
 #[derive(Debug)]
 pub struct MoveSnapshot {
     history: History,
     query: ReportQuery,
-    since_ms: Option<u64>,
-    until_ms: Option<u64>,
+    start: Option<Bookmark>,
+    end: Option<Bookmark>,
 }
 
 /// The moves of a report, in the order of their ends.
@@ -31,15 +31,18 @@ impl Fleet {
     /// A report, but for its totals; and the moves from which to make those.
     pub fn report(&self, query: &ReportQuery) -> Result<(NightReport, MoveSnapshot), Error> {
         let moves = self.move_snapshot(query)?;
-        let MoveSnapshot { since_ms, until_ms, .. } = moves;
+        let MoveSnapshot { history, start, end, .. } = &moves;
+        let [since_ms, until_ms] = [start, end].map(|it| it.as_ref().map(|it| it.at_ms));
         let is_in_period = |it: &&RolloutIntent| {
-            it.ended_ms.is_none() || it.ended_ms >= since_ms || since_ms == Some(it.started_ms)
+            it.ended_ms.is_none()
+                || end.is_some()
+                || query.last_ms.is_some() && it.ended_ms >= since_ms
         };
         let rollout = self.rollout.as_ref().filter(is_in_period);
         let report = NightReport {
             since_ms,
             until_ms,
-            dropped_until_ms: moves.history.dropped_until_ms(since_ms.unwrap_or(0)),
+            dropped_until_ms: history.dropped_until_ms(&start.clone().unwrap_or_default()),
             rollout: rollout.map(|it| it.state.clone()),
             time_zone: rollout.and_then(|it| Some(it.policy.schedule.as_ref()?.time_zone.clone())),
             totals: MoveTotals::default(),
@@ -53,11 +56,11 @@ impl Fleet {
 
     /// A snapshot of a report's moves. It costs next to nothing.
     pub fn move_snapshot(&self, query: &ReportQuery) -> Result<MoveSnapshot, Error> {
-        let since_ms = self.start_of_period(query.host.as_deref(), query.last_ms)?;
-        let rollout = self.rollout.as_ref().filter(|it| Some(it.started_ms) == since_ms);
-        let until_ms = rollout.filter(|_| query.last_ms.is_none()).and_then(|it| it.ended_ms);
+        let start = self.start_of_period(query.host.as_deref(), query.last_ms)?;
+        let rollout = self.rollout.as_ref().filter(|it| Some(it.start()) == start);
+        let end = rollout.filter(|_| query.last_ms.is_none()).and_then(RolloutIntent::end);
         let history = self.told_ends.history.clone();
-        Ok(MoveSnapshot { history, query: query.clone(), since_ms, until_ms })
+        Ok(MoveSnapshot { history, query: query.clone(), start, end })
     }
 
     /// The time `ago_ms` before now. Without that, when the latest rollout began, or the latest drain
@@ -66,10 +69,12 @@ impl Fleet {
         &self,
         host: Option<&str>,
         ago_ms: Option<u64>,
-    ) -> Result<Option<u64>, Error> {
+    ) -> Result<Option<Bookmark>, Error> {
         let host = host.map(|name| self.known(name)).transpose()?;
-        let default = self.rollout_started_ms().max(host.and_then(|it| it.intent.drain_started_ms));
-        Ok(ago_ms.map(|ms| self.time_of_day_ms().saturating_sub(ms)).or(default))
+        let of_drain = host.and_then(|it| it.intent.drain_start.clone());
+        Ok((ago_ms.map(|ms| Bookmark::at(self.time_of_day_ms().saturating_sub(ms))))
+            .or(of_drain)
+            .or(self.rollout.as_ref().map(RolloutIntent::start)))
     }
 
     fn reported_hosts(&self, only: Option<&String>) -> Result<Vec<ReportedHost>, Error> {
@@ -112,19 +117,21 @@ impl MoveSnapshot {
 
     /// Finds the moves that are wanted. One that ended in doubt and then for good is listed once.
     pub fn select(self) -> MoveList {
-        let Self { history, query, since_ms, until_ms } = self;
-        let mut listed = FxHashSet::default();
-        let is_wanted = |&place: &usize| {
-            let (cursor, ToldEnd { summary, started_ms, .. }) = history.at(place);
-            query.host.as_ref().is_none_or(|host| *host == summary.source)
+        let Self { history, query, start, end } = self;
+        let mut latest = FxHashMap::default();
+        for place in history.places_after(&start.unwrap_or_default()) {
+            let (cursor, ToldEnd { summary, .. }) = history.at(place);
+            let id = summary.migration;
+            let is_before = |end: &Bookmark| *cursor <= end.cursor || end.pending.contains(&id);
+            if query.host.as_ref().is_none_or(|host| *host == summary.source)
                 && query.vm.as_ref().is_none_or(|vm| *vm == summary.vm)
-                // The moves that are under way at an abort end after it.
-                && until_ms.is_none_or(|until_ms| (cursor / 1000).min(*started_ms) <= until_ms)
-                && listed.insert(summary.migration)
-        };
-        let in_period = history.place_of_ms(since_ms.unwrap_or(0))..history.len;
-        let mut places = Vec::from_iter(in_period.rev().filter(is_wanted));
-        places.reverse();
+                && (end.as_ref().is_none_or(is_before) || latest.contains_key(&id))
+            {
+                latest.insert(id, place);
+            }
+        }
+        let mut places = Vec::from_iter(latest.into_values());
+        places.sort_unstable();
         MoveList { history, places }
     }
 }

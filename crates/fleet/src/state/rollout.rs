@@ -53,7 +53,7 @@ impl Fleet {
         self.check_schedule(&policy, &hosts, now_ms)?;
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|_| true) {
-            self.amend(&name, |it| (it.rollout_step, it.turn) = (None, Turn::default()));
+            self.amend(&name, |it| (it.rollout_step, it.turn, it.drain_start) = Default::default());
         }
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
             self.end_consolidation(&name);
@@ -68,6 +68,8 @@ impl Fleet {
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
             has_install_hook: self.hooks.installs,
             has_check_hook: self.hooks.checks,
+            moves_from: Some(self.bookmark(now_ms)),
+            moves_until: None,
         });
         self.curfew = self.curfew_at(now_ms);
         self.backoff.forget_refusals();
@@ -518,6 +520,11 @@ impl Fleet {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let mut rollout = rollout.ok_or(Error::NoRollout)?.clone();
         change(&mut rollout);
+        if rollout.ended_ms.is_some() {
+            let end = rollout.moves_until.insert(self.bookmark(self.time_of_day_ms()));
+            end.pending
+                .extend(self.moves.open().filter(|it| !it.is_hearsay()).map(|it| it.attempt.id));
+        }
         self.set_rollout(rollout);
         Ok(())
     }
