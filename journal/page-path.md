@@ -53,7 +53,7 @@ Means of two runs on the Xeon, against 591 + 562 for source and destination.
 | Allocating each chunk just before its first store | 610 + 621 | |
 | Waking a receiver for each 128 KiB | 607 + 584 | |
 
-With large frames the queue holds only eight, for sixteen workers. One run on the EPYC suggested scanning further ahead (1.01 s against 1.09). Twice as far took 0.82 s against 0.79* on the Xeon, in seven runs each.
+With large frames the queue holds only eight, for sixteen workers. One run on the EPYC suggested scanning further ahead (1.01 s against 1.09). Twice as far took 0.82 s against 0.79* on the Xeon, in seven runs each (ce48c010).
 
 Not tried: LTO, since our own Rust is about a tenth of the profile and most of that waits for memory; and fusing the CRC or the encryption with the read, since digests must be of the very bytes that are sent.
 The source's runner takes half a core at 80 Gbit/s with frames of 512 KiB, and large frames halve its acknowledgements, so it stays one thread.

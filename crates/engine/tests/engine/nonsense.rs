@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use decant_api::{Postcopy, VmOutcome};
 use decant_engine::{LocalState, Move};
 use decant_protocol::delta::{Hasher, Signature};
-use decant_protocol::frame::Kind;
+use decant_protocol::frame::{Header, Kind};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Format, Hello, Lane, Refusal, Reply, ZeroPages};
 use decant_protocol::message::{self, ToDestination, ToSource};
@@ -82,6 +82,34 @@ fn a_malformed_frame_ends_its_connection_and_leaves_nothing_behind() {
         }
     }
     assert_still_moves(&pair, into);
+}
+
+#[test]
+fn a_large_frame_is_taken_on_a_stream_in_plain_tcp_unless_a_bit_has_flipped() {
+    let pair = Pair::new(Postcopy::Auto);
+    let _into = pair.receive();
+    let (mut control, mut stream) = (join(&pair, Lane::Control), join(&pair, BULK));
+    // The pong shows that the control connection is ready to carry acknowledgements.
+    let mut acks_before_a_pong = || {
+        control.tell(&ToDestination::Ping);
+        let heard = std::iter::from_fn(|| message::decode(&control.listen()?.1).ok());
+        let heard = heard.take_while(|it| !matches!(it, ToSource::Pong { .. }));
+        Vec::from_iter(heard.filter(|it| matches!(it, ToSource::Ack(_))))
+    };
+    assert_eq!(acks_before_a_pong(), []);
+    let mut builder = Builder::default();
+    for page in Span::new(0, MAX_LARGE_DATA_PAGES).split(1) {
+        builder.page(page, true, |contents| contents.fill(1));
+    }
+    let body = builder.finish();
+    for (batch, flipped) in [(BatchId(1), 0), (BatchId(2), 1)] {
+        let label = label(&pair.attempt);
+        let header = Header { kind: Kind::Pages, label, round: Round::FIRST, batch }.seal(body);
+        body[1_000_000] ^= flipped;
+        stream.write(&[&header, &body[..]].concat());
+    }
+    stream.hear_out();
+    assert_eq!(acks_before_a_pong(), [ToSource::Ack(BatchId(1))]);
 }
 
 /// A delta of a few bytes makes the destination hash a whole page.
