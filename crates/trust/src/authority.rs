@@ -180,7 +180,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
 
         // The first release recorded nothing, so record the certificate that is being replaced.
@@ -196,11 +196,17 @@ impl Authority {
 
 /// Makes an authority, to be trusted along with its `predecessors`.
 fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let own = authority_params().self_signed(&key)?.pem();
     // The key comes last. Until then the old one signs, and its certificate is still trusted.
     write(dir, CA, &format!("{predecessors}{own}"), PUBLIC)?;
     write(dir, CA_KEY, &key.serialize_pem(), SECRET)
+}
+
+/// P-256 is as strong as the cipher. With P-384, rcgen's default, signatures would take half the CPU time
+/// of a move's 18 handshakes.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params() -> CertificateParams {
