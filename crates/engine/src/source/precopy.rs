@@ -210,7 +210,10 @@ pub fn run(
     // link works.
     while !outbox.await_acks(Duration::ZERO) {}
     // With postcopy forbidden that came before the forecast, which a wait would now falsify.
-    if this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested() {
+    let may_postcopy =
+        this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested();
+    // Once every copy of every batch has arrived, a socket waits only for TCP's delayed acknowledgement.
+    if may_postcopy && machine.lock().source.pool().is_some_and(|pool| pool.bytes_in_flight() > 0) {
         machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
     }
     flow.await_drained_link();
