@@ -163,7 +163,9 @@ impl Runner {
                 // The source must not write to the disks of a guest that runs here.
                 self.relay.iter().for_each(|relay| relay.close());
                 let this = self.this.clone();
-                self.call_vmm("resume", move |guest| this.resume(guest).map(|()| Input::Resumed));
+                let resume =
+                    self.answering(move |guest| this.resume(guest).map(|()| Input::Resumed));
+                self.queue.run("resume", resume);
             }
             Action::DefineGuest => {
                 let this = self.this.clone();
@@ -260,10 +262,15 @@ impl Runner {
         name: &str,
         call: impl FnOnce(&Guest) -> Result<Input, Error> + Send + 'static,
     ) {
-        self.queue.run(name, self.answering(call));
+        let call = self.answering(call);
+        self.queue.run(name, || {
+            priority::reset();
+            call()
+        });
     }
 
-    /// Passes the outcome of `call` to the machine.
+    /// Passes the outcome of `call` to the machine. Its thread inherits the runner's priority, which only the
+    /// calls in the guest's pause should keep.
     fn answering<C>(&self, call: C) -> impl FnOnce() + use<C>
     where
         C: FnOnce(&Guest) -> Result<Input, Error>,
@@ -271,7 +278,6 @@ impl Runner {
         let guest = self.guest.clone().expect("the machine asks nothing of a guest that is absent");
         let machine = self.machine.clone();
         move || {
-            priority::reset();
             let answer = call(&guest).unwrap_or_else(|error| Input::Failed(guest.cause_of(error)));
             machine.handle(answer);
         }
