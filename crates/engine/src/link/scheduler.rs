@@ -6,7 +6,7 @@
 //!
 //! | a migration that | holds back |
 //! | --- | --- |
-//! | is about to pause its guest | all |
+//! | is about to pause its guest | all; in a long pause it only paces them |
 //! | is in postcopy | all if its path is fast, or else those on its path |
 //! | is converging | all if its path is fast or crowded, or else those on its path |
 //! | has its path on [trial](super::trial) | all, but only briefly unless it fills the link |
@@ -43,6 +43,12 @@ const MIN_LINK_SHARE: f64 = 0.25;
 /// The longest that each step of a switchover keeps other migrations waiting, plus two RTTs of up
 /// to 100 ms each.
 const HANDOVER_STEP: Duration = Duration::from_millis(50);
+
+/// A pause in which the guest's migration sends nothing for this long is waiting for its VMM. Other
+/// migrations then go on, at a share of its path's rate that leaves the queues empty.
+const QUICK_PAUSE: Duration = Duration::from_millis(4);
+const SHARE_BESIDE_PAUSE: f64 = 0.9;
+const BURST_BESIDE_PAUSE: Duration = Duration::from_micros(500);
 
 /// A postcopy does not count as brief if its handover takes longer than this.
 const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
@@ -89,6 +95,8 @@ struct Flow {
     /// `link_reserved_until`.
     path_reserved_until: Instant,
     link_reserved_until: Instant,
+    /// When the link was found clear for its pause.
+    cleared_at: Option<Instant>,
     /// The migration's own bandwidth limit, in bytes a second.
     cap: Option<f64>,
     pacer: Pacer,
@@ -139,6 +147,7 @@ pub struct Scheduler {
     /// The operator's limit for the host, in bytes a second.
     cap: Option<f64>,
     cap_pacer: Pacer,
+    pause_pacer: Pacer,
 }
 
 /// Methods that update the scheduler.
@@ -150,6 +159,7 @@ impl Scheduler {
             paths: BTreeMap::new(),
             cap: cap.map(|cap| cap.max(1) as f64),
             cap_pacer: Pacer::new(CAP_BURST, now),
+            pause_pacer: Pacer::new(BURST_BESIDE_PAUSE, now),
         }
     }
 
@@ -169,6 +179,7 @@ impl Scheduler {
             brief_until: now,
             path_reserved_until: now,
             link_reserved_until: now,
+            cleared_at: None,
             cap: cap.map(|cap| cap.max(1) as f64),
             pacer: Pacer::new(CAP_BURST, now),
             are_sockets_full: false,
@@ -259,9 +270,11 @@ impl Scheduler {
         let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
         let path = self.path_of(id);
         let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
-        path.is_only_source() && !self.flows.values().any(is_other)
+        let is_clear = path.is_only_source() && !self.flows.values().any(is_other)
             || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
-            || now >= self.handover_step(id, since)
+            || now >= self.handover_step(id, since);
+        self.flow(id).cleared_at = is_clear.then_some(now);
+        is_clear
     }
 
     /// Ends the flow's reservations, once the commit has been sent.
@@ -307,6 +320,10 @@ impl Scheduler {
     fn on_sent(&mut self, id: FlowId, bytes: usize, now: Instant) {
         if let Some(cap) = self.cap {
             self.cap_pacer.on_sent(bytes, cap, now);
+        }
+        if let Some(rate) = self.pause_limit(&self.flows[&id], now) {
+            self.pause_pacer.on_sent(bytes, rate, now);
+            self.pause_pacer.open_by(now + HANDOVER_STEP);
         }
         self.path(id).on_sent(bytes, now);
         let limit = self.own_limit(&self.flows[&id], now);
@@ -422,7 +439,8 @@ impl Scheduler {
         let flow = &self.flows[&id];
         let host_cap = self.cap.map(|_| self.cap_pacer.next());
         let own_limit = self.own_limit(flow, now).map(|_| flow.pacer.next());
-        [self.path_of(id).next_frame(), host_cap, own_limit]
+        let pause_limit = self.pause_limit(flow, now).map(|_| self.pause_pacer.next());
+        [self.path_of(id).next_frame(), host_cap, own_limit, pause_limit]
             .into_iter()
             .flatten()
             .fold(now, Ord::max)
@@ -515,10 +533,28 @@ impl Scheduler {
         Some(self.paths[&flow.to].pacing_rate().filter(|_| rivals > 0)? / (rivals + 1) as f64)
     }
 
+    /// The rate that a flow which has reserved the link leaves to the others. `None` stops them.
+    fn rate_beside_pause(&self, flow: &Flow, now: Instant) -> Option<f64> {
+        let is_long = now >= flow.cleared_at?.max(flow.last_frame) + QUICK_PAUSE;
+        self.paths[&flow.to]
+            .rate_alone()
+            .filter(|_| is_long)
+            .map(|it| (SHARE_BESIDE_PAUSE * it).max(1.0))
+    }
+
+    /// The limit in bytes a second that other guests' pauses put on `own` and its like together.
+    fn pause_limit(&self, own: &Flow, now: Instant) -> Option<f64> {
+        let pausing =
+            self.flows.values().filter(|it| !own.is_urgent && now < it.link_reserved_until);
+        pausing.filter_map(|it| self.rate_beside_pause(it, now)).reduce(f64::min)
+    }
+
     /// The migrations on a path that are not capped, queued or held back.
     fn unhindered(&self, to: IpAddr, now: Instant) -> impl Iterator<Item = &Flow> {
         let flows = self.on_path(to).filter(|flow| flow.cap().is_none() && !flow.is_queued);
-        flows.filter(move |flow| !self.is_held_back(flow, now))
+        flows.filter(move |flow| {
+            !self.is_held_back(flow, now) && self.pause_limit(flow, now).is_none()
+        })
     }
 
     fn is_saturated(&self, to: IpAddr, now: Instant) -> bool {
@@ -605,7 +641,9 @@ impl Scheduler {
 
     fn is_held_back(&self, own: &Flow, now: Instant) -> bool {
         let has_reserved = |it: &Flow| {
-            now < if it.to == own.to { it.path_reserved_until } else { it.link_reserved_until }
+            let until =
+                if it.to == own.to { it.path_reserved_until } else { it.link_reserved_until };
+            now < until && self.rate_beside_pause(it, now).is_none()
         };
         let is_in_the_way = |it: &Flow| {
             (!it.is_queued && self.is_busy(it, Duration::ZERO, now))

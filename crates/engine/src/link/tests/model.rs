@@ -18,8 +18,6 @@ const TICK: f64 = 25e-6;
 const READING: f64 = 0.002;
 /// What TCP Small Queues lets a move keep in the qdisc: so much time, and at least these bytes.
 const QDISC: (f64, f64) = (0.0025, 2e6);
-/// From the drained link to the commit.
-const PAUSE: f64 = 0.003;
 
 /// Bytes in a packet, and TCP's least retransmission timeout.
 const PACKET: f64 = 9000.0;
@@ -106,6 +104,8 @@ pub struct Move {
     pub wire_share: Steps<f64>,
     pub converges_at: f64,
     pub handover_at: f64,
+    /// From the drained link to the commit.
+    pub pause: f64,
     pub is_brief: bool,
     /// How many of its vCPUs fault all the time in postcopy. Each waits for its answer.
     pub vcpus: usize,
@@ -126,6 +126,7 @@ impl Move {
             wire_share: Steps::new(1.0),
             converges_at: NEVER,
             handover_at: NEVER,
+            pause: 0.003,
             is_brief: false,
             vcpus: 0,
             is_foreign: false,
@@ -325,7 +326,7 @@ impl World<'_> {
             scheduler.begin_handover(id, plan.is_brief, now);
         }
         match &mut run.outcome.pause {
-            Some((at, _)) if self.time > *at + PAUSE => {
+            Some((at, _)) if self.time > *at + plan.pause => {
                 run.clearing_since.take().inspect(|_| scheduler.end_handover(id, now));
                 return false;
             }

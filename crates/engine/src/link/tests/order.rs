@@ -237,3 +237,14 @@ fn a_move_that_is_queued_for_a_lost_destination_keeps_no_other_waiting() {
     assert_above(moves[3].started_at.expect("it stayed in the queue"), 1.0);
     assert_above(moves[3].gbit(1.1..1.5), 24.0);
 }
+
+#[test]
+fn other_moves_go_on_through_a_long_pause_and_make_no_queue() {
+    for (to, gbit) in [(1, 40.0), (2, 40.0), (1, 10.0), (2, 10.0)] {
+        let pausing =
+            Move { life: 0.0..1.1, pause: 0.045, is_brief: true, ..Move::to(1).postcopy_from(1.0) };
+        let [paused, other] = run(&fleet(&[25.0, gbit, 40.0], 1.1, vec![pausing, Move::to(to)]));
+        assert_below(paused.pause.unwrap().1, 0.001);
+        assert_above(other.gbit(1.03..1.05), 0.85 * gbit.min(25.0));
+    }
+}
