@@ -5,12 +5,17 @@ use std::time::Duration;
 use decant_api::agent::{Delta, Pace, Report};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// The time between reports during a migration, unless the reader asks for more.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time between reports. A controller takes silence for a failure.
 const IDLE_INTERVAL: Duration = Duration::from_millis(900);
+
+/// Each move makes a dozen changes, and a report's cost grows with the host's VMs. So after a report
+/// changes gather for this many times as long as it took to make, up to `MAX_GATHERING`.
+const GATHERING_FACTOR: u32 = 40;
+const MAX_GATHERING: Duration = Duration::from_millis(10);
 
 /// Makes a `report` at once, at each of the `changes`, and whenever one is due.
 pub fn reports(
@@ -19,14 +24,19 @@ pub fn reports(
     report: impl Fn() -> Report,
 ) -> impl Stream<Item = Report> {
     let busy_interval = Duration::from_millis(pace.progress_ms).clamp(BUSY_INTERVAL, IDLE_INTERVAL);
-    let start = (changes, report, Duration::ZERO);
-    stream::unfold(start, move |(mut changes, make_report, interval)| async move {
-        if !interval.is_zero() {
+    stream::unfold((changes, report, None), move |(mut changes, make_report, next)| async move {
+        if let Some((earliest, interval)) = next {
             let _ = timeout(interval, changes.changed()).await;
+            if Instant::now() < earliest {
+                sleep_until(earliest).await;
+                changes.mark_unchanged();
+            }
         }
-        let report = make_report();
+        let (began, report) = (Instant::now(), make_report());
+        let earliest = began + MAX_GATHERING.min(GATHERING_FACTOR * began.elapsed());
         let is_idle = report.migrations.iter().all(|migration| migration.phase.is_over());
-        Some((report, (changes, make_report, if is_idle { IDLE_INTERVAL } else { busy_interval })))
+        let interval = if is_idle { IDLE_INTERVAL } else { busy_interval };
+        Some((report, (changes, make_report, Some((earliest, interval)))))
     })
 }
 
