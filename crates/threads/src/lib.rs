@@ -63,6 +63,11 @@ impl Reserved {
         Ok(Self { work, thread: Builder::new().name(name.into()).spawn(wait)? })
     }
 
+    /// Uses the `earlier` thread, if one could be had then.
+    pub fn or_new(earlier: Option<Self>, name: &str) -> Result<Self, NoThread> {
+        earlier.map_or_else(|| Self::new(name), Ok)
+    }
+
     /// Gives the thread its work.
     pub fn run(self, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
         self.work.send(Box::new(in_span(work))).expect("the thread waits for this");

@@ -44,6 +44,9 @@ impl Threads {
 
 pub struct Runner {
     queue: Queue,
+    /// Started early: a busy agent can take 20 ms to start a thread, and the guest is paused by then.
+    load_thread: Option<Reserved>,
+    resume_thread: Option<Reserved>,
     link: Link,
     is_open: Arc<AtomicBool>,
     /// The host's count, and what it was at the last reading.
@@ -87,6 +90,8 @@ impl Runner {
         }
         let runner = Self {
             queue: reserved.queue,
+            load_thread: None,
+            resume_thread: None,
             link: host.link.clone(),
             is_open: host.is_open.clone(),
             dropped_callers: (host.dropped_callers.clone(), host.dropped_callers.load(Relaxed)),
@@ -106,6 +111,10 @@ impl Runner {
     fn run(mut self) {
         // It keeps the timeouts, and takes a long wait for a processor for a freeze of its host.
         priority::raise();
+        if !self.this.has_begun_handover() {
+            [self.load_thread, self.resume_thread] =
+                ["load", "resume"].map(|it| Reserved::new(it).ok());
+        }
         let mut next_readings = Instant::now();
         while !self.act() {
             self.machine.wait(next_readings);
@@ -155,7 +164,8 @@ impl Runner {
                     Ok(if stands { Input::Loaded } else { Input::Failed(Cause::GuestExited) })
                 });
                 // Not on the spare thread, where it could hold up the kill. Nothing is committed yet.
-                if let Err(error) = decant_threads::spawn("load", load) {
+                let thread = Reserved::or_new(self.load_thread.take(), "load");
+                if let Err(error) = thread.map(|thread| thread.run(load)) {
                     self.machine.handle(Input::Failed(Error::from(error).into()));
                 }
             }
@@ -165,7 +175,10 @@ impl Runner {
                 let this = self.this.clone();
                 let resume =
                     self.answering(move |guest| this.resume(guest).map(|()| Input::Resumed));
-                self.queue.run("resume", resume);
+                match self.resume_thread.take() {
+                    Some(thread) => drop(thread.run(resume)),
+                    None => self.queue.run("resume", resume),
+                }
             }
             Action::DefineGuest => {
                 let this = self.this.clone();

@@ -65,6 +65,8 @@ pub struct Runner {
     queue: Queue,
     /// For each session's first worker, which would keep the other spare thread from its dials.
     workers: Queue,
+    /// Started early: a busy agent can take 20 ms to start a thread, and the downtime has begun by then.
+    pause_thread: Option<Reserved>,
     machine: Arc<Machine>,
     dialer: Arc<Dialer>,
     guest: Option<Guest>,
@@ -107,6 +109,7 @@ impl Runner {
         let runner = Self {
             queue: threads.queue,
             workers: threads.workers,
+            pause_thread: None,
             machine,
             throttle: Throttle::new(dialer.this.clone(), vmm).into(),
             publisher: Publisher::new(dialer.clone()),
@@ -129,6 +132,9 @@ impl Runner {
     fn run(mut self) {
         // The handover's messages pass through this thread.
         priority::raise();
+        if !self.dialer.this.has_begun_handover() {
+            self.pause_thread = Reserved::new("pause").ok();
+        }
         let mut next_readings = Instant::now();
         loop {
             self.mind_guard();
@@ -443,8 +449,7 @@ impl Runner {
         self.is_before_commit = true;
         let (guest, throttle) = (self.guest(), self.throttle.clone());
         let (outbox, epoch) = (self.outbox.clone(), self.dialer.this.attempt().epoch);
-        let pause = self.spawn_or_fail("pause", move |report| {
-            priority::raise();
+        let pause = self.reporting(move |report: &dyn Fn(Event)| {
             let paused = guest.vmm.pause();
             throttle.end();
             let save = || Ok(guest.vmm.save()?);
@@ -454,7 +459,9 @@ impl Runner {
             });
             report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error)))))
         });
-        if let Err(error) = pause {
+        let thread = Reserved::or_new(self.pause_thread.take(), "pause");
+        if let Err(error) = thread.map(|thread| thread.run(pause)) {
+            self.machine.abandon(Cause::Host(error.to_string()));
             let refused = Input::Paused(Err(Error::from(error).into()));
             self.machine.lock().source.handle(refused, Instant::now());
         }

@@ -72,7 +72,7 @@ fn a_source_with_too_few_threads_fails_only_its_move_and_says_why() {
 
 #[test]
 fn a_guest_runs_on_if_either_host_runs_out_in_the_pause() {
-    for is_source in [true, false] {
+    for (is_source, does_load_fail) in [(true, true), (false, true), (false, false)] {
         set_limit(None);
         let pair = pair();
         *pair.old.on_pause.lock() = Some(Box::new(|_| {
@@ -80,15 +80,21 @@ fn a_guest_runs_on_if_either_host_runs_out_in_the_pause() {
             Ok(())
         }));
         let address = loopback(pair.destination.port());
-        let moves = if is_source {
+        if does_load_fail {
             *pair.new.on_load.lock() = Some(Box::new(|_| Err(decant_vmm::Error::Exited)));
+        }
+        let moves = if is_source {
             Moves { into: pair.receive(), out: limited(|| pair.send(address)) }
         } else {
             Moves { into: limited(|| pair.receive()), out: pair.send(address) }
         };
-        let why = pair.stayed(&moves).message;
-        assert!(is_source || why.contains(WHY), "{why}");
-        until("the new copy is killed", || moves.into.local_state() != LocalState::Incoming);
+        if does_load_fail {
+            pair.stayed(&moves);
+            until("the new copy is killed", || moves.into.local_state() != LocalState::Incoming);
+        } else {
+            pair.moved(&moves);
+            pair.assert_differs_in(&[]);
+        }
     }
 }
 
