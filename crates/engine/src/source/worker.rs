@@ -24,6 +24,7 @@ use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::buffer_pool::{BufferPool, Buffers};
 use super::codec_choice::{CodecChoice, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
@@ -53,6 +54,9 @@ const SLOW_LINK: f64 = 1.5e9;
 /// This many frames that wait for the link's scheduler are enough to keep a paced link busy.
 const MAX_WAITING_FRAMES: usize = 2;
 
+/// This many of a move's workers may send at once even if the host is short of buffers.
+const MIN_SENDERS: usize = 2;
+
 /// What one session's workers share.
 pub struct Workers {
     pub machine: Arc<Machine>,
@@ -69,15 +73,12 @@ pub struct Workers {
     are_sockets_full: AtomicBool,
     /// Whether the last frame was given to a codec.
     is_compressing: AtomicBool,
+    buffer_pool: Arc<BufferPool>,
+    /// How many workers have a frame in hand. Each looks for another task afterwards.
+    senders: AtomicUsize,
     waiting_frames: AtomicUsize,
     /// A moving average over recent pages, after zero pages are left out and the rest are encoded.
     wire_bytes_per_page: AtomicUsize,
-}
-
-/// One worker's buffers.
-struct Buffers {
-    builder: Builder,
-    compressor: Compressor,
 }
 
 impl Workers {
@@ -99,6 +100,8 @@ impl Workers {
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             is_compressing: false.into(),
+            buffer_pool: BufferPool::shared(),
+            senders: 0.into(),
             waiting_frames: 0.into(),
             wire_bytes_per_page: PAGE_BYTES.into(),
         }
@@ -153,21 +156,26 @@ impl Workers {
 
     /// Runs one worker until the session ends.
     pub fn run(&self) {
-        let compressor = Compressor::new(decant_memory::fastest_widelz());
-        let mut buffers = Buffers { builder: Builder::default(), compressor };
+        let mut buffers = None;
         loop {
             let epoch = self.outbox().parking.epoch();
-            if self.is_stopped.load(Relaxed) {
+            let is_stopped = self.is_stopped.load(Relaxed);
+            let may_work = !is_stopped && self.waiting_frames.load(Relaxed) < MAX_WAITING_FRAMES;
+            if may_work && self.work(&mut buffers) {
+                continue;
+            }
+            if let Some(buffers) = buffers.take() {
+                self.buffer_pool.give_back(buffers);
+            }
+            if is_stopped {
                 return self.set_sockets_full(false);
             }
-            if self.waiting_frames.load(Relaxed) >= MAX_WAITING_FRAMES || !self.work(&mut buffers) {
-                self.outbox().parking.park(epoch);
-            }
+            self.outbox().parking.park(epoch);
         }
     }
 
     /// Does the next task, and says whether there was one that could be done.
-    fn work(&self, buffers: &mut Buffers) -> bool {
+    fn work(&self, buffers: &mut Option<Buffers>) -> bool {
         let frame_bytes = self.frame_bytes();
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
         match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
@@ -178,7 +186,11 @@ impl Workers {
                 // The runner ends a move whose disks fail.
                 return self.outbox().dirty_log().disks.wait(ticket, TICK).is_ok();
             }
+            Some(Task::Send { .. }) if buffers.is_none() && self.has_its_share_of_buffers() => {
+                return false;
+            }
             Some(Task::Send { is_retransmission }) => {
+                let buffers = buffers.get_or_insert_with(|| self.buffer_pool.take());
                 return self.lease_and_send(is_retransmission, frame_bytes, buffers);
             }
             None => {
@@ -187,6 +199,13 @@ impl Workers {
             }
         }
         true
+    }
+
+    /// A guest that waits for its pages gets as many as its workers can use.
+    fn has_its_share_of_buffers(&self) -> bool {
+        self.buffer_pool.is_short()
+            && self.senders.load(Relaxed) >= MIN_SENDERS
+            && self.outbox().round() != Round::FINAL
     }
 
     /// Leases a stream before it takes a batch, so that pages are read as late as possible, and a
@@ -213,7 +232,9 @@ impl Workers {
                 self.wake_another();
             }
             lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
+            self.senders.fetch_add(1, Relaxed);
             self.send(&lease, backpressure, id, &batch, buffers);
+            self.senders.fetch_sub(1, Relaxed);
         }
         let has_room = lease.sender.has_room();
         self.machine.lock().release(&lease, has_room);

@@ -1,0 +1,74 @@
+//! The frames' buffers, which all of a host's outgoing moves share. A set takes 3 MiB, and a drain of
+//! small VMs may have 200 workers. See journal/agent-memory.md.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use decant_protocol::compression::Compressor;
+use decant_protocol::pages::Builder;
+use parking_lot::Mutex;
+
+/// Enough for all the workers of the move that has the link, and for a few frames of others that wait.
+const PLENTY: usize = 24;
+
+/// What a worker needs to send a frame.
+pub struct Buffers {
+    pub builder: Builder,
+    pub compressor: Compressor,
+}
+
+#[derive(Default)]
+pub struct BufferPool {
+    /// The last to come back is the first to go, since it may still be in a cache.
+    idle: Mutex<Vec<Buffers>>,
+    lent: AtomicUsize,
+}
+
+impl BufferPool {
+    /// This process's pool, which is freed when no move holds it.
+    pub fn shared() -> Arc<Self> {
+        static CURRENT: Mutex<Weak<BufferPool>> = Mutex::new(Weak::new());
+        let mut current = CURRENT.lock();
+        let pool = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&pool);
+        pool
+    }
+
+    /// Whether a move should make do with the workers that have buffers. Nobody waits for one, since
+    /// they may all hold frames that wait for the link.
+    pub fn is_short(&self) -> bool {
+        self.lent.load(Relaxed) >= PLENTY
+    }
+
+    pub fn take(&self) -> Buffers {
+        self.lent.fetch_add(1, Relaxed);
+        self.idle.lock().pop().unwrap_or_else(|| Buffers {
+            builder: Builder::default(),
+            compressor: Compressor::new(decant_memory::fastest_widelz()),
+        })
+    }
+
+    pub fn give_back(&self, buffers: Buffers) {
+        self.idle.lock().push(buffers);
+        self.lent.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_is_short_only_while_many_are_lent_and_makes_no_more_than_were_lent_at_once() {
+        let pool = BufferPool::default();
+        for _ in 0..3 {
+            let mut lent = Vec::new();
+            while !pool.is_short() {
+                lent.push(pool.take());
+            }
+            lent.push(pool.take());
+            lent.into_iter().for_each(|it| pool.give_back(it));
+            assert_eq!((pool.is_short(), pool.idle.lock().len()), (false, PLENTY + 1));
+        }
+    }
+}
