@@ -49,6 +49,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
 - [Cheaper deltas](wide-hash.md): wide POLYVAL, prefetching, and the page path's micro-benchmarks.
 - [Beating the wire on real memory](compression.md): a codec of our own, a choice for each frame, and three bars that are missed.
+- [WideLZ](widelz.md): one safe codec in three instruction sets, and [choosing its level](compression-level.md), with a bar that is still missed.
+- [The agent's memory](agent-memory.md): what the allocator rounds up, and a pool that first made it worse.
 - [A goal for the brownout](brownout-goal.md): telling a guest that converges from one that cannot.
 - [The last scan](last-scan.md), in the pause or after it.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).

@@ -1,5 +1,7 @@
 # Beating the wire on real memory
 
+[WideLZ](widelz.md) has since replaced WordLZ and LZ4, and [the choice](compression-level.md) has changed.
+
 ## The problem
 
 [Real memory](corpus.md) shrinks two to four times, but a core compresses it at 0.7 GB/s with LZ4 and 0.5 with Zstandard, and 25 Gbit/s is 3.1 GB/s.

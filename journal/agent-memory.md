@@ -1,0 +1,35 @@
+# The agent's memory
+
+## The problem
+
+An agent should stay within 256 MiB and 1.5% of the RAM that it moves. Digests, larger frames, 16 workers a move and twelve moves at once each fitted. Together they did not:
+
+| the largest agent, in MiB | budget | before | now |
+| --- | --- | --- | --- |
+| `oltp` at 4 GiB | 317 | | 136 |
+| At 24 GiB | 625 | 562 | 430 |
+| At 48 GiB, holding `pgshop` | 993 | about 1,060, extrapolated | **912** |
+| `many-small` at half its size, holding `pgshop`, on 32 cores | 361 | 436 | 288, 320 |
+| At an eighth: sixty VMs of 16 to 96 MiB | 282 | | **289** |
+
+Each figure is one run, and they scatter by about 30 MiB. The last is still over. `cpus` lowers it, since a move has no more workers than cores.
+
+## For each page
+
+A page has 36 bytes of [signature](deltas.md), and 18 of [digest](compared-chunks.md) while it is compared: 1.32%. But jemalloc rounds a chunk's 18 KiB of signatures up, and starts them at a random offset in a page, so they took 1.07% in place of 0.88%.
+They are now kept in pieces of 3 KiB. From 4 to 24 GiB the agent grows by 1.44%. The run at 48 GiB, on another machine and with compression, is 130 MiB above that line, and nothing larger was measured.
+
+Tags of 12 bits would save another 0.2%, but 16 times as many deltas would be refused. Not built.
+
+## For each worker
+
+A worker's frame and compressor take about 3 MiB.
+
+| option | `many-small` with `pgshop`, MiB | |
+| --- | --- | --- |
+| Four arenas, and no random offsets | 398 against 436 | |
+| jemalloc returns memory after 0.2 s, not 10 | 365 against 436 | So most of it was in use. |
+| One pool with no bound, for decompressors too (759aa808) | 299 against 235, with eight workers | Worse, which we did not expect. It seems to keep the largest burst for good. |
+| **One pool, and while 24 sets are out, a move in precopy gets no more once it has two senders** | 320 against 436 | Kept. |
+
+A worker never waits for a buffer: all may hold the frames of moves that wait for the link, and the move that has it would starve. A move whose guest is paused or waits for pages is not limited.
