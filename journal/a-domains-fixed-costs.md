@@ -7,7 +7,7 @@
 ## The account
 
 A KVM domain with 6 vCPUs, a shared qcow2 disk and a virtio card, under libvirt 11.3 and QEMU 10.0. Eight moves by each build, in turn: the median and the least, in ms.
-**The machine's load was near 60 on 32 cores,** so the medians are inflated, and differences of a few ms are noise.
+**The machine's load was near 60 on 32 cores,** so the medians are inflated, and differences of a few ms are noise. The later build still had the early bar (below), which is in none of these steps.
 
 | step | before | after | what changed |
 | --- | --- | --- | --- |
