@@ -42,3 +42,23 @@ One cause that fits was found by reading, and is mended: [a standstill of the ag
 Nothing shows that this was the cause. A libvirtd or QEMU that did not answer for 10 s would give the same words.
 
 The same test later failed in CI by [a fault of its own](bug-k50-redirect-taken-for-a-failure.md).
+
+## One test in 2,116, each time another
+
+Several whole runs in a row each failed one or two tests. The guess was that the scripts' set-ups read states once where they should wait.
+
+**Waiting for chance is slow,** so the 385 cases of the scripts were run with daemons that dawdle. A library, linked into a copy of `decant`, delayed its start by up to 1.5 s, each log line by up to 250 ms,
+and some of its calls to libvirt, renames and new threads by up to 300 ms. A milder version showed the one race that was known, in one of its cases. With that and the first three below mended, all 385 passed, at a load of 60 to 80.
+So the guess was mostly wrong: both races that were then seen were in the lab's tests.
+
+| race | found by | now |
+| --- | --- | --- |
+| An agent could start before its script's relay listened. | reading | `start_agent` waits for the socket. |
+| Four more scripts read a daemon's log once, though a queue writes it. | reading | They wait for the same line. |
+| A script's power cut made two passes, and did not wait for the deaths. | reading | It stops all, kills all, and waits. |
+| `drives_move_with_the_media_…` changed a CD while the BIOS was starting. libvirt found the tray shut that it had just opened, presumably by the BIOS's reset. | 3 runs of 25 | It waits for the BIOS's last line: 0 of 24. |
+| The table of kills pauses and resumes each survivor, and then orders its next move. The agent refused that order, since its record of the domain had changed, so the awaited step "never came". | 1 run of 104 | It waits until the controller has shown the pause, and then the resume. |
+
+That a late scan had seen the pause is inferred from the refusal's words. An earlier "it never came" left no such evidence, and did not return in 30 runs of its test; the steps before it are the same.
+
+`pivoted-after-proof.sh late` was no race. It had passed only because [L44](bug-l44-slow-start-of-a-stream.md) failed its move, and so failed once that was fixed.

@@ -39,3 +39,17 @@ With the weights as they are now, 1,802 tests took 16.9 minutes in a queue of 24
 
 With its dependencies built, `make test` at 4fc0078d took 11.9 minutes on 32 cores. One test of 1,832 failed: the tuned domain's echo never came.
 The test's guest closed its channel after each end of file, and Linux discards what has arrived by then. That cause is read from the script, not traced. Before the guest kept the port open, 1 more run of 8 hung; afterwards none of 32.
+
+## Weights by measured CPU time
+
+A queue of 2,116 tests took 775 s on 32 cores, and for 480 s of that it held only 15 or 16 tests, since each of the lab's weighed two cores. Each test's whole tree of processes was then timed by an inherited `task-clock` counter.
+
+| tests | seconds, added up | cores each | weight |
+| --- | --- | --- | --- |
+| `kills::` | 2,239 | 0.46 | 1, but for Ceph's |
+| `promises::`, `stores::`, `cli::`, `checker::`, `links::` | about 600 | 0.2 to 0.45 | 1 |
+| `arrival::`, `disks::`, `libvirt::`, `proxy::`, `qemu::`, `kinds::` | 1,350 | 0.9 to 1.8 | 2, as before |
+
+The longest test of all, `a_source_that_resumes_after_the_commit_…`, waits out three timeouts for a move that its planted bug has stalled: 274 s. Its limits stay, and it now weighs one. A few tests of half a minute had come last by their names, and now start sooner.
+By arithmetic that saves about 100 s. No whole run was timed, since the machine was shared. Weights under one core were not tried: a fuller queue makes timeouts likelier, and a false failure costs more than a minute.
+The scripts' long sleeps outwait a timeout of the product's, so shortening them would check less.
