@@ -103,3 +103,29 @@ and the proxy's by the engine (953044) and by QEMU's stream (139801).
 
 **`narrow` (659831) failed (C25).** One guest waited 3.06 s for a page, against a limit of 3 s. Large packets were being dropped on 127 of 128 connections, and on new ones. Its move, of 64 streams, had already stalled for 2 s in precopy,
 and completed with no wrong page. The load was 61, but the checker itself woke only 0.01 s late, so overload is not shown. An earlier run of this profile stalled for 3.3 s at a load of 116. [It has been traced since.](bug-c25-awaited-page-comes-late.md)
+
+## With compared chunks, WideLZ, the report and rebalancing
+
+The checker wrote none of the product's changes, and tried each as it came. The builds were `dev`, the seeds fresh, and **the load 35 to 114 on 32 cores,** so the runs say nothing of times.
+The outsider gained two profiles, `busy` and `mornings`, and holds the report against the guests' logs in all. The proxy's soak gained `busy`.
+
+| commit | check | seeds | seconds each | result |
+| --- | --- | --- | --- | --- |
+| e3a228bd | Outsider: `mornings` | 570499 | 120 | held |
+| e3a228bd | The same, with the leader's clock stepped often | 741337 | 120 | **Wrong answers** |
+| e3a228bd | `mixed` | 226944 | 90 | **A stall, on a full link** |
+| e3a228bd | Domains; pages; six upgrades from 39a7c91 | 768844; 25538; 691276 | 200; 120 | held |
+| 21166efe | Outsider: `drains`, `narrow`, `short`, `flows`, `crawl`; the proxy | 392321, 356242, 674898, 298384, 941024; 561039 | 90 to 120 | held |
+| 759ae01b | Outsider: `busy`, with chunks compared in 98 of 180 moves | 940948, 888368 | 100 | held |
+| 759ae01b | Proxy, `busy`, with them in 25 of 54; pages, `COMPARED`, 26 GiB; domains, power cuts | 906602; 19589; 543593 | 120 to 200 | held |
+
+**The report and `rebalance back` went by the time of day.** After the controller's clock had stepped, a report had up to 103 moves of earlier rollouts, and `rebalance back` succeeded with nine VMs on other hosts than they had been on.
+The checker found it, and `morning-by-the-clock.py` shows it.
+
+**The stall** was a share of a full link. A destination was capped at 100 Mbit/s. Another source sent it 11 MB/s, and a move of one stream got the rest for 4.3 s: 0.5 to 2.6 MB/s, where the judge demands 3.
+No guest waited, and both moves completed. decant promises no fair share among sources. The judge was left as it is, so `mixed` can say this again.
+
+**The migration network** was tried by hand, with both carriers and a local disk. With another host's address the guest stayed, and the dry run named the certificate. An IPv6 address worked, and under 1 MiB went by the API's network.
+A cut of only that network in postcopy, for 14 s against a timeout of 3 s, paused the move and no more, though the source's agent was restarted and the address removed meanwhile.
+
+No run aimed at frames of 1 MiB, which need 42 Gbit/s.

@@ -98,3 +98,21 @@ These were read up to 1c1301fe, by someone who wrote none of them, and not run a
 
 `stock-faults.sh full-log` failed 13 times of 36, with no decant running: its domain had ended by the time that libvirtd had restarted with its log on `/dev/full`. Why it ends is not traced.
 The case now starts the domain after that restart, which asks more of libvirt, and passed 36 of 36. A second reader found it as strict, and noted that `stuck-log` would pass falsely if its domain ended in the same way.
+
+## After 3d2a356
+
+Someone who wrote none of these changes read each against the test that it replaced.
+
+| change | verdict |
+| --- | --- |
+| The proxy's scripts wait for its log to name the way (`has_served_by`) | As strict: the same value, which the log has only after the call's answer. |
+| `local-disk-written-at-once.sh device` gives the source's device data | As strict. A blank device with no name is now refused, and every assertion stays. |
+| Garbage frames of three codecs became one of WideLZ; `flip_a_bit` decompresses that | As strict, for the codecs that are left. The outsider counts the new kind as compressed. |
+| The choice of codec behind a slow destination | It expects compression where it expected none. That is a policy of speed, and no promise. |
+| The fuzz target `compression` | Stricter in that all variants must agree. But its round trip now takes at most a quarter of a full body, and no decompressed one. |
+| A frame may have 256 deltas, not 128 | As strict, for the new limit. |
+| The store's last 1,000 ends | As strict. The same range is now demanded of a reader under a new leader, and a second test bounds the store in bytes. |
+| The planner's tests have paths of 1 MiB/s, not 1 GiB/s | Their assertions stay. They so keep to the four moves at once, and `drain_tests` covers the starts ahead. |
+| Drawn fleets' lower bound | Unchanged for decant's own VMs. Only the new test of domains allows for their set-up. |
+| `paging::` has a fifth test, and the pages' soak `COMPARED` | The others assert and draw what they did. |
+| The judge of `decant-lab scale` | Stricter: the report must have every move. |
