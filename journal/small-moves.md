@@ -1,7 +1,7 @@
 # What a small move costs besides its bytes
 
 **Problem.** `many-small`, sixty VMs of 128 to 768 MiB over 50 Gbit/s from eight cores, took 2.1 times the wire limit, with pauses of up to 94 ms. The aim was 1.3 and 20 ms.
-**The pauses are now near that, and the ratio is not:** about 1.85.
+**The pauses now meet that, and the ratio does not.** Seven runs on a Zen 5 at a load of 45 to 85 gave 1.55 to 1.94, with a median of 1.75, and no pause over 14 ms. Two of 39a7c91 among them gave 1.87 and 2.04.
 
 ## The account
 
@@ -39,7 +39,7 @@ and the wait for delayed acknowledgements held a path for 40 ms in a few moves o
 
 ## The pause's tail was the start of a thread
 
-The overlap doubled the longest pause. Its time lay between the decision to pause or load and the first line of the thread that does so, and a higher priority did not help.
+The overlap about doubled the longest pause. Its time lay between the decision to pause or load and the first line of the thread that does so, and a higher priority did not help.
 A new thread maps its stack, and so probably waits for the address space's lock beside a dozen moves' threads and page faults. The three threads are now started with the move.
 
 | on the Zen 5, at a load of about 100 | ratio | longest pause, ms |
@@ -51,6 +51,9 @@ A new thread maps its stack, and so probably waits for the address space's lock 
 
 The overlap has two more costs there: the largest agent peaks at 330 to 460 MiB for 180 to 230, and the longest postcopy takes 30 ms for 9.
 With 24 VMs of 200 MiB and ten of 512 at 25 Gbit/s, where the cores suffice, the ratio is 1.15, 1.18 and 1.21, against 1.19, 1.20 and 1.22 at 39a7c91, and no pause is over 7 ms.
+
+The commit "Keep a move queued while three ahead of it are sending" was meant to save that memory, and did not. Its ratio was lower in six of seven pairs, but ranged from 1.46 to 2.15, with a median of 1.66.
+That is within this machine's noise, so it was taken out. It is worth a run on a quiet one.
 
 ## A domain's pause need not idle the link
 

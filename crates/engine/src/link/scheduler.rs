@@ -64,10 +64,6 @@ const IDLE_LINK: Duration = Duration::from_millis(50);
 /// needs a moment to get going.
 const NEARLY_DONE: Duration = Duration::from_millis(150);
 
-/// But it stays queued while this many ahead of it are sending. Small guests are all nearly done from
-/// their start, and more of them would only share the cores.
-const MAX_SENDING: usize = 3;
-
 /// A path's measurements are forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
 
@@ -213,19 +209,13 @@ impl Scheduler {
 
     /// Says whether a migration that has sent nothing should start. If not, it is queued.
     pub fn try_start(&mut self, id: FlowId, now: Instant) -> bool {
-        let sending = self.rivals_ahead(&self.flows[&id], now).filter(|it| {
-            !(it.is_queued || it.is_urgent || self.is_cut(it.to, now))
-                && it.is_sending(IDLE_LINK, now)
+        let is_queued = self.rivals_ahead(&self.flows[&id], now).any(|ahead| {
+            let path = &self.paths[&ahead.to];
+            let nearly_done = path.estimator.rate() * NEARLY_DONE.as_secs_f64();
+            let is_busy = self.is_busy(ahead, IDLE_LINK, now);
+            (ahead.is_queued || (is_busy && ahead.remaining_bytes as f64 > nearly_done))
+                && (ahead.to == self.flows[&id].to || !self.is_cut(ahead.to, now))
         });
-        let is_crowded = sending.count() >= MAX_SENDING;
-        let is_queued = is_crowded
-            || self.rivals_ahead(&self.flows[&id], now).any(|ahead| {
-                let path = &self.paths[&ahead.to];
-                let nearly_done = path.estimator.rate() * NEARLY_DONE.as_secs_f64();
-                let is_busy = self.is_busy(ahead, IDLE_LINK, now);
-                (ahead.is_queued || (is_busy && ahead.remaining_bytes as f64 > nearly_done))
-                    && (ahead.to == self.flows[&id].to || !self.is_cut(ahead.to, now))
-            });
         let flow = self.flow(id);
         (flow.is_queued, flow.last_backlog, flow.last_frame) = (is_queued, now, now);
         !is_queued

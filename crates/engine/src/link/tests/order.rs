@@ -248,12 +248,3 @@ fn other_moves_go_on_through_a_long_pause_and_make_no_queue() {
         assert_above(other.gbit(1.03..1.05), 0.85 * gbit.min(25.0));
     }
 }
-
-#[test]
-fn only_a_few_moves_that_are_nearly_done_send_at_once() {
-    let small =
-        |nth: u32| Move { life: 0.01 * f64::from(nth)..0.1 + 0.01 * f64::from(nth), ..Move::to(1) };
-    let moves = fleet(&[25.0, 25.0], 0.2, (0..5).map(small).collect()).run();
-    let is_early = Vec::from_iter(moves.iter().map(|it| it.started_at.unwrap() < 0.09));
-    assert_eq!(is_early, [true, true, true, false, false]);
-}
