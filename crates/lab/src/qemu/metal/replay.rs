@@ -170,8 +170,8 @@ mod tests {
         let guest: Guest = toml::from_str(
             "memory_mib = 40
              group = [
-                 { threads = 2, region = [0, 0.5], rate = 3000, write = 1, write_bytes = 256 },
-                 { region = [0.5, 1], rate = 1000, on_s = 1, off_s = 1 },
+                 { region = [0, 0.5], rate = 150000, write = 1, write_bytes = 256 },
+                 { region = [0.5, 1], rate = 50000, on_s = 0.1, off_s = 0.1 },
              ]",
         )
         .unwrap();
