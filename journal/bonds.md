@@ -10,7 +10,7 @@ The lab had no such link, and its kernels lack the bonding driver. A host with `
 
 ## Options
 
-Each is a way to choose among the streams that have the fewest batches in flight. The workload is `workloads/more/bond.toml` with 4 GiB, on a Xeon at a load of 45 to 50, in turn. Every run is shown.
+Each is a way to choose among the streams that have the fewest batches in flight. The workload is `workloads/more/bond.toml`, on a Xeon at a load of 45 to 50, in turn. Every run is shown.
 
 | the next frame goes to | fault p99 on a bond, us | p50 | ratio | p99 on one port |
 | --- | --- | --- | --- | --- |

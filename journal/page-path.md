@@ -33,7 +33,7 @@ All are for `quiet`: 8 GiB at 100 Gbit/s, or where marked * with no limit. The X
 | A worker for each stream | 0.88 s (worst 0.96) to 0.79 (0.83)* | 1.22 s to 1.09; **the source's CPU rises from 1,100 to 1,400** |
 | Frames of 1 MiB | 0.79 s (0.83) to 0.73 (0.87)*; 30 MiB more | 1.41 s to 1.09 |
 | ring's AES-GCM, without AVX-512 | Not used | Both sides 2,870 to 2,680 |
-| Reading a domain's pages into the frame itself | Not measured alone | |
+| Reading a domain's pages into the frame itself | The read takes 132 in place of 176, in a bare program. Not measured alone in the engine. | |
 
 **The store.** SSE2 is as fast as AVX-512 if each turn of the loop writes a whole line, so there is one loop for every CPU. A single page takes 120 with its fence, against `memcpy`'s 190.
 A domain was written by a system call only because that can fail when its balloon has punched a page ([W4](bug-w4-balloon-hole-without-room.md)). The handler of `SIGBUS` now leaves the loop, which fails in the same way.
