@@ -118,9 +118,11 @@ The outsider gained two profiles, `busy` and `mornings`, and holds the report ag
 | 21166efe | Outsider: `drains`, `narrow`, `short`, `flows`, `crawl`; the proxy | 392321, 356242, 674898, 298384, 941024; 561039 | 90 to 120 | held |
 | 759ae01b | Outsider: `busy`, with chunks compared in 98 of 180 moves | 940948, 888368 | 100 | held |
 | 759ae01b | Proxy, `busy`, with them in 25 of 54; pages, `COMPARED`, 26 GiB; domains, power cuts | 906602; 19589; 543593 | 120 to 200 | held |
+| 4d101105 | Domains, long faults and other storage | 194617 | 200 | held |
+| d105f45e | Outsider: `mornings` with the clock stepped often, `storm`, `never` | 725173, 737238, 497378 | 100 | held |
 
 **The report and `rebalance back` went by the time of day.** After the controller's clock had stepped, a report had up to 103 moves of earlier rollouts, and `rebalance back` succeeded with nine VMs on other hosts than they had been on.
-The checker found it, and `morning-by-the-clock.py` shows it.
+The checker found it, and `morning-by-the-clock.py` shows it. It is M33, and c231fe23 fixed it.
 
 **The stall** was a share of a full link. A destination was capped at 100 Mbit/s. Another source sent it 11 MB/s, and a move of one stream got the rest for 4.3 s: 0.5 to 2.6 MB/s, where the judge demands 3.
 No guest waited, and both moves completed. decant promises no fair share among sources. The judge was left as it is, so `mixed` can say this again.

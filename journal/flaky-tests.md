@@ -49,7 +49,7 @@ Several whole runs in a row each failed one or two tests. The guess was that the
 
 **Waiting for chance is slow,** so the 385 cases of the scripts were run with daemons that dawdle. A library, linked into a copy of `decant`, delayed its start by up to 1.5 s, each log line by up to 250 ms,
 and some of its calls to libvirt, renames and new threads by up to 300 ms. A milder version showed the one race that was known, in one of its cases. With that and the first three below mended, all 385 passed, at a load of 60 to 80.
-So the guess was mostly wrong: both races that were then seen were in the lab's tests.
+So the guess was mostly wrong: the three races that were then seen were in Rust tests.
 
 | race | found by | now |
 | --- | --- | --- |
@@ -58,6 +58,7 @@ So the guess was mostly wrong: both races that were then seen were in the lab's 
 | A script's power cut made two passes, and did not wait for the deaths. | reading | It stops all, kills all, and waits. |
 | `drives_move_with_the_media_…` changed a CD while the BIOS was starting. libvirt found the tray shut that it had just opened, presumably by the BIOS's reset. | 3 runs of 25 | It waits for the BIOS's last line: 0 of 24. |
 | The table of kills pauses and resumes each survivor, and then orders its next move. The agent refused that order, since its record of the domain had changed, so the awaited step "never came". | 1 run of 104 | It waits until the controller has shown the pause, and then the resume. |
+| `a_delta_that_overtakes_its_base_…` held the base until a delta was refused. A late delta is retransmitted whole, and if that copy came first, none ever was. | 1 run of over 650, by the codec's author; 3 of 4 with each delta 150 ms late | The whole copy is held too: 0 of 20 with late deltas, and 0 of 100 without. |
 
 That a late scan had seen the pause is inferred from the refusal's words. An earlier "it never came" left no such evidence, and did not return in 30 runs of its test; the steps before it are the same.
 

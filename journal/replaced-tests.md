@@ -116,3 +116,4 @@ Someone who wrote none of these changes read each against the test that it repla
 | Drawn fleets' lower bound | Unchanged for decant's own VMs. Only the new test of domains allows for their set-up. |
 | `paging::` has a fifth test, and the pages' soak `COMPARED` | The others assert and draw what they did. |
 | The judge of `decant-lab scale` | Stricter: the report must have every move. |
+| A destination that runs out of threads in the pause | Stricter: that move must now complete, with every page. A new case keeps the old demands for one that fails. The words of that failure are no longer checked there. |

@@ -128,16 +128,19 @@ fn a_delta_that_overtakes_its_base_is_refused_and_its_page_goes_whole() {
         guest.poke(PAGE, 300 * usize::from(version), version);
     });
     let into = pair.receive();
-    let (seen, destination) = (rewriter.clone(), into.clone());
-    let address = pair.tapped(move |frame| {
-        if seen.note(frame).is_some_and(|(version, _)| version == 2) {
-            until("a delta is refused", || destination.migration().stats.refused_deltas > 0);
-        }
-        Fate::Pass
+    let is_refused = Flag::default();
+    let (seen, refusal) = (rewriter.clone(), is_refused.clone());
+    let address = pair.tapped(move |frame| match seen.note(frame) {
+        // A late delta is retransmitted whole, and that copy must not overtake it.
+        Some((2, _) | (3, INITIAL)) => Fate::Deferred(refusal.clone()),
+        _ => Fate::Pass,
     });
-    assert_moved_intact(&pair, &Moves { out: pair.send(address), into });
+    let moves = Moves { out: pair.send(address), into };
+    until("a delta is refused", || moves.into.migration().stats.refused_deltas > 0);
+    is_refused.raise();
+    assert_moved_intact(&pair, &moves);
     let versions = rewriter.versions();
-    assert!(versions[2].starts_with(&[DELTA, INITIAL]), "{versions:?}");
+    assert!(versions[2].contains(&DELTA) && versions[2].contains(&INITIAL), "{versions:?}");
 }
 
 /// Has the guest fetch a page of which it changed a byte just before the pause. Gives the answers.
