@@ -62,7 +62,7 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
     let cpu_s = qemus.movers_cpu() - cpu_before;
 
     clock::sleep_until(account.time.end + 1.0);
-    let events = Vec::from_iter(listeners.iter().map(Printed::take));
+    let events = await_news(&rig, &listeners, trial.virsh.is_none())?;
     let follow = |(vm, lag_before)| follow(&rig, vm, lag_before, &account, &events);
     let (moves, mailboxes): (Vec<_>, Vec<_>) =
         side_by_side(fleet.vms.iter().zip(lags), follow)?.into_iter().unzip();
@@ -161,6 +161,24 @@ fn watching_link<T: Send>(
             }
         }
     })
+}
+
+/// Returns each host's events, once the lab has heard of every move's end.
+fn await_news(rig: &Rig, listeners: &[Printed], has_agents: bool) -> Result<Vec<Vec<Event>>> {
+    let mut events = Vec::from_iter(listeners.iter().map(|_| Vec::new()));
+    for Vm { name, .. } in &rig.testbed.fleet.vms {
+        rig.retry(&format!("word of {name}'s move"), || {
+            events.iter_mut().zip(listeners).for_each(|(events, it)| events.extend(it.take()));
+            let has =
+                |kind| events.iter().flatten().any(|it| it.domain == *name && it.name == kind);
+            ensure!(has("STOP") && has("RESUME"), "its QEMUs have told of no pause");
+            let history = rig.testbed.log.read();
+            let mut attempts = history.vms.get(name).into_iter().flat_map(|it| &it.attempts);
+            ensure!(!has_agents || attempts.any(|it| it.completed.is_some()), "no agent has told");
+            Ok(())
+        })?;
+    }
+    Ok(events)
 }
 
 /// Finds where a domain runs now, and how it came there. `events` has each host's.
