@@ -21,7 +21,7 @@ One run of each, unless two figures are given, on an idle machine with 32 cores.
 | --- | --- | --- | --- |
 | QEMU's multifd, or `virsh` | 0.036; 4.40 | 0.22; 4.43 | 0.050; 4.95 |
 | By page throughout | 0.185; 3.26 | 1.43; 3.06 | 0.28; 4.08 |
-| Compared to the end, with the last comparison in postcopy | 0.132; 3.84 | | 0.164; 5.03 |
+| Compared to the end, with the last comparison in postcopy (3cae366f) | 0.132; 3.84 | | 0.164; 5.03 |
 | Over to pages when the sending left is 4 comparisons | 0.118; 3.35 | | 0.189; 4.31 |
 | At 2 | 0.093, 0.096; 3.43, 3.38 | 0.168; 3.39 | 0.154, 0.157; 4.07, 4.16 |
 | At 2, comparing only what the sampler finds hot | | 1.59; 3.19 | |
@@ -30,7 +30,26 @@ One run of each, unless two figures are given, on an idle machine with 32 cores.
 A *comparison* there is the forecast time for all eight workers to hash the suspects. Comparing to the end fails twice over: rounds cannot get shorter than a comparison, so three more were
 spent at that floor, and then the guest waited 115 to 175 ms in postcopy. Both grow with the hot set.
 
-A guest that keeps its pace writes more, so 0.5 to 1.2 GB more is sent. That is most of the added time.
+A guest that keeps its pace writes more, so 0.3 to 1.2 GB more is sent. That is most of the added time.
+
+## Anonymous RAM
+
+It loses more than under KVM's log for the reason above: two faults for a written page, where that log has one, and the guest has time for one. It loses more than a file for two others.
+A write splits its protected huge page, so its chunks stay unprotected, and all are suspects. And it is read by `process_vm_readv`, so a comparison took 0.38 to 0.51 CPU-s a GiB against 0.25.
+The round that goes over to pages then lasts 0.2 s, and the guest faults from the middle of it on.
+
+After that round came three or four of 25 ms, each with 4,000 pages. The faults had slowed the guest to a third, which the policy took for convergence. So during the finish it now takes the waste
+to be no less than at the guest's sampled pace. We ran that once moves had 16 workers and large frames. **The machine's own CPUs then waited 13 to 79 s for its host in each group of runs,**
+against 0.5 to 3.5 s in the table above, so the best run of each says most. Lost work in s, every run:
+
+| | hot | reading | hot domain |
+| --- | --- | --- | --- |
+| As it is | 0.085, 0.086, 0.185 | 0.092, 0.11, 0.37 | 0.121, 0.23, 0.28 |
+| Without the rule of the sampled pace | 0.117 | | 0.24, 0.26 |
+| Leaving a comparison of up to 24 ms to postcopy, not 3 | | | 0.11 |
+
+That does not show what the rule gains. With it, moves still ended with under 4 ms of sending left, after two or three short rounds, so the switchover comes later than it should. We have not found why.
+The last row deserves a quiet machine. Not built: synchronous write-protection, under which the agent could lift a whole huge page unsplit. A hot chunk is written in every round, so that would spare no comparison.
 
 ## What is compared
 
@@ -50,6 +69,10 @@ So it is protected once, and only going over to pages waits.
 **What it costs where it gains nothing.** A guest without KVM has cheap faults. `hot` and `oltp` lost 0.04 s either way, and their threads were busy for a quarter less, but alone on a link they took 3% and 9% longer.
 `database-with-checkpoints` differs from `oltp` mainly by one thread's pace, which nothing outside can see. It went from 1.18 s lost to 0.04, and took 7% longer.
 In `host` other moves fill the link meanwhile: 9.06 s, against 9.03 and 8.93.
+
+**The database has since slipped.** On a busy machine the build that was measured above lost 0.02, 0.03 and 0.03 s. With the later changes to frames, workers and dialling it lost 0.24, 0.30 and 0.31 there,
+and 1.4 and 4.8 on the machine whose CPUs were starved. We have not bisected that. Our guess: the advice changes only at peeks, which go by the pages sent, so a quicker start
+has more chunks tracked by page before the sampler has seen any write. Advising at every tick of the first 300 ms would test it.
 
 ## The rules, and what catches their breach
 

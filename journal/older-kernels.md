@@ -48,5 +48,14 @@ The two tests of `make paging`, on each series that Debian 12 and later have. Th
 | 7.2 | Passed | Failed: its second move was refused, since the VM had not settled. |
 | 7.3 | Failed: its first move had not ended after 400 s. | Failed: its seventh move timed out, and the guest stayed. |
 
-We suspect the load, but have no run of 7.2 or 7.3 on a quiet machine to show it. On 6.1 the engine's 15 tests of the nested machine passed too, with hugetlbfs, balloons and poisoned pages.
+Later runs, with a third test for [compared chunks](compared-chunks.md), show that the load is enough to explain that. The share is of the time in which the emulated CPUs could have run, by `schedstat`.
+
+| Linux | machine | result |
+| --- | --- | --- |
+| 7.2 | Load 100; they ran for 19% | All three failed in their first move: the other host was silent for 10 s. The guest stayed, with every page right. |
+| 6.12 | Load 55; they ran for 58% | All three passed, in 245 to 257 s. |
+| 7.2 | Only seven such tests and a build | All three passed, in 154 to 213 s. |
+| 7.3 | The same | All three passed, in 207 to 320 s. |
+
+On 6.1 the engine's 15 tests of the nested machine passed too, with hugetlbfs, balloons and poisoned pages.
 Debian has no 6.8. No kernel that must be refused was run.
