@@ -117,3 +117,11 @@ Someone who wrote none of these changes read each against the test that it repla
 | `paging::` has a fifth test, and the pages' soak `COMPARED` | The others assert and draw what they did. |
 | The judge of `decant-lab scale` | Stricter: the report must have every move. |
 | A destination that runs out of threads in the pause | Stricter: that move must now complete, with every page. A new case keeps the old demands for one that fails. The words of that failure are no longer checked there. |
+
+That reader's own changes were read by another.
+
+| change | verdict |
+| --- | --- |
+| Set-ups that now wait for a relay, a log line, a BIOS or a listed pause; a power cut that waits for its deaths | As strict or stricter. No assertion changed. |
+| `pivoted-after-proof.sh late` also passes if libvirt refused the pivot | As strict: the guest must then have its proven file open, and not the other. It had passed only because L44 failed the move. |
+| `a_delta_that_overtakes_its_base_…` holds the whole copy too | As strict. It no longer asks in which order the tap saw the two, but the hold now forces the order in which they land. |
