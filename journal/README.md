@@ -66,6 +66,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 - [A migration network](migration-network.md): who names its addresses, and who can check them.
 - [Rollouts that nobody watches](unattended-rollouts.md): checks that are never stored, canaries with no VM, and windows.
+- [Wrong answers in the runbook's night](answers-of-a-night.md): a stale cordon, a rebooted source's figures, and a lost migration address.
 - [The report for the morning](the-morning-report.md): the events of ends, kept longer.
 - [Sending VMs back](sending-vms-back.md): a stored goal, one plan for each leader, and detours.
 - [When a patched host returns](when-a-host-returns.md): a reboot proves nothing without the hook's end.

@@ -73,6 +73,8 @@ pub struct Rebalance {
     pub ended_ms: Option<u64>,
     /// The moves that are under way or planned; at the end, those that were given up.
     pub moves_left: usize,
+    /// Once it has ended: how many moves completed while it ran, whoever asked for them.
+    pub moves_completed: Option<usize>,
     /// The VMs that stay where they are, by the latest plan.
     pub stranded: Stranded,
 }

@@ -278,6 +278,9 @@ pub struct Member {
     /// What a host that is out waits for, unless that is only for its VMs to move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits_for: Option<String>,
+    /// The host has failed, and an operator has uncordoned it since.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_uncordoned: bool,
     /// The host's times and kernels. An overview leaves them out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub turn: Turn,

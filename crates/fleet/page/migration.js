@@ -38,7 +38,7 @@ export function showMigration(migration, samples) {
   if (!migration) return show("migration", faint("None to show."));
   const { id, vm, source, destination, engine, phase, failure, resume_error, stalled_s, stall_cause, stats } = migration;
   const facts = [
-    `${bytes(stats.sent_bytes)} sent`,
+    stats.sent_bytes && `${bytes(stats.sent_bytes)} sent`,
     stats.rounds.length && count(stats.rounds.length, "round"),
     stats.downtime_us && `downtime ${time(stats.downtime_us / 1000)}`,
     stats.remote_faults && `${count(stats.remote_faults, "page")} fetched on demand`,

@@ -131,8 +131,10 @@ fn status(it: &Rebalance) -> String {
         0 => String::new(),
         count => format!("; moves left: {count}"),
     };
+    let completed =
+        it.moves_completed.map_or(String::new(), |count| format!("; moves completed: {count}"));
     format!(
-        "rebalance {}: {}{left}{}",
+        "rebalance {}: {}{completed}{left}{}",
         word(it.goal),
         word(it.state),
         stranded(&it.stranded, it.goal)

@@ -18,7 +18,7 @@ pub fn list(migrations: &[Migration]) -> String {
             migration.source.clone(),
             migration.destination.clone(),
             word(migration.phase),
-            bytes(migration.stats.sent_bytes),
+            sent(migration),
             duration_us(migration).map_or("-".into(), micros),
             migration.stats.downtime_us.map_or("-".into(), micros),
             word(migration.engine),
@@ -28,6 +28,16 @@ pub fn list(migrations: &[Migration]) -> String {
         ["ID", "VM", "FROM", "TO", "PHASE", "SENT", "TOOK", "DOWNTIME", "ENGINE"],
         migrations.iter().map(row),
     )
+}
+
+/// Only a source counts the bytes, so 0 may mean that it was never heard.
+fn sent(Migration { stats, .. }: &Migration) -> String {
+    if stats.sent_bytes == 0 { "-".into() } else { bytes(stats.sent_bytes) }
+}
+
+/// Whether a move has ended, and has none of the counts that its source forgets in a reboot.
+fn lacks_counts(Migration { phase, stats, .. }: &Migration) -> bool {
+    phase.is_over() && stats.rounds.is_empty() && [stats.transfer_rate, stats.zero_pages] == [0; 2]
 }
 
 /// One line on how a migration stands or ended.
@@ -114,6 +124,13 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
         ),
     ]);
     facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
+    if lacks_counts(migration) {
+        facts.retain(|(name, _)| ["id", "engine", "memory", "not used"].contains(name));
+        facts.extend([
+            ("sent", sent(migration)),
+            ("streams", migration.parameters.streams.to_string()),
+        ]);
+    }
     facts.extend(stats.throttle_refusal.clone().map(|why| ("not throttled", why)));
     if stats.disk_wait_us > 0 {
         let [total, longest] = [stats.disk_wait_us, stats.longest_disk_wait_us].map(micros);
@@ -265,6 +282,15 @@ mod tests {
         let spec = domain.into_spec("vm", 1);
         let vm = Vm { spec, host: "b".into(), epoch: 1, state: VmState::Failed, reason: None };
         assert!(advice(&migration, Some(&vm)).unwrap().contains("start it on b"));
+    }
+
+    #[test]
+    fn figures_that_a_source_has_forgotten_are_not_shown_as_zero() {
+        let mut migration = Migration { phase: Phase::Completed, ..unstarted() };
+        migration.stats.total_bytes = 1 << 30;
+        for text in [details(&migration, None), list(&[migration])] {
+            assert!(!text.contains(&bytes(0)) && !text.contains("rate"), "{text}");
+        }
     }
 
     #[test]

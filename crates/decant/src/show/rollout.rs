@@ -59,7 +59,7 @@ fn skipped(Rollout { skipped, .. }: &Rollout) -> String {
     }
 }
 
-pub fn stage(Member { stage, waits_for, .. }: &Member) -> String {
+pub fn stage(Member { stage, waits_for, is_uncordoned, .. }: &Member) -> String {
     let stage = match stage {
         Stage::Waiting { blockers: none } if none.is_empty() => "waiting".into(),
         Stage::Waiting { blockers: some } => format!("blocked: {}", blockers(some, "\n    ")),
@@ -67,6 +67,9 @@ pub fn stage(Member { stage, waits_for, .. }: &Member) -> String {
         Stage::Patching => "drained, and handed over to be patched".into(),
         Stage::Returning => "awaited back from its patching".into(),
         Stage::Patched => "back in service".into(),
+        Stage::Failed { reason } if *is_uncordoned => {
+            format!("failed, and has since been uncordoned: {reason}")
+        }
         Stage::Failed { reason } => format!("failed, and left cordoned: {reason}"),
     };
     match waits_for {

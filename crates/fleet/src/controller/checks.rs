@@ -1,4 +1,4 @@
-//! Runs the checks of a patched host: its agent's doctor, and the operator's hook.
+//! Runs the checks of a patched host: its agent's doctor, its migration address, and the operator's hook.
 //!
 //! A check changes nothing, so unlike the other hooks it has no record, and any leader may repeat it.
 
@@ -23,6 +23,8 @@ pub(super) enum CheckError {
     Doctor(FailedCheck),
     #[error("its doctor gave no answer: {0}")]
     Agent(#[from] decant_http::Error),
+    #[error("{0}")]
+    Path(decant_http::Error),
     #[error("the rollout began with a `check_hook`, and the controller that leads has none")]
     NoHook,
     #[error("the check hook cannot be run: {0}")]
@@ -45,6 +47,15 @@ impl Leader {
         if doctor && let Some(failed) = self.ask_doctor(host).await?.into_iter().next() {
             return Err(CheckError::Doctor(failed));
         }
+        if let Some(port) = self.read(|fleet| fleet.migration_port(host)) {
+            let mut answers = Vec::new();
+            for tester in self.read(|fleet| fleet.path_testers(host)) {
+                if !answers.iter().any(Result::is_ok) {
+                    answers.push(self.ask(&tester, async |it| it.rehearse_path(&port).await).await);
+                }
+            }
+            judge_path(answers)?;
+        }
         if hook {
             let ip = self.read(|fleet| fleet.host(host))?.address.ip();
             run_hook(&self.setup.check_hook, host, ip).await?;
@@ -61,6 +72,15 @@ impl Leader {
             answer => answer,
         }
     }
+}
+
+/// A migration address fails if a host has tried it, and none has reached it. A host that is silent,
+/// or too old to try, says nothing of it.
+fn judge_path(answers: Vec<Result<(), decant_http::Error>>) -> Result<(), CheckError> {
+    let has_tried =
+        |it: &_| matches!(it, decant_http::Error::Refused(it) if it.kind == ProblemKind::Conflict);
+    let errors: Option<Vec<_>> = answers.into_iter().map(Result::err).collect();
+    errors.into_iter().flatten().find(has_tried).map_or(Ok(()), |it| Err(CheckError::Path(it)))
 }
 
 async fn run_hook(words: &[String], host: &str, ip: IpAddr) -> Result<(), CheckError> {
@@ -84,6 +104,18 @@ async fn run_hook(words: &[String], host: &str, ip: IpAddr) -> Result<(), CheckE
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_migration_address_fails_only_if_it_was_tried_and_never_reached() {
+        let refused =
+            |kind, why| Err(decant_http::Error::Refused(decant_api::Problem::new(kind, why)));
+        let unreached = || refused(ProblemKind::Conflict, "no route");
+        let too_old = || refused(ProblemKind::NotFound, "no such call");
+        assert_eq!(judge_path(vec![too_old(), unreached()]).unwrap_err().to_string(), "no route");
+        for answers in [vec![], vec![too_old()], vec![unreached(), Ok(())]] {
+            judge_path(answers).unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn only_a_hook_that_runs_and_exits_with_0_passes() {

@@ -91,6 +91,18 @@ fn after_a_drain() -> (FleetSimulator<'static>, StartRebalance) {
 }
 
 #[test]
+fn a_rebalance_counts_the_moves_since_its_start_under_any_number_of_leaders() {
+    let (mut simulator, request) = after_a_drain();
+    let (end, ordered) = simulator.rebalance(&request, |it| {
+        // A modelled agent tells an end only once, so one that was not saved would be in doubt.
+        let store = it.store.as_mut().unwrap();
+        it.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
+        it.elect_leader();
+    });
+    assert_eq!((end.moves_completed, ordered), (Some(2), 2));
+}
+
+#[test]
 fn vms_that_have_swapped_hosts_go_back_by_a_detour_if_room_or_their_group_is_in_the_way() {
     for (capacity_mib, group) in [(4, None), (9, Some("db"))] {
         let (intent, mut reports) = fleet(&[(capacity_mib, &[4]), (capacity_mib, &[4]), (4, &[])]);

@@ -230,3 +230,18 @@ fn an_install_whose_end_was_lost_is_run_again_only_once_it_must_be_over() {
     script.fleet.handle_hook_end(&second, HookEnd::Exited(0));
     assert_eq!(script.expect_move().source, first.host);
 }
+
+#[test]
+fn a_migration_address_is_tried_by_hosts_of_its_pool_that_answer_and_are_on_that_network() {
+    let mut script = Script::new();
+    for name in ["b", "c", "d", "e", "f", "g", "h", "i"] {
+        script.add(name);
+        script.fleet.amend(name, |it| it.migration_address = Some([127, 0, 0, 1].into()));
+    }
+    assert_eq!(script.fleet.path_testers("c"), ["d", "e", "f"]);
+    ["d", "e"].into_iter().for_each(|it| script.fleet.cordon(it).unwrap());
+    script.fleet.handle_unreachable("f", "cut off");
+    script.fleet.amend("g", |it| _ = it.labels.insert("pool".into(), "other".into()));
+    script.fleet.cordon("h").unwrap();
+    assert_eq!(script.fleet.path_testers("c"), ["i", "b"]);
+}

@@ -3,15 +3,37 @@
 //! No result is stored. The host stays handed over until one leader has seen it pass, so a leader
 //! that dies in a check leaves the next to begin again.
 
+use std::ops::Bound::{Excluded, Unbounded};
+
 use decant_api::agent::boot_of;
+use decant_api::rules::POOL_LABEL;
 
 use super::host::Probation;
 use super::{Fleet, HostRecord, Order, RolloutStep, make_printable};
+use crate::planner::Service;
 
 /// The longest time between two runs of a host's checks.
 const INTERVAL_MS: u64 = 10_000;
+/// How many hosts may try a migration address. With only one, its own fault would fail the check.
+const PATH_TESTERS: usize = 3;
 
 impl Fleet {
+    /// The hosts that are to try a host's migration address: those of its pool that are on that
+    /// network, and next by name, so that the work is spread.
+    pub fn path_testers(&self, name: &str) -> Vec<String> {
+        let pool = self.hosts.get(name).and_then(|it| it.intent.labels.get(POOL_LABEL));
+        let can_tell = |it: &HostRecord| {
+            it.reachable
+                && it.service() != Service::Cordoned
+                && it.intent.migration_address.is_some()
+                && it.intent.labels.get(POOL_LABEL) == pool
+        };
+        let [after, before] = [(Excluded(name), Unbounded), (Unbounded, Excluded(name))]
+            .map(|names| self.hosts.range::<str, _>(names));
+        let testers = after.chain(before).filter(|(_, it)| can_tell(it));
+        testers.take(PATH_TESTERS).map(|(name, _)| name.clone()).collect()
+    }
+
     /// How many more hosts must return before the rest may be taken out.
     pub(super) fn canaries_left(&self) -> usize {
         let wanted = self.policy().checks.canaries;

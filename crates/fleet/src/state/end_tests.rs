@@ -1,10 +1,12 @@
 //! Each end of a move gives one event, whichever leader dies when.
 
-use decant_api::VmState::{Held, Incoming, Running};
+use decant_api::Milestone::{Ended, Paused, Resumed, Started};
+use decant_api::VmState::{Held, Incoming, Leaving, Running};
 use decant_api::agent::Attempt;
 use decant_api::events::{Event, EventKind};
 use decant_api::report::{NightReport, PastMove, ReportQuery};
 use decant_api::rollout::StartRollout;
+use decant_api::{Mark, Milestone};
 
 use super::script::{Script, failed, going};
 use super::*;
@@ -275,4 +277,43 @@ fn a_move_belongs_to_a_rollout_by_when_it_ran_and_not_by_when_its_end_was_stored
         script = take_over_after(script, &attempt);
         assert_eq!((publish(&mut script).len(), report(&script).1.len()), (1, moves));
     }
+}
+
+#[test]
+fn a_move_keeps_its_sources_figures_after_that_has_rebooted_whichever_host_ended_first() {
+    for order in [["a", "b"], ["b", "a"]] {
+        let (mut script, attempt) = Script::draining();
+        let view = |phase, marks: &[(Milestone, u64)]| Migration {
+            timeline: marks.iter().map(|&(milestone, at_us)| Mark { milestone, at_us }).collect(),
+            ..going(&attempt, phase)
+        };
+        let of_b = view(Phase::Completed, &[(Started, 10), (Resumed, 411), (Ended, 628)]);
+        let mut of_a = view(Phase::Completed, &[(Started, 100), (Paused, 300), (Ended, 567)]);
+        (of_a.stats.sent_bytes, of_a.stats.downtime_us) = (71 << 20, Some(113));
+        let handover = view(Phase::Handover, &[(Started, 100), (Paused, 300)]);
+        script.says("a", Some((Leaving, 2)), Some(handover));
+        for host in order {
+            match host {
+                "a" => script.says("a", None, Some(of_a.clone())),
+                _ => script.says("b", Some((Running, 2)), Some(of_b.clone())),
+            }
+        }
+        let mut script = script.with_a_new_controller();
+        script.reboots("a");
+        script.says("b", Some((Running, 2)), Some(of_b));
+        let shown = script.fleet.migrations().remove(0);
+        assert_eq!((Summary::of(&shown), shown.stats.downtime_us), (Summary::of(&of_a), Some(113)));
+    }
+}
+
+#[test]
+fn a_report_on_a_vm_is_refused_unless_it_is_listed_or_has_moved() {
+    let (mut script, attempt) = (Script::new(), Script::draining().1);
+    let of_gone = Migration { vm: "gone".into(), ..going(&attempt, Phase::Completed) };
+    tell_many(&mut script, &of_gone, 0..1, 1);
+    let refusal = |vm: &str| {
+        script.fleet.report(&ReportQuery { vm: Some(vm.into()), ..ReportQuery::default() }).err()
+    };
+    let expected = [None, None, Some(Error::NoSuchVm("typo".into()))];
+    assert_eq!(["vm", "gone", "typo"].map(refusal), expected);
 }

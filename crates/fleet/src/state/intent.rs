@@ -195,21 +195,29 @@ impl Summary {
             sent_bytes: stats.sent_bytes,
         }
     }
+
+    /// Puts the source's figures into a view that lacks them.
+    pub(super) fn restore(&self, Migration { stats, timeline, .. }: &mut Migration) {
+        stats.sent_bytes = self.sent_bytes;
+        for mark in self.marks() {
+            timeline.retain(|it| it.milestone != mark.milestone);
+            timeline.push(mark);
+        }
+    }
+
+    fn marks(&self) -> Vec<Mark> {
+        let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
+        let marks = [(Milestone::Started, self.started_us), (Milestone::Ended, self.ended_us)];
+        marks.into_iter().filter_map(mark).collect()
+    }
 }
 
 impl Outcome {
     pub(super) fn show(&self, id: MigrationId) -> Migration {
         let Self { hosts: [source, destination], failure, downtime_us, summary, .. } = self.clone();
-        let Summary {
-            vm,
-            epoch,
-            parameters,
-            engine,
-            started_us,
-            ended_us,
-            total_bytes,
-            sent_bytes,
-        } = summary.unwrap_or_default();
+        let summary = summary.unwrap_or_default();
+        let timeline = summary.marks();
+        let Summary { vm, epoch, parameters, engine, total_bytes, sent_bytes, .. } = summary;
         let (ticket, vm) = (String::new(), VmSpec::new(&vm, 0, ""));
         let attempt = Attempt {
             id,
@@ -221,13 +229,11 @@ impl Outcome {
             parameters,
             timed_by_controller: false,
         };
-        let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
-        let marks = [(Milestone::Started, started_us), (Milestone::Ended, ended_us)];
         Migration {
             engine,
             phase: final_phase(failure.as_ref()),
             failure,
-            timeline: marks.into_iter().filter_map(mark).collect(),
+            timeline,
             ..attempt.unstarted(Stats { total_bytes, sent_bytes, downtime_us, ..Stats::default() })
         }
     }
@@ -448,6 +454,10 @@ pub struct RebalanceIntent {
     pub(super) is_aborted: bool,
     /// The moves that were given up at the end.
     pub(super) moves_left: usize,
+    /// Where its moves begin in the history.
+    pub(super) moves_from: Option<Bookmark>,
+    /// How many of those had completed at the end.
+    pub(super) moves_completed: Option<usize>,
     #[serde(with = "decant_api::stored")]
     pub(super) stranded: Stranded,
 }

@@ -301,7 +301,7 @@ impl Fleet {
                 self.charge(&name, 5, &[&view.vm, &view.source, &view.destination, message]);
             }
             let id = view.id;
-            self.needs_step |= self.moves.observe(&name, view);
+            self.needs_step |= self.moves.observe(&name, view, &mut self.changes);
             self.deregister_if_shut_down_in(id);
         }
         for id in migrations_gone {

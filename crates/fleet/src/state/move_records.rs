@@ -246,6 +246,7 @@ impl MoveRecords {
                 source_removed: false,
                 watch: Default::default(),
                 settled,
+                has_final_figures: false,
                 outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
             })
@@ -365,9 +366,13 @@ impl MoveRecords {
     }
 
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
-    pub fn observe(&mut self, host: &str, view: Migration) -> bool {
+    pub fn observe(&mut self, host: &str, view: Migration, changes: &mut Changes) -> bool {
         let (phase, rate) = (view.phase, view.stats.path_rate);
-        let earlier = self.entry(&view).side(host).replace(view);
+        let record = self.entry(&view);
+        let earlier = record.side(host).replace(view);
+        if record.renew_figures() {
+            changes.record(Change::Outcome(record.attempt.id, record.settled.clone()));
+        }
         earlier.is_none_or(|it| it.phase != phase || rates_differ(it.stats.path_rate, rate))
     }
 

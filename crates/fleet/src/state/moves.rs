@@ -4,7 +4,7 @@ use decant_api::{Failure, FailureKind, Migration, Milestone, Phase, Stats, VmOut
 use decant_core::timeout::SourceWatch;
 
 use super::downtime;
-use super::intent::{Outcome, final_phase};
+use super::intent::{Outcome, Summary, final_phase};
 
 /// What the controller knows of one migration.
 #[derive(Debug)]
@@ -41,8 +41,10 @@ pub(super) struct MoveRecord {
     /// The same of the source.
     pub source_removed: bool,
     pub watch: Watch,
-    /// The final outcome. Once it is set, no report changes it.
+    /// The final outcome. Once it is set, no report changes more than its figures.
     pub settled: Option<Outcome>,
+    /// Those figures have been renewed. That is done once, so that no host can keep the store busy.
+    pub has_final_figures: bool,
     /// The outcome has yet to be passed to the backoff and the rollout.
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
@@ -101,6 +103,10 @@ impl MoveRecord {
                 }
             }
         }
+        // A source forgets its moves when it reboots, and a destination counts no bytes.
+        if let (None, Some(Outcome { summary: Some(stored), .. })) = (&self.source, &self.settled) {
+            stored.restore(&mut merged);
+        }
         merged.stats.downtime_us = self.downtime_us();
         merged.timeline.retain(|mark| phase.is_over() || mark.milestone != Milestone::Ended);
         // The two hosts' clocks may differ, but milestones come in one order.
@@ -143,6 +149,21 @@ impl MoveRecord {
             }
             _ => (going, None),
         }
+    }
+
+    /// Gives the final outcome its source's last figures, which may come after the destination's
+    /// report has settled it. Returns whether that has changed them.
+    pub fn renew_figures(&mut self) -> bool {
+        let has_ended = self.source.as_ref().is_some_and(|view| view.phase.is_over());
+        if self.has_final_figures || !has_ended {
+            return false;
+        }
+        let Some(old) = &self.settled else { return false };
+        let summary = Some(Summary::of(&self.merged(|_| true)));
+        let new = Outcome { summary, downtime_us: self.downtime_us(), ..old.clone() };
+        let has_changed = new != *old;
+        (self.settled, self.has_final_figures) = (Some(new), true);
+        has_changed
     }
 
     /// The final outcome, unless one host may have invented it.

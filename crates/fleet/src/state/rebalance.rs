@@ -74,6 +74,7 @@ impl Fleet {
             moves_left: it.moves_left
                 + self.rebalancing.queue.count()
                 + self.rebalancing.moving.len(),
+            moves_completed: it.moves_completed,
             stranded: it.stranded.clone(),
         })
     }
@@ -112,6 +113,8 @@ impl Fleet {
             ended_ms: None,
             is_aborted: false,
             moves_left: 0,
+            moves_from: Some(self.bookmark(self.time_of_day_ms())),
+            moves_completed: None,
             stranded: Stranded::default(),
         })
     }
@@ -232,7 +235,20 @@ impl Fleet {
         let intent = self.rebalance.clone().filter(|it| it.ended_ms.is_none())?;
         let moves_left = std::mem::take(&mut self.rebalancing).queue.count();
         let ended_ms = Some(self.time_of_day_ms());
-        self.set_rebalance(RebalanceIntent { ended_ms, is_aborted, moves_left, ..intent });
+        let history = &self.told_ends.history;
+        let moves_completed = intent.moves_from.as_ref().map(|start| {
+            history
+                .places_after(start)
+                .filter(|&it| history.at(it).1.summary.failure.is_none())
+                .count()
+        });
+        self.set_rebalance(RebalanceIntent {
+            ended_ms,
+            is_aborted,
+            moves_left,
+            moves_completed,
+            ..intent
+        });
         Some(())
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use decant_api::report::{MoveTotals, NightReport, PastMove, ReportQuery, ReportedHost};
-use decant_api::rollout::{Member, Skipped, Stage};
+use decant_api::rollout::{Member, Rollout, Skipped, Stage};
 use decant_api::{MigrationEngine, Phase, VmOutcome, word};
 use rustc_hash::FxHashMap;
 
@@ -39,27 +39,33 @@ impl Fleet {
                 || query.last_ms.is_some() && it.ended_ms >= since_ms
         };
         let rollout = self.rollout.as_ref().filter(is_in_period);
+        let view = rollout.map(|_| self.rollout()).transpose()?;
         let report = NightReport {
             since_ms,
             until_ms,
             dropped_until_ms: history.dropped_until_ms(&start.clone().unwrap_or_default()),
-            rollout: rollout.map(|it| it.state.clone()),
+            rollout: view.as_ref().map(|it| it.state.clone()),
             time_zone: rollout.and_then(|it| Some(it.policy.schedule.as_ref()?.time_zone.clone())),
             totals: MoveTotals::default(),
-            hosts: match rollout.is_some() && query.vm.is_none() {
-                true => self.reported_hosts(query.host.as_ref())?,
-                false => Vec::new(),
+            hosts: match view.filter(|_| query.vm.is_none()) {
+                Some(view) => self.reported_hosts(view, query.host.as_ref()),
+                None => Vec::new(),
             },
         };
         Ok((report, moves))
     }
 
-    /// A snapshot of a report's moves. It costs next to nothing.
+    /// A snapshot of a report's moves. It costs next to nothing, unless its VM is no longer listed.
     pub fn move_snapshot(&self, query: &ReportQuery) -> Result<MoveSnapshot, Error> {
         let start = self.start_of_period(query.host.as_deref(), query.last_ms)?;
         let rollout = self.rollout.as_ref().filter(|it| Some(it.start()) == start);
         let end = rollout.filter(|_| query.last_ms.is_none()).and_then(RolloutIntent::end);
         let history = self.told_ends.history.clone();
+        if let Some(vm) = query.vm.as_ref().filter(|vm| !self.is_listed(vm))
+            && !history.from(0).any(|(_, end)| end.summary.vm == *vm)
+        {
+            return Err(Error::NoSuchVm(vm.clone()));
+        }
         Ok(MoveSnapshot { history, query: query.clone(), start, end })
     }
 
@@ -77,8 +83,7 @@ impl Fleet {
             .or(self.rollout.as_ref().map(RolloutIntent::start)))
     }
 
-    fn reported_hosts(&self, only: Option<&String>) -> Result<Vec<ReportedHost>, Error> {
-        let rollout = self.rollout()?;
+    fn reported_hosts(&self, rollout: Rollout, only: Option<&String>) -> Vec<ReportedHost> {
         let members = rollout.hosts.into_iter().map(|Member { name, stage, waits_for, .. }| {
             let reason = match &stage {
                 Stage::Failed { reason } => Some(reason.clone()),
@@ -105,7 +110,7 @@ impl Fleet {
             })
         }));
         hosts.sort_by(|one, other| one.name.cmp(&other.name));
-        Ok(hosts)
+        hosts
     }
 }
 

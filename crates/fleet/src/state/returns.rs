@@ -16,7 +16,7 @@ const SETTLE_MS: u64 = 90_000;
 /// What a host that was handed over waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Wait {
-    #[error("its patch hook has not been heard to end")]
+    #[error("waiting for its patch hook to end")]
     Hook,
     #[error("patch and reboot it, then say `decant rollout done`")]
     Operator,

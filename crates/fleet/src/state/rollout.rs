@@ -353,16 +353,17 @@ impl Fleet {
         }
     }
 
-    fn finish_if_done(&mut self, now_ms: u64) {
+    pub(super) fn is_every_turn_over(&self) -> bool {
         let is_restarting = |host: &HostRecord| {
             host.intent.rollout_step == Some(RolloutStep::Patched)
                 && host.unstarted().next().is_some()
                 && self.may_restart(host)
         };
-        if self
-            .patch_statuses()
-            .all(|(_, host, patch)| patch == Patch::Done && !is_restarting(host))
-        {
+        self.patch_statuses().all(|(_, host, patch)| patch == Patch::Done && !is_restarting(host))
+    }
+
+    fn finish_if_done(&mut self, now_ms: u64) {
+        if self.is_every_turn_over() {
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
         }

@@ -3,7 +3,7 @@
 use decant_api::VmState::{Held, Running};
 use decant_api::controller::{AddHost, ResolveVm, StartVm};
 use decant_api::overview::Condition;
-use decant_api::rollout::{Policy, Stage, StartRollout};
+use decant_api::rollout::{Policy, Stage, StartRollout, State};
 use decant_api::{Failure, FailureKind, VmSpec, VmState};
 
 use super::script::{Script, going, spec};
@@ -625,4 +625,39 @@ fn m22_a_host_that_had_vms_after_its_handover_is_not_taken_for_empty() {
     assert!(script.fleet.destroy_failed_vm("vm").is_err());
     assert!(matches!(boot(&mut script), Err(Error::Silent { .. })));
     assert_ne!(stage(&script), Stage::Patching);
+}
+
+#[test]
+fn a_failed_host_is_shown_with_the_cordon_that_it_has_now() {
+    let is_uncordoned = |it: &Script| it.fleet.rollout().unwrap().hosts[0].is_uncordoned;
+    let mut script = patching();
+    assert!(!is_uncordoned(&script));
+    hook_ends(&mut script, 0, HookEnd::Exited(1));
+    assert!(!is_uncordoned(&script));
+    script.fleet.uncordon("b").unwrap();
+    assert!(is_uncordoned(&script) && matches!(stage(&script), Stage::Failed { .. }));
+    script.fleet.cordon("b").unwrap();
+    assert!(!is_uncordoned(&script));
+}
+
+#[test]
+fn a_rollout_whose_last_host_fails_is_never_shown_as_paused() {
+    let mut script = Script::new();
+    let rollout = StartRollout { hosts: vec!["b".into()], policy: Policy::default() };
+    script.fleet.start_rollout(rollout, 0).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    script.fleet.patch_failed("b", "its hook failed".into());
+    assert_eq!(script.fleet.rollout().unwrap().state, State::Running);
+    script.step();
+    assert_eq!(script.fleet.rollout().unwrap().state, State::Finished);
+}
+
+#[test]
+fn the_report_calls_a_blocked_rollout_blocked() {
+    let mut script = Script::new();
+    script.fleet.cordon("b").unwrap();
+    start(&mut script, "a").unwrap();
+    script.step();
+    let (report, _) = script.fleet.report(&Default::default()).unwrap();
+    assert_eq!(report.rollout, Some(State::Blocked));
 }

@@ -21,6 +21,8 @@ impl Fleet {
             || self.curfew.is_endless() && self.hosts_out() == 0;
         let state = match &rollout.state {
             State::Running if blocked => State::Blocked,
+            // The last host's failure needs no operator: the next step finishes the rollout.
+            State::Paused { .. } if self.is_every_turn_over() => State::Running,
             state => state.clone(),
         };
         let RolloutIntent { started_ms, ended_ms, failures, .. } = *rollout;
@@ -58,7 +60,14 @@ impl Fleet {
             Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
             _ => None,
         };
-        Member { name: name.into(), stage, waits_for, turn: host.intent.turn.clone() }
+        let is_uncordoned = matches!(stage, Stage::Failed { .. }) && !host.intent.cordoned;
+        Member {
+            name: name.into(),
+            stage,
+            waits_for,
+            is_uncordoned,
+            turn: host.intent.turn.clone(),
+        }
     }
 
     pub(super) fn stage(&self, name: &str, host: &HostRecord) -> Stage {

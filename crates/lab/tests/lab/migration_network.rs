@@ -7,6 +7,7 @@ use decant_lab::testbed::Options;
 
 use crate::arrival::start_bare;
 use crate::qemu::in_sandbox;
+use crate::support::eventually;
 
 const ADDRESSES: [(&str, &str); 2] = [("a", "198.51.100.1"), ("b", "198.51.100.2")];
 
@@ -84,6 +85,32 @@ fn a_dry_run_finds_a_migration_address_that_is_nobodys_or_another_hosts() {
             let (code, said) = set_address(rig, "b", bad)?;
             ensure!(code != Some(0) && said.contains("one IP address"), "{said}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_patched_host_fails_its_checks_while_it_lacks_its_migration_address() {
+    in_sandbox(|options| {
+        let rig = &start_hosts(Options { patch_hook: vec!["true".into()], ..options })?;
+        for (host, ip) in ADDRESSES {
+            assert_eq!(set_address(rig, host, ip)?.0, Some(0));
+        }
+        eventually("both hosts to answer", || {
+            let hosts = rig.testbed.insist(async |api| api.hosts().await).unwrap();
+            hosts.iter().all(|it| it.reachable)
+        });
+        let rollout = "rollout start b --no-reboot --no-doctor";
+        rig.run("b", "ip address flush dev fast")?;
+        let (code, said) = decant(rig, &format!("{rollout} --check-timeout 1s"))?;
+        let cause = "left cordoned: it failed its checks: host `a`: it cannot reach host `b`";
+        ensure!(code == Some(1) && said.contains(cause), "{code:?}: {said}");
+        decant(rig, "host uncordon b")?;
+        let said = decant(rig, "rollout status")?.1;
+        ensure!(said.contains("b: failed, and has since been uncordoned"), "{said}");
+        rig.run("b", "ip address add 198.51.100.2/24 dev fast")?;
+        let (code, said) = decant(rig, rollout)?;
+        ensure!(code == Some(0), "{said}");
         Ok(())
     });
 }

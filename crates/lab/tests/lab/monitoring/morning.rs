@@ -58,7 +58,8 @@ fn the_report_outlives_the_controller_and_vms_go_back_whatever_their_names() {
         testbed.control.start_controllers()?;
         eventually("the domains to be back", || places(testbed) == at_first);
         let status = || decant(testbed, "rebalance status", 0);
-        eventually("its end", || status() == "rebalance back: finished\n");
+        let finished = |count| format!("rebalance back: finished; moves completed: {count}\n");
+        eventually("its end", || [1, 2, 3].map(finished).contains(&status()));
         assert_eq!(rig.virsh("b", "list --uuid")?.lines().count(), 1);
         Ok(())
     });

@@ -1,0 +1,22 @@
+# Wrong answers in the runbook's night
+
+**Problem.** Following the runbook from the package, by hand, gave answers that no test had read. None harmed a VM.
+
+| what was seen | cause | change |
+| --- | --- | --- |
+| "failed, and left cordoned", of a canary that had been uncordoned and ran VMs | The CLI took the cordon for part of the stage. | A member has `is_uncordoned`. A new stage would have broken clients that know only the old ones, and the host did fail. |
+| After its source's reboot and a new leader, a move of 71 MiB, 467.9 ms and a downtime of 113.0 ms had 0 KiB, 618.8 ms and 111.2 ms | Two; see below. | The stored figures stand in for the source's view. |
+| The report said `running`, and the status `blocked` | `blocked` is never stored, and the report read the stored state. | Both read one view. |
+| One `rollout start` in three, whose only host failed, said `paused` and exited with 3 | The failure stores a pause, and only the next step finishes the rollout. A watch could read between them. | The view shows no pause once every turn is over. Finishing at each of the five places that count a failure would still have left the gap to a leader that died between the two writes. |
+| A canary that had lost its migration address passed its checks | The controller is not on that network. | Other hosts try the address; see below. |
+| `report --vm TYPO` exited with 0 | The name was only a filter. | It is an error, unless the VM is listed or a kept move has it: a destroyed VM can still be asked about. |
+| A rebalance ended with "finished" alone | Nothing counted. | Its end counts the moves in the history since its start. A counter would cost a write for each move, or be lost with the leader. The price is that others' moves in that time count too. |
+| "its patch hook has not been heard to end", of every healthy host | It was worded for the bad case. | "waiting for its patch hook to end". |
+
+**The figures.** The first guess was that the destination's view hid the stored outcome. That explains the bytes and the duration, but not the downtime, which was read from the store already.
+The store had an estimate: a destination's report can settle a move before its source has sent its last figures. So those now replace the stored ones, once for each move and leader, which costs at most one more write.
+Only a source counts bytes, so where it was never heard the CLI prints `-`. `migration show` leaves out the counts that are not stored. The API's fields are plain numbers, and still give 0 for those.
+The report's record is an event, and is never rewritten, so it may keep the estimate.
+
+**The address.** One tester would fail a healthy host for its own fault, so up to three are asked, and one success is enough. Hosts of other pools, or with no migration address, may have no route there, and are not asked.
+If no host can try, the check passes: otherwise the first canary of an upgrade from 39a7c91 could never return.
