@@ -86,3 +86,8 @@ Both are read from the code, and were not provoked. A drain pays the sleep once,
 | Ask KVM about nesting beside the load | 1.5 ms of the pause | It needs another step between the save and the commit, in the handover's model. |
 
 `virsh domjobabort` still does nothing to the engine's move. As we read libvirt, it sets a flag that only Perform looks at, and sends `migrate_cancel`, which a QEMU with no migration answers with no event.
+
+## What to try next
+
+- **For the pause:** send the ROMs during precopy. Sending and loading the state is its largest step.
+- **For the drain:** let other moves use the link during a domain's bar, Suspend and save, which send nothing. Each handover idles it for 40 to 70 ms.
