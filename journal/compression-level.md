@@ -44,3 +44,8 @@ On the quiet Zen 3, with AVX2, in turn. The new build also has the page path's o
 A ratio of 0.65 allows the source's eight cores 1.8 CPU-s a GiB, and needs the link to carry about 0.6 of the bytes. In a profile on the Zen 3, with the first coder, the source took 2.1, and about 1.5 of that was not the codec.
 That leaves 0.3, which buys Least and not Low. So the cores are the limit, frames get the cheapest levels, and 0.69 to 0.76 of the bytes still go. The final build was not profiled there.
 Compressing before the drain would lift that limit, and is not built.
+
+## What to try next
+
+Log the levels on a quiet Zen 3, and time a floor of Low there. Vector AES made a write cheaper, so the rule for no backlog may now choose raw, and a raw frame lets the next be a large one, which is never compressed.
+The link was 82 to 92% busy, so fewer bytes should pay even at the same CPU time. If they do not, only compressing ahead is left.
