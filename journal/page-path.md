@@ -77,6 +77,18 @@ On the EPYC, in seconds; every run is shown, but for the KVM guest's medians of 
 - With four cores the source is the limit, and it has gained only 4%. The destination gained 15%. The newer build also hashes more, to spare the guest.
 - The largest agent in `host` at 100 Gbit/s took 264 to 391 MiB, against 173 to 217. Its budget there is 700.
 
+A drain of domains at 100 Gbit/s took 6.31 s in one run, and virsh did not run beside it.
+
+## What to try next
+
+| bar | next step |
+| --- | --- |
+| `host` at 100 Gbit/s | Time bare TCP over the lab's link on the EPYC, to learn the real floor. Then start the large VMs beside the first three small ones: about 0.4 s. |
+| `host` | Time it with and without compared chunks, to find its 1%. |
+| Four cores | Prefetch the next page inside the hash's loop, so that hashing hides in the wait for RAM. Try large frames at 25 Gbit/s too: one run on the Xeon saved the source 6%. |
+| The quiet KVM guest | Dial while the destination's QEMU starts. The whole gap is in the start. |
+| Domains at 100 Gbit/s | In the workers' profile, the socket's copy took 17%, AES 16%, the read 12%, and interrupts and packets 18%. BIG TCP would cut the last, but changes the lab's link. |
+
 ## Wrong guesses
 
 - We expected larger frames to save a tenth of the CPU time, as they had on a Zen 5. They saved none on either machine. What they gain is wall time.
