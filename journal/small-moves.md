@@ -61,7 +61,8 @@ It waits 30 to 70 ms for QEMU and libvirt, and needs only that a few messages me
 So the others still stop until the link is clear. Once a pause has sent nothing for 4 ms they go on, at 90% of its path's rate.
 In `bench drain --scale 8` at 5 Gbit/s the link then idled for 1.35 and 1.55 s, against 1.70 and 1.94. At a load of 75 the longest pauses say little: 135 and 215 ms, against 104 and 182.
 
-## Not tried
+## What to try next
 
-Connections, threads and buffers that outlive a move would remove most of the fixed cost. But each connection is bound to one move's ticket, and faults are aimed at one move's streams.
+Nearly half of the source's CPU time for the smallest VMs is not the workers'. The best next step is one pool of workers and buffers for the whole host, which should also bound the agent's memory, and then handing a finished move's TLS connections to the next move on its path.
+The second needs a wire feature, since each connection is bound to one move's ticket. Neither was tried.
 Fewer streams for a small VM would ignore its `streams`.
