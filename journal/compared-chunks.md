@@ -70,9 +70,21 @@ So it is protected once, and only going over to pages waits.
 `database-with-checkpoints` differs from `oltp` mainly by one thread's pace, which nothing outside can see. It went from 1.18 s lost to 0.04, and took 7% longer.
 In `host` other moves fill the link meanwhile: 9.06 s, against 9.03 and 8.93.
 
-**The database has since slipped.** On a busy machine the build that was measured above lost 0.02, 0.03 and 0.03 s. With the later changes to frames, workers and dialling it lost 0.24, 0.30 and 0.31 there,
-and 1.4 and 4.8 on the machine whose CPUs were starved. We have not bisected that. Our guess: the advice changes only at peeks, which go by the pages sent, so a quicker start
-has more chunks tracked by page before the sampler has seen any write. Advising at every tick of the first 300 ms would test it.
+**The database then seemed to slip.** On a busy machine the build that was measured above lost 0.02, 0.03 and 0.03 s. With the later changes to frames, workers and dialling it lost 0.24, 0.30 and 0.31 there,
+and 1.4 and 4.8 on the machine whose CPUs were starved. Our guess: the advice changes only at peeks, which go by the pages sent, so a quicker start
+has more chunks tracked by page before the sampler has seen any write. **That guess was wrong, and the slip did not come back.** Four runs of each, in turn, at a raised priority on a shared machine:
+
+| | lost work, s | chunks by page after 0.5 s, of 4,096 | faults before the finish, thousands | faults in all of precopy, thousands |
+| --- | --- | --- | --- | --- |
+| Eight workers | 0.013, 0.019, 0.036, 0.023 | 50, 46, 22, 46 | 15, 15, 5, 15 | 105 to 123 |
+| Sixteen (4c027de0) | 0.012, 0.019, 0.024, 0.018 | 48, 54, 30, 54 | 5, 16, 6, 16 | 61 to 73 |
+| That, advising at every tick of the first 300 ms | 0.032, 0.016, 0.131, 0.058 | 50, 16, 16, 48 | 18, 5, 5, 16 | 61 to 88 |
+| Sixteen, with the comparison forecast for eight | 0.025, 0.008, 0.015, 0.074 | 22, 20, 28, 29 | 5, 5, 5, 6 | 57 to 70 |
+
+The last row's change does nothing at the start, so its counts there show how far chance moves them. At least three quarters of the faults come in the finish. Neither change was kept.
+
+The large losses came with starved CPUs. At a load of 65 on 32 cores, and half the RAM, five runs lost 0.11 to 0.27 s. Two more lost 0.8 and 2.1 s: precopy took twice as long, and ended
+before the finish had begun, so postcopy lasted 0.7 and 1.5 s. None of the seven had over 20 chunks by page after 0.5 s. Eight workers were not run at that load, so sixteen may yet bear it worse.
 
 ## The rules, and what catches their breach
 
