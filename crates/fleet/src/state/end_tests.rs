@@ -317,3 +317,17 @@ fn a_report_on_a_vm_is_refused_unless_it_is_listed_or_has_moved() {
     let expected = [None, None, Some(Error::NoSuchVm("typo".into()))];
     assert_eq!(["vm", "gone", "typo"].map(refusal), expected);
 }
+
+#[test]
+#[should_panic(expected = "an unknown count is given as 0")]
+fn known_issue_m34_a_rebooted_sources_counts_are_kept_or_left_out() {
+    let (mut script, attempt) = Script::draining();
+    let mut of_a = going(&attempt, Phase::Completed);
+    of_a.stats.zero_pages = 3;
+    script.says("a", None, Some(of_a));
+    let mut script = script.with_a_new_controller();
+    script.reboots("a");
+    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
+    let shown = serde_json::to_value(&script.fleet.migrations()[0].stats).unwrap();
+    assert_ne!(shown["zero_pages"], 0, "an unknown count is given as 0");
+}
