@@ -131,3 +131,22 @@ No guest waited, and both moves completed. decant promises no fair share among s
 A cut of only that network in postcopy, for 14 s against a timeout of 3 s, paused the move and no more, though the source's agent was restarted and the address removed meanwhile.
 
 No run aimed at frames of 1 MiB, which need 42 Gbit/s.
+
+## At a60e88a
+
+The repeat on the final code, with `dev` builds, fresh seeds, and a load of 27 to 80. Every run held.
+
+| check | seeds | seconds each | moves | faults |
+| --- | --- | --- | --- | --- |
+| Outsider: `calm`, `races`, `trickle`, `rollouts`, `races-faults`, `disks`, `mornings`, `silences`, `crawl`, `short`; `hosts`, `busy`, `drains`, `narrow` | 379143, 185417, 850782, 604285, 321971, 963044, 484470, 133084, 272708, 812939; 503845, 551292, 979427, 921642 | 90; 100 | 2,488 | 488 |
+| Domains: Debian 13 with power cuts; testing | 385416; 469781 | 170 | 96; 186 | 17; 30 |
+| Proxy: `busy`; QEMU's stream | 4765; 383533 | 200 | 92; 54 | |
+| The twelve runs of `make soak`: plain; compressible | 103180, 902639, 304080, 23060, 971172, 815952; 430461, 177948, 186988, 22940, 922476, 375571 | 150 | 11,900 handovers | 1,394 |
+| Chaos, 120 runs | 433341 | | 397 | 336 |
+| The simulator, 200,000 runs, where `make simulate` has a million | from 463030000000 | | | 596,009 |
+
+One domain was lost in the run with power cuts, which its judge excused.
+
+Not run at this commit: the outsider's `all`, `flows`, `mixed`, `never` and `storm`, the pages' and the upgrade's soaks, the domains' on Debian 12, and `make paging`. The outsider's self-test has no case for its checks of the report, but three of those fired on M33.
+
+M34 was found by someone who [followed the runbook by hand](answers-of-a-night.md). The outsider allows a downtime to be a tenth short, and checks no counts, so it cannot see that.

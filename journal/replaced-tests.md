@@ -125,3 +125,11 @@ That reader's own changes were read by another.
 | Set-ups that now wait for a relay, a log line, a BIOS or a listed pause; a power cut that waits for its deaths | As strict or stricter. No assertion changed. |
 | `pivoted-after-proof.sh late` also passes if libvirt refused the pivot | As strict: the guest must then have its proven file open, and not the other. It had passed only because L44 failed the move. |
 | `a_delta_that_overtakes_its_base_…` holds the whole copy too | As strict. It no longer asks in which order the tap saw the two, but the hold now forces the order in which they land. |
+
+The first reader then read the last changes.
+
+| change | verdict |
+| --- | --- |
+| `monitoring::morning` awaits a line that now has a count | As strict. It takes any count from 1 to 3, so only the simulated test checks the count itself. |
+| That new test of the count lets each leader's writes be saved, after a draft that dropped them had failed | It replaces none. So no test counts a rebalance's moves across lost writes. The outsider's `mornings` does kill leaders, and finds every move in the report. |
+| The pages' soak gains `BALLOON=3` | Modes 1 and 2 assert what they did. 3 excuses only a discard of a page that may not have come, and still catches W6. |
