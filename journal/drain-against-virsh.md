@@ -37,3 +37,9 @@ Single runs on a quiet machine of 32 EPYC cores, with the guests at half their s
 
 The guess was that few moves at once would be best, since the hot guest cannot converge on a share of the link. But QEMU's TLS is bound by the eight cores before the link, so what counts is that those never wait for a Prepare.
 zstd sends 37% fewer bytes and takes twice as long, for the same reason.
+At full size, four channels with all twelve at once had not ended after two minutes at 100 Gbit/s. zlib, a limit above 300 ms and QEMU 11 were not tried, nor twelve at once beside six at 25 Gbit/s.
+
+## What it showed
+
+[The results](../docs/results.md#a-drain-of-domains-against-virsh) have the figures. The aim of half of virsh's time is met at 100 Gbit/s and on real memory. The aim of 1.15 times the wire limit is missed, at 1.23:
+it allows 1.2 s, of which libvirt's first Prepare and last Confirm take 0.9, and pages that go again 0.5. Preparing the first domain by itself, ahead of the other five, is the next thing to try.

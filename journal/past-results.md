@@ -5,6 +5,10 @@ The results page as it stood at 39a7c91, with every run of every commit that was
 Everything here is from **one machine** at a time, with hosts as network namespaces. [results-multi-host.md](#past-results) has separate machines.
 The first release's two machines were otherwise idle virtual ones with 32 vCPUs and 125 GiB, whose hosts have other tenants: a Xeon with VAES and Linux 7.3, and an older EPYC with Linux 6.18.
 
+## Between 39a7c91 and 0.2.0
+
+`make bench-stream` at a38880b9, at a load of 80 to 100, in seconds: decant by QEMU's stream took 14.5 under QEMU 10.0 and 4.7 under 11.1; virsh with TLS 24.2 and 14.2; and in the clear 4.6 and 4.2.
+
 ## What the fixes since 1d217ea cost
 
 Commit 72bce5c in turn with 1d217ea, on a 32-core EPYC that ran nothing else; three runs each, all listed. The first run of each was disturbed by the machine's other tenants,

@@ -37,3 +37,9 @@ A host of big VMs still has four moves under way, since those hold more than the
 - **That fillers would cost time on unequal links,** since they are placed blind. They gained there too.
 - **That a lead as long as the preparation is enough.** The readings come some tenths of a second after the probes' first bytes, and only then are the big domains ordered.
 - **That the planner's assumed 10 Gbit/s would do for the first lead.** It would start 2.5 times too little on the usual link, so a lead assumes 25 until a rate is measured, and never less than the moves' present rates.
+
+## With real domains
+
+The gaps after the probes and before the last domain are gone from the timeline. But the change was not timed by itself. With the page path's changes, and before Prepare and the handovers were shortened,
+single runs took 10.70 s at 25 Gbit/s and 6.31 s at 100, against 10.77 and 8.20. With everything they take 10.03 and 5.46.
+The longest pause at 100 Gbit/s rose from 61 to 116 ms. More QEMUs now start while a guest is handed over, which may be why; that was not traced.
