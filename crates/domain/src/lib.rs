@@ -116,8 +116,8 @@ pub struct Libvirt {
 impl Default for Libvirt {
     fn default() -> Self {
         Self {
-            // Lets the engine move domains: at 6c82805 a hot one of 8 GiB took 3.90 s, against
-            // virsh's 4.57 to 4.91 (docs/results.md). Off because it uses `ptrace` on a customer's
+            // Lets the engine move domains: at 4c027de a drain of twelve took 7.15 s, against
+            // virsh's 15.89 (docs/results.md). Off because it uses `ptrace` on a customer's
             // running QEMU. Turn it on if the host's policy allows that (docs/security.md). See
             // journal/injection.md.
             inject: false,
