@@ -54,6 +54,8 @@ pub struct Host {
     pub cpus: Cpus,
     /// See [`Engine::guard_with`](crate::Engine::guard_with).
     pub guard_arguments: OnceLock<Vec<OsString>>,
+    /// See [`Engine::force_large_frames`](crate::Engine::force_large_frames).
+    pub forces_large_frames: AtomicBool,
     pub moves: Mutex<BTreeMap<MigrationId, Move>>,
 }
 
@@ -75,6 +77,7 @@ impl Host {
             is_open: Arc::default(),
             dropped_callers: Arc::default(),
             guard_arguments: OnceLock::new(),
+            forces_large_frames: false.into(),
             moves: Mutex::default(),
         })
     }

@@ -361,7 +361,8 @@ impl Workers {
     }
 
     fn frame_bytes(&self) -> usize {
-        match self.dialer.flow.frame_bytes() {
+        let is_forced = self.dialer.host.forces_large_frames.load(Relaxed);
+        match if is_forced { LARGE_FRAME_BYTES } else { self.dialer.flow.frame_bytes() } {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
             bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
         }

@@ -22,6 +22,7 @@ mod held;
 mod holes;
 mod hostile;
 mod impostors;
+mod large_frames;
 mod nonsense;
 mod ordering;
 mod pair;

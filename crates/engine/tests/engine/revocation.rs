@@ -19,10 +19,10 @@ use crate::pair::{FILLED, Flag, Moves, Pair, loopback, until};
 use crate::peer::{Peer, hello, label};
 
 /// The identities of hosts `a` and `b`.
-struct Hosts(TempDir, [Identity; 2]);
+pub struct Hosts(TempDir, [Identity; 2]);
 
 impl Hosts {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempdir().unwrap();
         let identities = ["a", "b"].map(|name| {
             let (authority, home) =
@@ -33,7 +33,7 @@ impl Hosts {
         Self(dir, identities)
     }
 
-    fn pair(&self, postcopy: Postcopy, bandwidth: Option<u64>) -> Pair {
+    pub fn pair(&self, postcopy: Postcopy, bandwidth: Option<u64>) -> Pair {
         let [a, b] = &self.1;
         let source = |it: &mut Settings| (it.identity, it.bandwidth) = (Some(a.clone()), bandwidth);
         Pair::with_settings(postcopy, source, |it| it.identity = Some(b.clone()))
