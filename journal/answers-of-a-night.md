@@ -14,9 +14,18 @@
 | "its patch hook has not been heard to end", of every healthy host | It was worded for the bad case. | "waiting for its patch hook to end". |
 
 **The figures.** The first guess was that the destination's view hid the stored outcome. That explains the bytes and the duration, but not the downtime, which was read from the store already.
-The store had an estimate: a destination's report can settle a move before its source has sent its last figures. So those now replace the stored ones, once for each move and leader, which costs at most one more write.
-Only a source counts bytes, so where it was never heard the CLI prints `-`. `migration show` leaves out the counts that are not stored. The API's fields are plain numbers, and still give 0 for those.
-The report's record is an event, and is never rewritten, so it may keep the estimate.
+The store had an estimate: a destination's report can settle a move before its source has sent its last figures. So those now replace the stored ones.
+
+That first fix left M34: the JSON gave 0 for counts that nobody knew, and the report kept the estimate, since its record is also an event and was never rewritten.
+But an event has no figures, so that record now follows the outcome. It costs one more write, and only when figures come late. For the counts:
+
+| option | verdict |
+| --- | --- |
+| Store them all | Some 28 keys, and the rounds, in each of a zone's 50,000 outcomes, which a new leader loads before it answers. And a host that dies before its last report would still leave zeros. |
+| `null` for an unknown count | Clients of 39a7c91, its CLI too, read plain numbers. One such move would fail their whole list. |
+| **Say whose counts are lacking** | Chosen. It covers each way to lose them: a reboot, a silent host, a new leader, and an agent's restart in mid-move, which nobody had reported. A count that is lacking is a lower bound. |
+
+**The times.** The report's `patched` was about 110 ms early. Whatever happened between two of the planner's steps was dated by the earlier one. Each update now reads the clock.
 
 **The address.** One tester would fail a healthy host for its own fault, so up to three are asked, and one success is enough. Hosts of other pools, or with no migration address, may have no route there, and are not asked.
 If no host can try, the check passes: otherwise the first canary of an upgrade from 39a7c91 could never return.

@@ -416,7 +416,8 @@ pub enum Milestone {
     Ended,
 }
 
-/// What a migration measured. Each host fills in what it knows and leaves the rest zero.
+/// What a migration measured. Each host fills in what it knows and leaves the rest zero. The source
+/// makes each count that is not marked as the destination's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stats {
     /// The size of the guest's RAM.
@@ -496,6 +497,13 @@ pub struct Stats {
     /// Destination: deltas that did not fit the copy that it held, and whose pages went again whole.
     #[serde(default)]
     pub refused_deltas: u64,
+    /// The source's counts and rounds are not known in full, so each is only a lower bound, and its
+    /// rates are not final. Its agent restarted meanwhile, or its report of the end is not at hand.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_source_counts: bool,
+    /// The same of the destination's counts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_destination_counts: bool,
 }
 
 /// Why a brownout was longer than its goal.

@@ -520,6 +520,10 @@ struct StoredStats {
     stale_pages: u64,
     #[serde(default)]
     refused_deltas: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    lacks_source_counts: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    lacks_destination_counts: bool,
 }
 
 #[derive(Serialize, Deserialize)]

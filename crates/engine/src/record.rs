@@ -68,6 +68,16 @@ impl Record {
         this
     }
 
+    /// Notes that what an earlier agent counted after its last save is gone.
+    fn note_restart(&mut self, step: Step) {
+        let Migration { phase, stats, .. } = &mut self.migration;
+        match step {
+            _ if phase.is_over() => {}
+            Step::Source(_) => stats.lacks_source_counts = true,
+            Step::Destination(_) => stats.lacks_destination_counts = true,
+        }
+    }
+
     /// Whether the engine could have written this, and can go on from it.
     fn is_possible(&self, step: Step) -> bool {
         let pages = self.migration.stats.total_bytes / PAGE_BYTES as u64;
@@ -137,7 +147,10 @@ pub fn load_all(directory: &Path) -> io::Result<Vec<(Record, Step, Files)>> {
         if path.extension().is_some_and(|extension| extension == "step") {
             let files = Files::open(&path)?;
             match files.load() {
-                Ok((record, step)) => records.push((record, step, files)),
+                Ok((mut record, step)) => {
+                    record.note_restart(step);
+                    records.push((record, step, files));
+                }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => files.remove(),
                 Err(error) => tracing::error!(?path, %error, "ignoring a damaged record"),
             }
@@ -194,6 +207,20 @@ mod tests {
         fs::write(directory.path().join("1.step"), [step.byte(), 0]).unwrap();
         let (record, loaded_step, _) = load_all(directory.path()).unwrap().remove(0);
         assert_eq!((loaded_step, record.attempt.timed_by_controller), (step, false));
+    }
+
+    #[test]
+    fn a_restart_leaves_the_counts_incomplete_only_of_a_move_under_way() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut record: Record = serde_json::from_str(FROM_C4D8218).unwrap();
+        let step = Step::Destination(decant_protocol::handover::destination::Step::Running);
+        let lacks = [Phase::PostcopyActive, Phase::Completed].map(|phase| {
+            (record.address, record.migration.phase) = (None, phase);
+            create(directory.path(), &record, step).unwrap();
+            let stats = load_all(directory.path()).unwrap().remove(0).0.migration.stats;
+            (stats.lacks_source_counts, stats.lacks_destination_counts)
+        });
+        assert_eq!(lacks, [(false, true), (false, false)]);
     }
 
     #[test]

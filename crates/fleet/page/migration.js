@@ -42,6 +42,7 @@ export function showMigration(migration, samples) {
     stats.rounds.length && count(stats.rounds.length, "round"),
     stats.downtime_us && `downtime ${time(stats.downtime_us / 1000)}`,
     stats.remote_faults && `${count(stats.remote_faults, "page")} fetched on demand`,
+    (stats.lacks_source_counts || stats.lacks_destination_counts) && "some counts missing or too low",
   ];
   show(
     "migration",

@@ -30,14 +30,23 @@ pub fn list(migrations: &[Migration]) -> String {
     )
 }
 
-/// Only a source counts the bytes, so 0 may mean that it was never heard.
 fn sent(Migration { stats, .. }: &Migration) -> String {
-    if stats.sent_bytes == 0 { "-".into() } else { bytes(stats.sent_bytes) }
+    match (stats.sent_bytes, stats.lacks_source_counts) {
+        (0, _) => "-".into(),
+        (sent, true) => format!("{}+", bytes(sent)),
+        (sent, false) => bytes(sent),
+    }
 }
 
-/// Whether a move has ended, and has none of the counts that its source forgets in a reboot.
-fn lacks_counts(Migration { phase, stats, .. }: &Migration) -> bool {
-    phase.is_over() && stats.rounds.is_empty() && [stats.transfer_rate, stats.zero_pages] == [0; 2]
+/// The hosts whose counts are not known in full.
+fn incomplete_counts(Migration { source, destination, stats, .. }: &Migration) -> Option<String> {
+    let hosts = match (stats.lacks_source_counts, stats.lacks_destination_counts) {
+        (true, true) => &format!("{source} and {destination}"),
+        (true, false) => source,
+        (false, true) => destination,
+        (false, false) => return None,
+    };
+    Some(format!("what {hosts} counted is missing, or may be too low"))
 }
 
 /// One line on how a migration stands or ended.
@@ -124,7 +133,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
         ),
     ]);
     facts.extend(throttle(migration).map(|throttle| ("throttle", throttle)));
-    if lacks_counts(migration) {
+    if stats.lacks_source_counts && stats.rounds.is_empty() {
         facts.retain(|(name, _)| ["id", "engine", "memory", "not used"].contains(name));
         facts.extend([
             ("sent", sent(migration)),
@@ -148,6 +157,7 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
         let [p50, p99, max] = [p50_us, p99_us, max_us].map(micros);
         ("fault latency", format!("median {p50}, p99 {p99}, longest {max}"))
     }));
+    facts.extend(incomplete_counts(migration).map(|hosts| ("incomplete", hosts)));
     facts.push(("the VM now", vm_location(vm)));
     facts.extend(advice(migration, vm).map(|advice| ("what to do", advice)));
     let facts: String = facts.iter().map(|(name, fact)| format!("\n{name:<15}{fact}")).collect();
@@ -287,7 +297,8 @@ mod tests {
     #[test]
     fn figures_that_a_source_has_forgotten_are_not_shown_as_zero() {
         let mut migration = Migration { phase: Phase::Completed, ..unstarted() };
-        migration.stats.total_bytes = 1 << 30;
+        (migration.stats.total_bytes, migration.stats.lacks_source_counts) = (1 << 30, true);
+        assert!(details(&migration, None).contains("counted is missing"));
         for text in [details(&migration, None), list(&[migration])] {
             assert!(!text.contains(&bytes(0)) && !text.contains("rate"), "{text}");
         }

@@ -69,6 +69,7 @@ impl Term {
         mut fleet: MutexGuard<Fleet>,
         update: impl FnOnce(&mut Fleet) -> T,
     ) -> T {
+        fleet.note_time(self.steady_ms());
         let result = update(&mut fleet);
         if fleet.needs_step() {
             self.wake_planner.notify_one();

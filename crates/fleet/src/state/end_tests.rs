@@ -279,14 +279,16 @@ fn a_move_belongs_to_a_rollout_by_when_it_ran_and_not_by_when_its_end_was_stored
     }
 }
 
+fn with_marks(view: Migration, marks: &[(Milestone, u64)]) -> Migration {
+    let timeline = marks.iter().map(|&(milestone, at_us)| Mark { milestone, at_us }).collect();
+    Migration { timeline, ..view }
+}
+
 #[test]
 fn a_move_keeps_its_sources_figures_after_that_has_rebooted_whichever_host_ended_first() {
     for order in [["a", "b"], ["b", "a"]] {
         let (mut script, attempt) = Script::draining();
-        let view = |phase, marks: &[(Milestone, u64)]| Migration {
-            timeline: marks.iter().map(|&(milestone, at_us)| Mark { milestone, at_us }).collect(),
-            ..going(&attempt, phase)
-        };
+        let view = |phase, marks| with_marks(going(&attempt, phase), marks);
         let of_b = view(Phase::Completed, &[(Started, 10), (Resumed, 411), (Ended, 628)]);
         let mut of_a = view(Phase::Completed, &[(Started, 100), (Paused, 300), (Ended, 567)]);
         (of_a.stats.sent_bytes, of_a.stats.downtime_us) = (71 << 20, Some(113));
@@ -319,15 +321,59 @@ fn a_report_on_a_vm_is_refused_unless_it_is_listed_or_has_moved() {
 }
 
 #[test]
-#[should_panic(expected = "an unknown count is given as 0")]
-fn known_issue_m34_a_rebooted_sources_counts_are_kept_or_left_out() {
+fn a_move_says_whose_counts_it_lacks() {
     let (mut script, attempt) = Script::draining();
-    let mut of_a = going(&attempt, Phase::Completed);
-    of_a.stats.zero_pages = 3;
-    script.says("a", None, Some(of_a));
+    let lacks = |script: &Script| {
+        let stats = script.fleet.migration(attempt.id).unwrap().stats;
+        (stats.lacks_source_counts, stats.lacks_destination_counts)
+    };
+    let end = || Some(going(&attempt, Phase::Completed));
+    script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::PostcopyActive)));
+    assert_eq!(lacks(&script), (false, false), "under way");
+    script.says("b", Some((Running, 2)), end());
+    assert_eq!(lacks(&script), (true, false), "before the source's last report");
+    script.says("a", None, end());
+    assert_eq!(lacks(&script), (false, false), "after it");
     let mut script = script.with_a_new_controller();
+    assert_eq!(lacks(&script), (true, true), "from the store alone");
     script.reboots("a");
-    script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
-    let shown = serde_json::to_value(&script.fleet.migrations()[0].stats).unwrap();
-    assert_ne!(shown["zero_pages"], 0, "an unknown count is given as 0");
+    script.says("b", Some((Running, 2)), end());
+    assert_eq!(lacks(&script), (true, false), "after the source's reboot");
+}
+
+#[test]
+fn a_host_that_reboots_in_a_move_leaves_its_counts_incomplete() {
+    let (mut script, attempt) = Script::draining();
+    script.says("a", Some((Leaving, 2)), Some(going(&attempt, Phase::Active)));
+    script.reboots("a");
+    assert!(script.fleet.migration(attempt.id).unwrap().stats.lacks_source_counts);
+}
+
+#[test]
+fn the_report_gets_a_downtime_that_is_measured_after_the_end_was_told() {
+    for last_phase in [Phase::PostcopyActive, Phase::Completed] {
+        let (mut script, attempt) = Script::draining();
+        let view = |phase, marks| with_marks(going(&attempt, phase), marks);
+        let downtimes =
+            |script: &Script| Vec::from_iter(report(script).1.into_iter().map(|it| it.downtime_us));
+        let mut of_a = view(Phase::Handover, &[(Started, 100), (Paused, 300)]);
+        let of_b = view(Phase::Completed, &[(Started, 10), (Resumed, 411)]);
+        script.says("a", Some((Leaving, 2)), Some(of_a.clone()));
+        script.says("b", Some((Running, 2)), Some(of_b));
+        assert_eq!((publish(&mut script).len(), downtimes(&script)), (1, vec![Some(111)]));
+        (of_a.phase, of_a.stats.downtime_us) = (last_phase, Some(113));
+        script.says("a", None, Some(of_a));
+        assert_eq!((publish(&mut script).len(), downtimes(&script)), (0, vec![Some(113)]));
+        assert_eq!(downtimes(&script.with_a_new_controller()), [Some(113)]);
+    }
+}
+
+#[test]
+fn what_happens_between_two_steps_gets_its_own_time() {
+    let mut script = Script::new();
+    let later_ms = script.now_ms + 110;
+    script.fleet.note_time(later_ms);
+    script.drain("a");
+    let query = ReportQuery { host: Some("a".into()), ..ReportQuery::default() };
+    assert_eq!(script.fleet.report(&query).unwrap().0.since_ms, Some(later_ms));
 }

@@ -4,9 +4,10 @@
 //! that only rises. No reader sees it before it is safe there, and no later leader makes it again. A
 //! reader that has missed it, as when its leader died just then, gets it from the store by the cursor.
 //!
-//! The same records make up [the report](super::report), so a move costs no further write for that.
+//! The same records make up [the report](super::report), so a move costs no further write for that,
+//! unless its figures come after its end. An event has no figures, so renewing them changes no event.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use decant_api::events::{Event, EventKind};
 use decant_api::overview::MigrationSummary;
@@ -31,13 +32,14 @@ const EXCESS_PER_END: usize = 32;
 #[derive(Debug)]
 pub(super) struct ToldEnds {
     pub history: History,
-    names: HashSet<(MigrationId, bool)>,
+    /// The cursor of each end, by [its name](end_of).
+    cursors: HashMap<(MigrationId, bool), u64>,
 }
 
 impl ToldEnds {
     pub fn new(by_cursor: BTreeMap<u64, ToldEnd>) -> Self {
-        let names = by_cursor.values().map(|it| end_of(&it.summary)).collect();
-        Self { names, history: History::new(by_cursor) }
+        let cursors = by_cursor.iter().map(|(&cursor, it)| (end_of(&it.summary), cursor)).collect();
+        Self { cursors, history: History::new(by_cursor) }
     }
 }
 
@@ -71,21 +73,19 @@ impl Fleet {
 
     /// Gives events their cursors, queues the ends among them for the store, and leaves out those
     /// that are there already. Publish them once [`Self::last_outcome_change`] is saved.
-    pub fn tell(&mut self, mut events: Vec<EventKind>, now_ms: u64) -> Vec<(u64, EventKind)> {
-        events.retain(|event| {
-            event.as_end().map(end_of).is_none_or(|(id, is_final)| {
-                let is_new = self.told_ends.names.insert((id, is_final));
-                if !is_new {
-                    self.moves.mark_told(id, is_final, &mut self.changes);
-                }
-                is_new
-            })
-        });
+    pub fn tell(&mut self, events: Vec<EventKind>, now_ms: u64) -> Vec<(u64, EventKind)> {
         let with_cursor = |event: EventKind| {
-            event.as_end().into_iter().for_each(|end| self.store_end(end, now_ms));
-            (self.event_cursor(), event)
+            if let Some(end) = event.as_end() {
+                let (id, is_final) = end_of(end);
+                if self.told_ends.cursors.contains_key(&(id, is_final)) {
+                    self.moves.mark_told(id, is_final, &mut self.changes);
+                    return None;
+                }
+                self.store_end(end, now_ms);
+            }
+            Some((self.event_cursor(), event))
         };
-        events.into_iter().map(with_cursor).collect()
+        events.into_iter().filter_map(with_cursor).collect()
     }
 
     /// The cursor of the latest end.
@@ -135,13 +135,34 @@ impl Fleet {
         self.changes.record(Change::ToldEnd(cursor, Some(record.clone())));
         self.moves.mark_told(id, is_final, &mut self.changes);
         self.told_ends.history.push((cursor, record));
+        self.told_ends.cursors.insert((id, is_final), cursor);
         self.drop_old_ends();
+    }
+
+    /// Gives the record of a move's final end the figures that its outcome has now.
+    pub(super) fn renew_end(&mut self, id: MigrationId) {
+        let ToldEnds { history, cursors } = &mut self.told_ends;
+        let outcome = self.moves.get(id).and_then(|record| record.settled.as_ref());
+        let (Some(outcome), Some(&cursor)) = (outcome, cursors.get(&(id, true))) else { return };
+        let Some(times) = &outcome.summary else { return };
+        let place = history.place_of(cursor);
+        let ToldEnd { started_ms, ended_ms, downtime_us, .. } = history.at(place).1;
+        let figures = (
+            times.started_us.map_or(started_ms, |us| us / 1000),
+            times.ended_us.map_or(ended_ms, |us| us / 1000),
+            outcome.downtime_us.or(downtime_us),
+        );
+        if figures != (started_ms, ended_ms, downtime_us) {
+            let end = &mut history.at_mut(place).1;
+            (end.started_ms, end.ended_ms, end.downtime_us) = figures;
+            self.changes.record(Change::ToldEnd(cursor, Some(end.clone())));
+        }
     }
 
     fn drop_old_ends(&mut self) {
         let last_outdated = self.rollout.as_ref().map_or(0, |it| it.start().cursor);
         let max_bytes = BASE_BYTES + BYTES_PER_VM * self.registry.len();
-        let ToldEnds { history, names } = &mut self.told_ends;
+        let ToldEnds { history, cursors } = &mut self.told_ends;
         for count in 0..history.len.saturating_sub(REPLAYED + self.hosts.len()).min(EXCESS_PER_END)
         {
             let (cursor, oldest) = history.at(0);
@@ -149,7 +170,7 @@ impl Fleet {
             if !is_outdated && history.bytes <= max_bytes {
                 break;
             }
-            names.remove(&end_of(&oldest.summary));
+            cursors.remove(&end_of(&oldest.summary));
             self.changes.record(Change::ToldEnd(*cursor, None));
             history.drop_oldest();
         }

@@ -53,6 +53,11 @@ impl History {
         &self.chunks[index / CHUNK][index % CHUNK]
     }
 
+    pub fn at_mut(&mut self, place: usize) -> &mut Entry {
+        let index = self.dropped + place;
+        &mut Arc::make_mut(&mut self.chunks[index / CHUNK])[index % CHUNK]
+    }
+
     /// The entries from `place` on.
     pub fn from(&self, place: usize) -> impl DoubleEndedIterator<Item = &Entry> {
         (place..self.len).map(|place| self.at(place))

@@ -71,7 +71,7 @@ pub struct Outcome {
     /// `None` if the migration completed.
     #[serde(default, with = "decant_api::stored")]
     pub failure: Option<Failure>,
-    /// The downtime, as it was known when the migration ended.
+    /// The downtime: the source's measurement, or an estimate until that is known.
     #[serde(rename = "pause_us", default, skip_serializing_if = "Option::is_none")]
     pub downtime_us: Option<u64>,
     /// Earlier releases did not store this.
@@ -234,7 +234,14 @@ impl Outcome {
             phase: final_phase(failure.as_ref()),
             failure,
             timeline,
-            ..attempt.unstarted(Stats { total_bytes, sent_bytes, downtime_us, ..Stats::default() })
+            ..attempt.unstarted(Stats {
+                total_bytes,
+                sent_bytes,
+                downtime_us,
+                lacks_source_counts: true,
+                lacks_destination_counts: true,
+                ..Stats::default()
+            })
         }
     }
 }

@@ -137,6 +137,8 @@ pub struct Fleet {
     curfew: Curfew,
     /// See [`Self::set_clock_offset`].
     clock_offset_ms: i64,
+    /// See [`Self::note_time`].
+    noted_ms: u64,
     /// See [`Self::take_due_hooks`].
     due_hooks: Vec<HookRun>,
     moves: MoveRecords,
@@ -186,6 +188,7 @@ impl Fleet {
             hooks: Hooks::default(),
             curfew: Curfew::default(),
             clock_offset_ms: 0,
+            noted_ms: 0,
             due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
             told_ends: ToldEnds::new(intent.told_ends),
@@ -302,6 +305,7 @@ impl Fleet {
             }
             let id = view.id;
             self.needs_step |= self.moves.observe(&name, view, &mut self.changes);
+            self.renew_end(id);
             self.deregister_if_shut_down_in(id);
         }
         for id in migrations_gone {

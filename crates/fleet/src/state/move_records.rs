@@ -246,7 +246,7 @@ impl MoveRecords {
                 source_removed: false,
                 watch: Default::default(),
                 settled,
-                has_final_figures: false,
+                renewed_at: 0,
                 outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
             })
@@ -382,11 +382,14 @@ impl MoveRecords {
         let Some(record) = self.all.get_mut(&id) else { return };
         // The outcome is in doubt: the move may have gone further than the host's last report.
         let vm_outcome = VmOutcome::InDoubt;
+        let is_source = host == record.attempt.source;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
             let message = "it lost its records, as in a reboot".into();
             view.phase = Phase::Failed;
             view.failure = Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
-            record.source_lost |= host == record.attempt.source && !holds(&record.attempt.vm);
+            (view.stats.lacks_source_counts, view.stats.lacks_destination_counts) =
+                (is_source, !is_source);
+            record.source_lost |= is_source && !holds(&record.attempt.vm);
         }
     }
 

@@ -43,8 +43,9 @@ pub(super) struct MoveRecord {
     pub watch: Watch,
     /// The final outcome. Once it is set, no report changes more than its figures.
     pub settled: Option<Outcome>,
-    /// Those figures have been renewed. That is done once, so that no host can keep the store busy.
-    pub has_final_figures: bool,
+    /// The highest [`Self::knowledge`] at which those figures were renewed. Only a higher one renews
+    /// them again, so that no host can keep the store busy.
+    pub renewed_at: usize,
     /// The outcome has yet to be passed to the backoff and the rollout.
     pub outcome_pending: bool,
     /// Counts up, to list attempts by age.
@@ -108,6 +109,10 @@ impl MoveRecord {
             stored.restore(&mut merged);
         }
         merged.stats.downtime_us = self.downtime_us();
+        let lacks_end = |view: &Option<Migration>| phase.is_over() && !has_ended(view);
+        merged.stats.lacks_source_counts |= lacks_end(&self.source);
+        merged.stats.lacks_destination_counts = lacks_end(&self.destination)
+            || self.destination.as_ref().is_some_and(|it| it.stats.lacks_destination_counts);
         merged.timeline.retain(|mark| phase.is_over() || mark.milestone != Milestone::Ended);
         // The two hosts' clocks may differ, but milestones come in one order.
         merged.timeline.sort_by_key(|mark| mark.milestone as u8);
@@ -151,18 +156,24 @@ impl MoveRecord {
         }
     }
 
-    /// Gives the final outcome its source's last figures, which may come after the destination's
-    /// report has settled it. Returns whether that has changed them.
+    /// How many of these have been reported: the measured downtime, and each host's end.
+    fn knowledge(&self) -> usize {
+        let is_measured = self.source.as_ref().is_some_and(|it| it.stats.downtime_us.is_some());
+        let facts = [is_measured, has_ended(&self.source), has_ended(&self.destination)];
+        facts.into_iter().filter(|&it| it).count()
+    }
+
+    /// Gives the final outcome the figures that have come since one host's report settled it.
+    /// Returns whether that has changed them.
     pub fn renew_figures(&mut self) -> bool {
-        let has_ended = self.source.as_ref().is_some_and(|view| view.phase.is_over());
-        if self.has_final_figures || !has_ended {
+        if self.source.is_none() || self.knowledge() <= self.renewed_at {
             return false;
         }
         let Some(old) = &self.settled else { return false };
         let summary = Some(Summary::of(&self.merged(|_| true)));
         let new = Outcome { summary, downtime_us: self.downtime_us(), ..old.clone() };
         let has_changed = new != *old;
-        (self.settled, self.has_final_figures) = (Some(new), true);
+        (self.settled, self.renewed_at) = (Some(new), self.knowledge());
         has_changed
     }
 
@@ -281,4 +292,8 @@ impl MoveRecord {
     pub fn side(&mut self, host: &str) -> &mut Option<Migration> {
         if host == self.attempt.source { &mut self.source } else { &mut self.destination }
     }
+}
+
+fn has_ended(view: &Option<Migration>) -> bool {
+    view.as_ref().is_some_and(|view| view.phase.is_over())
 }

@@ -50,8 +50,13 @@ impl Fleet {
         self.clock_offset_ms = ms;
     }
 
+    /// Notes the steady time, to date what happens between two steps. No timeout goes by it.
+    pub fn note_time(&mut self, steady_ms: u64) {
+        self.noted_ms = steady_ms;
+    }
+
     pub(super) fn time_of_day_ms(&self) -> u64 {
-        self.now_ms.saturating_add_signed(self.clock_offset_ms)
+        self.now_ms.max(self.noted_ms).saturating_add_signed(self.clock_offset_ms)
     }
 
     fn turns(&self) -> impl Iterator<Item = &Turn> {

@@ -210,7 +210,8 @@ fn an_outcome_is_still_told_once_its_hosts_have_rebooted_and_the_controller_has_
     let (mut script, attempt) = Script::draining();
     script.says("b", None, failed(&attempt, VmOutcome::Stayed));
     script.says("a", Some((Running, 2)), failed(&attempt, VmOutcome::Stayed));
-    let told = script.fleet.migration(attempt.id).unwrap();
+    let mut told = script.fleet.migration(attempt.id).unwrap();
+    (told.stats.lacks_source_counts, told.stats.lacks_destination_counts) = (true, true);
     for _ in 0..2 {
         script = script.with_a_new_controller();
         script.reboots("a");
