@@ -82,6 +82,11 @@ impl VmSpec {
         (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
     }
 
+    /// Its UUID, if it is a domain.
+    pub fn uuid(&self) -> Option<&str> {
+        self.settings.get("uuid").filter(|_| self.vmm == LIBVIRT)?.as_str()
+    }
+
     /// The cloud that runs it, and that alone may order its moves.
     pub fn cloud(&self) -> Option<&str> {
         let why = self.settings["why"].as_str().filter(|_| self.engine().is_none())?;

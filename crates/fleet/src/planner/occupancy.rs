@@ -66,6 +66,8 @@ pub struct Vm {
     pub is_novas: bool,
     /// Why Nova cannot be.
     pub nova_refusal: Option<Box<str>>,
+    /// The key of its UUID, if it is a domain.
+    pub(super) uuid: Option<Key>,
     pub(super) vmm: String,
     /// What would move the VM, if it is a domain.
     pub(super) engine: Option<MigrationEngine>,
@@ -99,6 +101,7 @@ impl Vm {
             max_brownout_ms: parameters.max_brownout_ms,
             memory_mib: spec.memory_mib,
             key: Key::of(&spec.name),
+            uuid: spec.uuid().map(Key::of),
             group_key: group.map(|it| Key::of(it)),
         }
     }

@@ -240,3 +240,25 @@ proptest! {
         prop_assert_eq!(simulator.rebalance(&spread(), |_| ()).0.moves_left, 0);
     }
 }
+
+#[test]
+fn a_domain_goes_back_after_others_have_moved_it_and_a_new_namesake_does_not() {
+    let spec = |uuid: &str| {
+        let engine = Some(decant_api::MigrationEngine::Decant);
+        decant_api::DomainSettings { uuid: uuid.into(), engine, why: None }.into_spec("web", 3)
+    };
+    for (host, uuid, end) in [("c", "1", "a"), ("b", "2", "b")] {
+        let (intent, mut reports) = fleet(&[(9, &[3]), (9, &[]), (9, &[])]);
+        reports[0].vms[0].spec = spec("1");
+        reports.iter_mut().for_each(|it| it.vmms.push(decant_api::LIBVIRT.into()));
+        let copy =
+            Vm { spec: spec(uuid), host: host.into(), epoch: 9, ..reports[0].vms[0].clone() };
+        let mut simulator = at_rest((intent, reports));
+        simulator.migrate("web", "b");
+        simulator.hosts.agent("b").remove("web");
+        simulator.hosts.agent(host).add(copy, None, &DomainNeeds::default());
+        simulator.settle();
+        simulator.rebalance(&to_the_start(), |_| ());
+        assert_eq!(simulator.places()["web"], end);
+    }
+}

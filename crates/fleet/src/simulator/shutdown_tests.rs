@@ -5,6 +5,7 @@ use decant_api::agent::Definitions;
 use decant_api::controller::{Drain, StartDrain};
 use decant_api::overview::Condition;
 use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State, Unmovable};
+use decant_api::rules::SetVmRules;
 
 use super::tests::{at_rest, fleet, start};
 use super::*;
@@ -16,6 +17,8 @@ fn site(edit: fn(&mut Report)) -> (Intent, Vec<Report>) {
         DomainSettings { uuid: "1".into(), engine: None, why: Some("it has a GPU".into()) };
     reports[0].vms[1].spec = settings.into_spec("gpu", 6);
     reports[0].definitions = Some(Definitions { shut_off: vec!["old".into()], transient: vec![] });
+    reports[1].vmms.push(decant_api::LIBVIRT.into());
+    reports[1].definitions = Some(Definitions::default());
     edit(&mut reports[0]);
     (intent, reports)
 }
@@ -96,11 +99,7 @@ fn nothing_is_shut_down_by_default_nor_what_would_be_lost_nor_for_a_blocked_drai
 #[test]
 fn the_next_leader_starts_the_domain_at_the_uncordon_unless_it_runs_elsewhere() {
     for home in ["a", "b"] {
-        let mut simulator = at_rest(site(|_| ()));
-        let mut copy = Vm { host: "b".into(), epoch: 9, ..gpu(&simulator).remove(0) };
-        copy.spec.memory_mib = 1;
-        drain(&mut simulator, Unmovable::ShutDown);
-        simulator.handovers(60);
+        let (mut simulator, copy) = after_a_shutdown();
         let host = simulator.fleet.host("a").unwrap();
         assert_eq!(host.drain, Some(Drain::Drained));
         assert_eq!([host.shut_off, host.to_restart], [["old"], ["gpu"]]);
@@ -113,6 +112,89 @@ fn the_next_leader_starts_the_domain_at_the_uncordon_unless_it_runs_elsewhere() 
         assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), [home]);
         assert_eq!(simulator.cordoned(), [""; 0]);
     }
+}
+
+/// `gpu` has been shut down for a drain. Returns it as it would run on `b`.
+fn after_a_shutdown() -> (FleetSimulator<'static>, Vm) {
+    let mut simulator = at_rest(site(|_| ()));
+    let mut copy = Vm { host: "b".into(), epoch: 9, ..gpu(&simulator).remove(0) };
+    copy.spec.memory_mib = 1;
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(60);
+    (simulator, copy)
+}
+
+#[test]
+fn a_domain_is_not_started_while_a_silent_host_may_run_it() {
+    for home in ["a", "b"] {
+        let (mut simulator, copy) = after_a_shutdown();
+        simulator.set_reachable("b", false);
+        if home == "b" {
+            simulator.hosts.agent("b").add(copy, None, &DomainNeeds::default());
+        }
+        simulator.fleet.uncordon("a").unwrap();
+        simulator.handovers(60);
+        assert!(gpu(&simulator).iter().all(|it| it.host == "b"));
+        in_vain(&mut simulator, 4, None);
+        let shown = format!("{:?}", simulator.fleet.overview(simulator.now_ms).hosts);
+        assert!(shown.contains("it may run on host `b`"), "{shown}");
+        simulator.set_reachable("b", true);
+        simulator.handovers(60);
+        assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), [home]);
+    }
+}
+
+#[test]
+fn a_domain_is_started_only_after_scans_that_began_once_that_was_due() {
+    let (FleetSimulator { mut fleet, now_ms, .. }, _) = after_a_shutdown();
+    fleet.uncordon("a").unwrap();
+    let mut is_started = |after_s: u64, scanned_s: u64| {
+        let mut report =
+            Report { scanned_us: Some(scanned_s * 1_000_000), ..site(|_| ()).1.remove(1) };
+        report.watermark.clock_us = after_s * 1_000_000;
+        fleet.handle_report(report);
+        fleet.handle_saved(fleet.changes_made());
+        let start = Order::Repair { host: "a".into(), repair: Repair::Start("1".into()) };
+        fleet.step(now_ms + (after_s + 1) * 1000).contains(&start)
+    };
+    assert!(!(0..9).any(|after_s| is_started(after_s, 0)));
+    assert!(is_started(9, 8));
+}
+
+#[test]
+fn a_host_that_reboots_for_its_patch_keeps_no_domain_off() {
+    let (intent, mut reports) = fleet(&[(9, &[6]), (4, &[])]);
+    reports[0] = site(|it| _ = it.vms.remove(0)).1.remove(0);
+    let mut simulator = at_rest((intent, reports));
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(30);
+    let policy = Policy { max_unavailable: Some(2), max_unavailable_per_rack: Some(2), ..policy() };
+    simulator.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
+    assert_eq!((simulator.handovers(30), gpu(&simulator)), (vec!["b".into()], vec![]));
+    simulator.power_off("b");
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+}
+
+#[test]
+fn a_guest_that_is_moved_before_it_obeys_is_started_on_its_new_host() {
+    let mut simulator = at_rest(site(|it| {
+        let engine = Some(decant_api::MigrationEngine::Decant);
+        it.vms[1].spec = DomainSettings { uuid: "1".into(), engine, why: None }.into_spec("gpu", 1);
+    }));
+    let pin = |pinned| SetVmRules { pinned: Some(pinned), ..SetVmRules::default() };
+    simulator.fleet.set_vm_rules("gpu", pin(true)).unwrap();
+    drain(&mut simulator, Unmovable::Block);
+    simulator.handovers(60);
+    drain(&mut simulator, Unmovable::ShutDown);
+    in_vain(&mut simulator, 1, None);
+    simulator.fleet.set_vm_rules("gpu", pin(false)).unwrap();
+    simulator.handovers(60);
+    assert_eq!(gpu(&simulator)[0].host, "b");
+    simulator.shut_down_domain("1");
+    simulator.handovers(30);
+    assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), ["b"]);
 }
 
 #[test]

@@ -27,6 +27,8 @@ const BYTES_PER_VM: usize = 1 << 10;
 /// while they take too much. Dropping a whole night at once would hold up the next one's handovers.
 const OUTDATED_PER_END: usize = 2;
 const EXCESS_PER_END: usize = 32;
+/// A host that reports a longer one must not bloat the records with it.
+const UUID_BYTES: usize = 36;
 
 /// See [`Intent::told_ends`](super::Intent::told_ends).
 #[derive(Debug)]
@@ -122,6 +124,7 @@ impl Fleet {
         let ended_ms = times.ended_us.map_or(now_ms, |us| us / 1000);
         let record = ToldEnd {
             summary: end.clone(),
+            uuid: self.uuid_of(end).map(String::from),
             started_ms: times.started_us.map_or(ended_ms, |us| us / 1000),
             ended_ms,
             downtime_us: migration.and_then(|it| it.stats.downtime_us),
@@ -137,6 +140,12 @@ impl Fleet {
         self.told_ends.history.push((cursor, record));
         self.told_ends.cursors.insert((id, is_final), cursor);
         self.drop_old_ends();
+    }
+
+    fn uuid_of<'a>(&'a self, end: &'a MigrationSummary) -> Option<&'a str> {
+        let copy_on = |host| self.hosts.get(host)?.copy(&end.vm);
+        let copy = copy_on(&end.destination).or_else(|| copy_on(&end.source))?;
+        copy.spec.uuid().filter(|uuid| uuid.len() <= UUID_BYTES)
     }
 
     /// Gives the record of a move's final end the figures that its outcome has now.

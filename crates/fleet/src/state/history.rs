@@ -83,7 +83,8 @@ impl History {
     }
 }
 
-fn bytes_of(ToldEnd { summary: it, .. }: &ToldEnd) -> usize {
+fn bytes_of(ToldEnd { summary: it, uuid, .. }: &ToldEnd) -> usize {
     let message = it.failure.as_ref().map_or(0, |failure| failure.message.len());
-    RECORD_BYTES + it.vm.len() + it.source.len() + it.destination.len() + message
+    let uuid = uuid.as_ref().map_or(0, String::len);
+    RECORD_BYTES + it.vm.len() + uuid + it.source.len() + it.destination.len() + message
 }

@@ -48,6 +48,8 @@ pub(super) struct HostRecord {
     /// The latest report, however old. Its VMs are kept in `copies`, and its migrations in
     /// [`MoveRecords`](super::move_records::MoveRecords).
     pub report: Option<Report>,
+    /// That report has every domain that ran by this time. `None` if the agent makes no scans.
+    pub scanned_ms: Option<u64>,
     /// Snapshots share these, so they are copied on a write.
     copies: Arc<Vec<Vm>>,
     /// How many of them live, and the MiB that those have.
@@ -121,7 +123,7 @@ pub(super) struct PowerOrders {
     pub next_ms: u64,
     /// The UUIDs of those that it has seen shut off.
     pub seen_off: BTreeSet<String>,
-    /// Why the agent last refused.
+    /// Why the agent last refused, or why it is not asked.
     pub refusal: Option<String>,
     /// Set once it has all taken too long.
     pub overdue: Option<String>,
@@ -147,6 +149,7 @@ impl HostRecord {
             reachable: false,
             unreachable_reason: None,
             report,
+            scanned_ms: None,
             copies: Arc::default(),
             live: (0, 0),
             listed,
@@ -248,6 +251,19 @@ impl HostRecord {
     /// Why the host may have guests that it does not list.
     pub fn unlisted(&self) -> Option<&str> {
         self.report.as_ref()?.unlisted.as_deref()
+    }
+
+    /// Whether a domain may have been started here by `at_ms`, and not be listed. That is ruled out
+    /// for a host that was handed over empty and has not returned, or a rollout would always have one.
+    pub fn may_hide_a_domain(&self, at_ms: u64) -> bool {
+        let HostIntent { outdated, had_vms_since_handover, cordoned, .. } = self.intent;
+        let has_failed = matches!(self.intent.rollout_step, Some(RolloutStep::Failed { .. }));
+        let is_out = self.is_patching()
+            || has_failed && cordoned && self.intent.turn.handed_over_ms.is_some();
+        let is_listed = self.reachable
+            && self.unlisted().is_none()
+            && self.scanned_ms.is_none_or(|scanned_ms| scanned_ms >= at_ms);
+        !is_listed && (!is_out || outdated || had_vms_since_handover)
     }
 
     /// The host's copies of VMs, as last reported.

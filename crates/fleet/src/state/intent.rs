@@ -90,6 +90,9 @@ pub struct Outcome {
 pub struct ToldEnd {
     #[serde(rename = "move", with = "StoredSummary")]
     pub(super) summary: MigrationSummary,
+    /// The VM's UUID, if it is a domain that was still listed then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) uuid: Option<String>,
     pub(super) started_ms: u64,
     pub(super) ended_ms: u64,
     pub(super) downtime_us: Option<u64>,

@@ -272,6 +272,10 @@ impl Fleet {
     fn apply(&mut self, delta: Delta) {
         let Delta { mut report, vms_gone, mut migrations_gone, keeps_memory_stats } = delta;
         let name = report.host.clone();
+        self.host_mut(&name).scanned_ms = report.scanned_us.map(|scanned_us| {
+            let age_us = report.watermark.clock_us.saturating_sub(scanned_us);
+            self.now_ms.saturating_sub(age_us.saturating_add(rivals::REPORT_AGE_US) / 1000)
+        });
         self.deregister_shut_off(&report, &vms_gone);
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));

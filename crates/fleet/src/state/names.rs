@@ -30,13 +30,9 @@ impl Target {
     }
 }
 
-pub(super) fn uuid(spec: &VmSpec) -> Option<&str> {
-    spec.settings.get("uuid").filter(|_| spec.vmm == LIBVIRT)?.as_str()
-}
-
 /// What all copies of one VM share.
 pub(super) fn identity(spec: &VmSpec) -> (&str, bool, Option<&str>) {
-    (&spec.name, spec.vmm == LIBVIRT, uuid(spec))
+    (&spec.name, spec.vmm == LIBVIRT, spec.uuid())
 }
 
 pub(super) fn is_same_vm(a: &VmSpec, b: &VmSpec) -> bool {

@@ -128,7 +128,12 @@ impl Fleet {
         {
             let it = &end.summary;
             if it.failure.as_ref().is_none_or(|it| it.vm_outcome == VmOutcome::InDoubt) {
-                origins.follow(&it.vm, &it.source, &it.destination, it.failure.is_some());
+                match &end.uuid {
+                    Some(uuid) => origins.follow_domain(&it.vm, uuid, &it.source),
+                    None => {
+                        origins.follow(&it.vm, &it.source, &it.destination, it.failure.is_some())
+                    }
+                }
             }
         }
         intent.host.iter().for_each(|host| origins.keep_only(host));

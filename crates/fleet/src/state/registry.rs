@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use decant_api::agent::Report;
 use decant_api::{LIBVIRT, MigrationId, Vm, VmSpec, VmState, WarningKind};
 
-use super::names::{Target, either, is_same_vm, uuid};
+use super::names::{Target, either, is_same_vm};
 use super::validation::MAX_VMS;
 use super::views::rank;
 use super::{Change, Fleet, HostRecord};
@@ -29,7 +29,7 @@ impl Fleet {
         }
         // Settings but a domain's UUID are left out, since they may be big or secret.
         let mut entry = Vm { spec: VmSpec::new(name, *memory_mib, vmm), ..copy.clone() };
-        let uuid = uuid(&copy.spec);
+        let uuid = copy.spec.uuid();
         if let Some(uuid) = uuid {
             entry.spec.settings = serde_json::json!({ "uuid": uuid });
         }
@@ -174,5 +174,5 @@ impl Fleet {
 /// A stored entry may lack its domain's UUID, and then goes by its name.
 pub(super) fn is_entry_of(Vm { spec: entry, .. }: &Vm, spec: &VmSpec) -> bool {
     is_same_vm(entry, spec)
-        || uuid(entry).is_none() && (&entry.name, &entry.vmm) == (&spec.name, &spec.vmm)
+        || entry.uuid().is_none() && (&entry.name, &entry.vmm) == (&spec.name, &spec.vmm)
 }

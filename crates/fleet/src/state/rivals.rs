@@ -11,7 +11,7 @@ use super::Fleet;
 use super::names::identity;
 
 /// A host that answers made its last report at most so long ago.
-const REPORT_AGE_US: u64 = 3_000_000;
+pub(super) const REPORT_AGE_US: u64 = 3_000_000;
 /// A libvirtd that hangs must not keep the alarm off for ever, nor must an agent that is too old
 /// to say when it has scanned.
 const SCAN_TIMEOUT_MS: u64 = 30_000;

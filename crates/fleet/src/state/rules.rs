@@ -7,7 +7,7 @@ use decant_api::VmSpec;
 use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
 
 use super::intent::set_or_remove;
-use super::names::{is_alive, uuid};
+use super::names::is_alive;
 use super::validation::check_parameters;
 use super::{Change, Error, Fleet};
 
@@ -67,7 +67,7 @@ impl Fleet {
     /// A later VM of the same name must not inherit a destroyed one's rules. A domain that is
     /// destroyed keeps its definition, and so its rules.
     pub(super) fn forget_rules(&mut self, spec: &VmSpec) {
-        if uuid(spec).is_none() && !self.is_listed(&spec.name) {
+        if spec.uuid().is_none() && !self.is_listed(&spec.name) {
             self.store_rules(spec.name.clone(), &spec.name, None);
         }
     }
@@ -84,7 +84,7 @@ impl Fleet {
             Err(error) => return Err(error),
         };
         let rules = self.rules_of(&spec).cloned().unwrap_or_default();
-        Ok(VmRules { uuid: uuid(&spec).map(String::from), vm: spec.name, ..rules })
+        Ok(VmRules { uuid: spec.uuid().map(String::from), vm: spec.name, ..rules })
     }
 
     fn store_rules(&mut self, key: String, vm: &str, rules: Option<VmRules>) {
@@ -111,7 +111,7 @@ pub(super) fn show_rules(all: &BTreeMap<String, VmRules>, spec: &mut VmSpec) {
 
 /// See [`Intent::rules`](super::Intent::rules).
 pub(super) fn key_of(spec: &VmSpec) -> &str {
-    uuid(spec).unwrap_or(&spec.name)
+    spec.uuid().unwrap_or(&spec.name)
 }
 
 fn check_labels(labels: &Labels) -> Result<(), Error> {

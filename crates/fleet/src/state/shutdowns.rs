@@ -2,14 +2,17 @@
 //!
 //! They go last, so that none is down for a drain that then blocks. Each is in the store before it is
 //! asked, so that any leader starts it again. None is ever destroyed.
+//!
+//! Its owner may have started it on another host meanwhile. So a start waits until every other host
+//! has listed its domains since that start became due.
 
 use std::collections::BTreeSet;
 
-use decant_api::Vm;
 use decant_api::rollout::{State, Turn, Unmovable};
+use decant_api::{Migration, Vm};
 
 use super::host::PowerOrders;
-use super::names::{is_alive, uuid};
+use super::names::is_alive;
 use super::{Fleet, HostRecord, Order, Repair, RolloutStep};
 use crate::planner::Patch;
 
@@ -72,9 +75,10 @@ impl Fleet {
         let last = host.power.wanted.filter(|&(was_on, _)| was_on == is_on);
         let since_ms = last.map_or(now_ms, |(_, since_ms)| since_ms);
         // A guest that still runs may yet act on the request.
+        self.follow_moved(name);
         self.forget_restarted(name, is_on && now_ms >= since_ms + GRACE_PERIOD_MS);
         let host = &self.hosts[name];
-        let domain = |vm: &Vm| Some((uuid(&vm.spec)?.to_owned(), vm.spec.name.clone()));
+        let domain = |vm: &Vm| Some((vm.spec.uuid()?.to_owned(), vm.spec.name.clone()));
         let pending: Vec<(String, String)> = match is_on {
             _ if !is_wanted => Vec::new(),
             true => host.unstarted().map(|(uuid, vm)| (uuid.clone(), vm.clone())).collect(),
@@ -96,9 +100,15 @@ impl Fleet {
             (power.pending_ms, power.next_ms, power.refusal, power.overdue) =
                 (now_ms, now_ms, None, None);
         }
-        let is_due = is_listening && host.last_change <= saved && now_ms >= power.next_ms;
+        if !is_listening {
+            power.next_ms = power.next_ms.max(now_ms);
+        }
+        let due_ms = power.next_ms;
+        let is_due = is_listening && host.last_change <= saved && now_ms >= due_ms;
         let Some((_, vm)) = pending.first() else { return Vec::new() };
-        if now_ms >= power.pending_ms + if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS } {
+        let deadline_ms = power.pending_ms + if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS };
+        let is_due = is_due && !(is_on && self.awaits_other_hosts(name, due_ms));
+        if now_ms >= deadline_ms {
             self.note_overdue(name, vm, is_on);
         }
         if !is_due {
@@ -109,6 +119,22 @@ impl Fleet {
             .into_iter()
             .map(|(uuid, _)| if is_on { Repair::Start(uuid) } else { Repair::ShutDown(uuid) })
             .collect()
+    }
+
+    /// Whether another host has yet to list the domains that it had at `due_ms`. If so, notes which.
+    fn awaits_other_hosts(&mut self, name: &str, due_ms: u64) -> bool {
+        let others = self.hosts.iter().filter(|it| it.0 != name && it.1.may_hide_a_domain(due_ms));
+        let Some((other, _)) = others.min_by_key(|(_, it)| (it.reachable, it.scanned_ms)) else {
+            return false;
+        };
+        // Every start waits for a moment, which must not hide why the last one failed.
+        if self.now_ms >= due_ms + INTERVAL_MS {
+            self.host_mut(name).power.refusal = Some(format!(
+                "it may run on host `{other}`, which does not list its domains; bring that back, \
+                 or remove it"
+            ));
+        }
+        true
     }
 
     pub(super) fn note_power_answer(
@@ -135,6 +161,26 @@ impl Fleet {
         }
     }
 
+    /// Passes each domain that has been moved away to its new host, since it may yet shut down there.
+    fn follow_moved(&mut self, name: &str) {
+        for (id, vm) in self.hosts[name].intent.to_restart.clone() {
+            let has_brought = |it: &&Migration| {
+                let copy = self.hosts.get(&it.destination).and_then(|host| host.live_copy(&vm));
+                it.source == name
+                    && copy
+                        .is_some_and(|copy| copy.epoch == it.epoch && copy.spec.uuid() == Some(&id))
+            };
+            let arrival = self.moves.of_vm(&vm).map(|record| &record.attempt).find(has_brought);
+            if let Some(destination) = arrival.map(|it| it.destination.clone())
+                && self.hosts[name].live_copy(&vm).is_none()
+            {
+                // In this order, so that two hosts never both mean to start it.
+                self.amend(name, |it| _ = it.to_restart.remove(&id));
+                self.amend(&destination, |it| _ = it.to_restart.insert(id, vm));
+            }
+        }
+    }
+
     /// Forgets the domains that run again, here or elsewhere; and if `is_late`, those that never stopped.
     fn forget_restarted(&mut self, name: &str, is_late: bool) {
         let host = &self.hosts[name];
@@ -143,8 +189,11 @@ impl Fleet {
         kept.retain(|id, vm| {
             let registered = self.entries_of(vm).map(|(_, vm)| vm);
             let mut copies = self.copies_of(vm).filter(|copy| is_alive(copy)).chain(registered);
-            let runs_elsewhere = copies.any(|it| it.host != name && uuid(&it.spec) == Some(id));
-            !runs_elsewhere && (off.contains(id) || !(is_late || host.power.seen_off.contains(id)))
+            let runs_elsewhere = copies.any(|it| it.host != name && it.spec.uuid() == Some(id));
+            match off.contains(id) {
+                true => !runs_elsewhere,
+                false => !(is_late || host.power.seen_off.contains(id)),
+            }
         });
         self.host_mut(name).power.seen_off = off;
         self.amend(name, |it| it.to_restart = kept);

@@ -11,7 +11,6 @@ use decant_api::{Migration, Parameters, VmSpec, VmState};
 use serde_json::Value;
 
 use super::HostRecord;
-use super::names::uuid;
 
 /// The most VMs that a host may list, and that the registry keeps for it.
 pub(super) const MAX_VMS: usize = 1024;
@@ -166,7 +165,7 @@ fn depth(value: &Value) -> usize {
 }
 
 fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
-    check_names(uuid(spec).map(String::from).as_ref())?;
+    check_names(spec.uuid().map(String::from).as_ref())?;
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
     if spec.memory_mib > MAX_MIB {
         Err(ReportError::TooBig(spec.memory_mib))

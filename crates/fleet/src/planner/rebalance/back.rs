@@ -13,7 +13,8 @@ use crate::planner::capacity::{Assignment, CapacityTable, VmToPlace};
 use crate::planner::occupancy::{Key, Mobility};
 use crate::planner::suitability::Strictness;
 
-/// The host that each VM was on at first, by its name and the host that its moves have led to.
+/// The host that each VM was on at first, by its name and its UUID: others may move a domain too, or
+/// make another of its name. In place of a UUID, other VMs have the host that their moves have led to.
 #[derive(Debug, Default)]
 pub struct Origins(FxHashMap<(Key, Key), Key>);
 
@@ -26,6 +27,13 @@ impl Origins {
         if is_in_doubt {
             self.0.insert((vm, source), origin);
         }
+    }
+
+    /// Follows a domain's next move.
+    pub fn follow_domain(&mut self, vm: &str, uuid: &str, source: &str) {
+        let [vm, uuid, source] = [vm, uuid, source].map(Key::of);
+        let origin = self.0.remove(&(vm, source)).unwrap_or(source);
+        self.0.entry((vm, uuid)).or_insert(origin);
     }
 
     /// Forgets the VMs that were not on this host.
@@ -58,7 +66,9 @@ impl<'a> CapacityTable<'a> {
         for (source, host) in hosts.iter().enumerate() {
             let is_at_rest = |it| !matches!(it, Mobility::Arriving | Mobility::Leaving);
             for vm in host.vms().iter().filter(|vm| is_at_rest(vm.mobility)) {
-                let origin = origins.get(&(vm.key, host.key)).and_then(|&key| self.find(key));
+                let mut keys = vm.uuid.into_iter().chain([host.key]);
+                let origin = keys.find_map(|key| origins.get(&(vm.key, key)));
+                let origin = origin.and_then(|&key| self.find(key));
                 let Some(origin) = origin.filter(|&origin| origin != source) else { continue };
                 let subject = VmToPlace { is_requested, ..VmToPlace::on(source, vm) };
                 vms.push(Displaced { subject, origin });
