@@ -1,0 +1,18 @@
+#!/bin/bash
+# A drain shuts a domain down, and its operator starts it on a host whose agent is down. The uncordon must not start it too.
+# Another domain that was shut down, and runs nowhere, must start again once every host is heard.
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b; boot a web; boot a db; fleet a b
+for vm in web db; do await 30 decant vm pin $vm || fail "$vm is not listed"; done
+decant host drain a --unmovable shut-down --no-wait
+# These guests ignore the power button.
+for vm in web db; do await 30 grep -q "$(v a domuuid $vm)/shutdown" "$W/a-agent.log" || fail "$vm is not asked to shut down"; done
+v a destroy web; v a destroy db
+decant host drain a --unmovable shut-down --timeout 60s || fail "no drain"
+end "${AGENT[b]}"; boot b web
+decant host uncordon a
+! await 12 runs a web || bug "decant has started a second copy, while the host of the first was silent"
+start_agent b
+await 60 runs a db || bug "the domain that ran nowhere was not started again"
+! await 3 runs a web || bug "decant has started a second copy"
+fine "each runs once"
