@@ -1,6 +1,7 @@
 #!/bin/bash
 # A drain shuts a domain down, and its operator starts it on a host whose agent is down. The uncordon must not start it too.
 # Another domain that was shut down, and runs nowhere, must start again once every host is heard.
+# With `blind`, that agent is back in time, but its libvirtd is down. With `renamed`, the domain has another name there.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; boot a web; boot a db; fleet a b
 for vm in web db; do await 30 decant vm pin $vm || fail "$vm is not listed"; done
@@ -9,10 +10,12 @@ decant host drain a --unmovable shut-down --no-wait
 for vm in web db; do await 30 grep -q "$(v a domuuid $vm)/shutdown" "$W/a-agent.log" || fail "$vm is not asked to shut down"; done
 v a destroy web; v a destroy db
 decant host drain a --unmovable shut-down --timeout 60s || fail "no drain"
-end "${AGENT[b]}"; boot b web
+end "${AGENT[b]}"
+if [ "$1" = renamed ]; then UUID=$(v a domuuid web) boot b www; else boot b web; fi
+[ "$1" != blind ] || { end "${LIBVIRTD[b]}"; start_agent b; }
 decant host uncordon a
 ! await 12 runs a web || bug "decant has started a second copy, while the host of the first was silent"
-start_agent b
+if [ "$1" = blind ]; then start_libvirtd b; else start_agent b; fi
 await 60 runs a db || bug "the domain that ran nowhere was not started again"
 ! await 3 runs a web || bug "decant has started a second copy"
 fine "each runs once"
