@@ -70,7 +70,7 @@ pub enum RequestError {
     Unknown(String),
     #[error("this host already has a VM `{0}`; destroy it, or choose another name")]
     Taken(String),
-    #[error("this host's VM `{0}` is not the one that the attempt describes")]
+    #[error("this host's VM `{0}` has changed since its move was ordered; try again")]
     Different(String),
     #[error(
         "the request for `{vm}` at epoch {asked} is stale or replayed: this host knows {known}"

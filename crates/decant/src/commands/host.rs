@@ -17,7 +17,7 @@ use crate::{Error, units};
 const REDRAW: Duration = Duration::from_millis(100);
 
 const LEFT: &str = "shut off, and left on the host";
-const TO_RESTART: &str = "shut down, until the host is back in service";
+const TO_RESTART: &str = "shut down, to be started before the host opens";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

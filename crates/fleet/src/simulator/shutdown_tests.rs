@@ -148,17 +148,18 @@ fn a_domain_is_not_started_while_a_silent_host_may_run_it() {
 fn a_domain_is_started_only_after_scans_that_began_once_that_was_due() {
     let (FleetSimulator { mut fleet, now_ms, .. }, _) = after_a_shutdown();
     fleet.uncordon("a").unwrap();
-    let mut is_started = |after_s: u64, scanned_s: u64| {
+    let mut is_started = |after_s: u64, scanned_s: Option<u64>| {
         let mut report =
-            Report { scanned_us: Some(scanned_s * 1_000_000), ..site(|_| ()).1.remove(1) };
+            Report { scanned_us: scanned_s.map(|it| it * 1_000_000), ..site(|_| ()).1.remove(1) };
         report.watermark.clock_us = after_s * 1_000_000;
+        report.watermark.busy = scanned_s.is_none().into();
         fleet.handle_report(report);
         fleet.handle_saved(fleet.changes_made());
         let start = Order::Repair { host: "a".into(), repair: Repair::Start("1".into()) };
         fleet.step(now_ms + (after_s + 1) * 1000).contains(&start)
     };
-    assert!(!(0..9).any(|after_s| is_started(after_s, 0)));
-    assert!(is_started(9, 8));
+    assert!(!(0..9).any(|after_s| is_started(after_s, (after_s > 3).then_some(0))));
+    assert!(is_started(9, Some(8)));
 }
 
 #[test]
@@ -195,6 +196,29 @@ fn a_guest_that_is_moved_before_it_obeys_is_started_on_its_new_host() {
     simulator.shut_down_domain("1");
     simulator.handovers(30);
     assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), ["b"]);
+}
+
+#[test]
+fn a_domain_that_runs_elsewhere_under_another_name_is_not_started() {
+    let (mut simulator, mut copy) = after_a_shutdown();
+    copy.spec.name = "renamed".into();
+    simulator.hosts.agent("b").add(copy, None, &DomainNeeds::default());
+    simulator.handovers(1);
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.handovers(60);
+    assert_eq!((gpu(&simulator), simulator.cordoned().len()), (vec![], 0));
+}
+
+#[test]
+fn nothing_is_shut_down_while_a_silent_host_would_keep_it_off() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    simulator.set_reachable("b", false);
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+    simulator.set_reachable("b", true);
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), []);
 }
 
 #[test]

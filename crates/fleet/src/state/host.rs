@@ -48,7 +48,7 @@ pub(super) struct HostRecord {
     /// The latest report, however old. Its VMs are kept in `copies`, and its migrations in
     /// [`MoveRecords`](super::move_records::MoveRecords).
     pub report: Option<Report>,
-    /// That report has every domain that ran by this time. `None` if the agent makes no scans.
+    /// That report has every domain that ran by this time. `None` if it tells of no scan.
     pub scanned_ms: Option<u64>,
     /// Snapshots share these, so they are copied on a write.
     copies: Arc<Vec<Vm>>,
@@ -260,9 +260,11 @@ impl HostRecord {
         let has_failed = matches!(self.intent.rollout_step, Some(RolloutStep::Failed { .. }));
         let is_out = self.is_patching()
             || has_failed && cordoned && self.intent.turn.handed_over_ms.is_some();
+        // An agent is busy until its first scan.
+        let is_idle = self.report.as_ref().is_some_and(|it| it.watermark.busy == 0);
         let is_listed = self.reachable
             && self.unlisted().is_none()
-            && self.scanned_ms.is_none_or(|scanned_ms| scanned_ms >= at_ms);
+            && self.scanned_ms.map_or(is_idle, |scanned_ms| scanned_ms >= at_ms);
         !is_listed && (!is_out || outdated || had_vms_since_handover)
     }
 

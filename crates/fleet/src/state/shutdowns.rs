@@ -106,35 +106,33 @@ impl Fleet {
         let due_ms = power.next_ms;
         let is_due = is_listening && host.last_change <= saved && now_ms >= due_ms;
         let Some((_, vm)) = pending.first() else { return Vec::new() };
-        let deadline_ms = power.pending_ms + if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS };
-        let is_due = is_due && !(is_on && self.awaits_other_hosts(name, due_ms));
-        if now_ms >= deadline_ms {
-            self.note_overdue(name, vm, is_on);
+        let waited_ms = now_ms.saturating_sub(power.pending_ms);
+        // Nothing is shut down that could not be started again.
+        let awaited = self.awaited_host(name, if is_on { due_ms } else { 0 }).filter(|_| is_due);
+        // Every start waits for a moment, which must not hide why the last one failed.
+        let silent = awaited.as_deref().filter(|_| now_ms >= due_ms + INTERVAL_MS);
+        if waited_ms >= if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS } {
+            self.note_overdue(name, vm, is_on, silent);
         }
-        if !is_due {
+        if !is_due || awaited.is_some() {
             return Vec::new();
         }
         self.host_mut(name).power.next_ms = now_ms + INTERVAL_MS;
-        pending
-            .into_iter()
-            .map(|(uuid, _)| if is_on { Repair::Start(uuid) } else { Repair::ShutDown(uuid) })
-            .collect()
+        let mut ids = BTreeSet::from_iter(pending.into_iter().map(|(id, _)| id));
+        if !is_on {
+            return ids.into_iter().map(Repair::ShutDown).collect();
+        }
+        // The fleet's index is by name, so only this pass finds a domain that runs under another.
+        let others = self.hosts.iter().filter(|it| it.0 != name).flat_map(|it| it.1.live_copies());
+        let running = Vec::from_iter(others.filter_map(|copy| ids.take(copy.spec.uuid()?)));
+        self.amend(name, |it| it.to_restart.retain(|id, _| !running.contains(id)));
+        ids.into_iter().map(Repair::Start).collect()
     }
 
-    /// Whether another host has yet to list the domains that it had at `due_ms`. If so, notes which.
-    fn awaits_other_hosts(&mut self, name: &str, due_ms: u64) -> bool {
+    /// Another host that has yet to list the domains that it had at `due_ms`.
+    fn awaited_host(&self, name: &str, due_ms: u64) -> Option<String> {
         let others = self.hosts.iter().filter(|it| it.0 != name && it.1.may_hide_a_domain(due_ms));
-        let Some((other, _)) = others.min_by_key(|(_, it)| (it.reachable, it.scanned_ms)) else {
-            return false;
-        };
-        // Every start waits for a moment, which must not hide why the last one failed.
-        if self.now_ms >= due_ms + INTERVAL_MS {
-            self.host_mut(name).power.refusal = Some(format!(
-                "it may run on host `{other}`, which does not list its domains; bring that back, \
-                 or remove it"
-            ));
-        }
-        true
+        others.min_by_key(|(_, it)| (it.reachable, it.scanned_ms)).map(|it| it.0.clone())
     }
 
     pub(super) fn note_power_answer(
@@ -200,14 +198,23 @@ impl Fleet {
     }
 
     /// A rollout gives up on the host, since another turn would shut its guests down again.
-    fn note_overdue(&mut self, name: &str, vm: &str, is_on: bool) {
+    fn note_overdue(&mut self, name: &str, vm: &str, is_on: bool, silent: Option<&str>) {
         let host = self.host_mut(name);
         let cause = host.power.refusal.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
-        let reason = match is_on {
-            true => format!(
+        let remedy = "which does not list its domains; bring that back, or remove it";
+        let reason = match (is_on, silent) {
+            (true, Some(other)) => {
+                format!("`{vm}` stays shut down, since it may run on host `{other}`, {remedy}")
+            }
+            (false, Some(other)) => {
+                format!(
+                    "`{vm}` is not shut down, since its start would wait for `{other}`, {remedy}"
+                )
+            }
+            (true, None) => format!(
                 "`{vm}` was shut down, and has not started again{cause}; mend that, or undefine it"
             ),
-            false => {
+            (false, None) => {
                 format!("`{vm}` was asked to shut down, and has not{cause}; shut it down yourself")
             }
         };
