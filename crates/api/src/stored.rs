@@ -10,21 +10,12 @@
 //! unknown keys in `VmSpec`, `Parameters` and `Policy`, so what those gain is stored beside them: see
 //! [`spec`].
 
-use std::net::SocketAddr;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::agent::Attempt;
-use crate::controller::{Blocker, Unmovable, is_default};
+use crate::controller::{Unmovable, is_default};
 use crate::migration::{is_default_brownout, is_default_throttle};
-use crate::rebalance::Stranded;
-use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn};
-use crate::rules::{Labels, VmRules};
-use crate::{
-    BrownoutMiss, Channels, Failure, FailureKind, Latency, Mark, Migration, MigrationEngine,
-    MigrationId, Milestone, Parameters, Phase, Postcopy, Round, StallCause, Stats, Vm, VmOutcome,
-    VmSpec, VmState, Warning, WarningKind,
-};
+use crate::rollout::{Checks, Policy, Schedule};
+use crate::{Parameters, VmSpec};
 
 /// A value that has an on-disk format.
 pub trait Storable: Sized {
@@ -71,69 +62,23 @@ impl<T: Storable + Clone> Storable for Vec<T> {
 
 macro_rules! storable {
     ($($type:ty => $format:ty,)*) => {$(
-        impl Storable for $type {
-            fn store<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        impl super::Storable for $type {
+            fn store<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 <$format>::serialize(self, to)
             }
 
-            fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            fn load<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
                 <$format>::deserialize(from)
             }
         }
     )*};
 }
 
-storable! {
-    VmSpec => StoredVmSpec,
-    Vm => StoredVm,
-    VmState => StoredVmState,
-    Parameters => StoredParameters,
-    Postcopy => StoredPostcopy,
-    Attempt => StoredAttempt,
-    Migration => StoredMigration,
-    MigrationEngine => StoredEngine,
-    Phase => StoredPhase,
-    Failure => StoredFailure,
-    Warning => StoredWarning,
-    WarningKind => StoredWarningKind,
-    FailureKind => StoredFailureKind,
-    VmOutcome => StoredVmOutcome,
-    StallCause => StoredStallCause,
-    Channels => StoredChannels,
-    Mark => StoredMark,
-    Milestone => StoredMilestone,
-    Stats => StoredStats,
-    Round => StoredRound,
-    Latency => StoredLatency,
-    BrownoutMiss => StoredBrownoutMiss,
-    Policy => StoredPolicy,
-    Checks => StoredChecks,
-    Schedule => StoredSchedule,
-    DailyWindow => StoredDailyWindow,
-    Unmovable => StoredUnmovable,
-    Turn => StoredTurn,
-    State => StoredState,
-    VmRules => StoredVmRules,
-    Stranded => StoredStranded,
-    Blocker => StoredBlocker,
-}
+mod migrations;
+mod rollouts;
+mod vms;
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Stranded")]
-struct StoredStranded {
-    count: usize,
-    #[serde(with = "self")]
-    blockers: Vec<Blocker>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Blocker")]
-struct StoredBlocker {
-    vm: Option<String>,
-    reason: String,
-}
-
-/// The goals that the first release does not know.
+/// The goals that are stored beside a value, and not in it.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct LaterGoals {
     max_throttle_percent: Option<u8>,
@@ -219,8 +164,8 @@ impl HasGoals for Policy {
 
 macro_rules! with_later_goals {
     ($($key:ident and $later:ident: $type:ident,)*) => {$(
-        #[doc = concat!("For `#[serde(flatten, with)]`: the key `", stringify!($key), "` as the first ")]
-        #[doc = concat!("release reads it, and beside it `", stringify!($later), "`, which that ignores.")]
+        #[doc = concat!("For `#[serde(flatten, with)]`: the key `", stringify!($key), "`, and beside ")]
+        #[doc = concat!("it `", stringify!($later), "`, in which 39a7c91 ignores unknown keys.")]
         pub mod $key {
             use super::*;
 
@@ -238,7 +183,7 @@ macro_rules! with_later_goals {
                 Keys { $key: Stored(value), $later }.serialize(to)
             }
 
-            /// Reads both keys. The releases in between kept all goals in the first.
+            /// Reads both keys.
             pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<$type, D::Error> {
                 let Keys { $key: Stored(mut value), $later } = Keys::deserialize(from)?;
                 value.put_later_goals($later);
@@ -255,430 +200,13 @@ with_later_goals! {
     policy and later_goals: Policy,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "VmSpec")]
-struct StoredVmSpec {
-    name: String,
-    memory_mib: u64,
-    vmm: String,
-    #[serde(default, rename = "group")]
-    anti_affinity_group: Option<String>,
-    #[serde(default)]
-    settings: serde_json::Value,
-    #[serde(default, rename = "goals", with = "self")]
-    parameters: Parameters,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Vm")]
-struct StoredVm {
-    #[serde(flatten, with = "spec")]
-    spec: VmSpec,
-    host: String,
-    epoch: u64,
-    #[serde(with = "self")]
-    state: VmState,
-    reason: Option<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "VmState", rename_all = "kebab-case")]
-enum StoredVmState {
-    Starting,
-    Running,
-    Paused,
-    Leaving,
-    Incoming,
-    #[serde(rename = "arriving")]
-    Postcopy,
-    Held,
-    Failed,
-    Unknown,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Parameters")]
-struct StoredParameters {
-    #[serde(with = "self")]
-    postcopy: Postcopy,
-    #[serde(rename = "max_pause_ms")]
-    max_downtime_ms: u64,
-    #[serde(default = "default_throttle", skip_serializing_if = "is_default_throttle")]
-    max_throttle_percent: u8,
-    #[serde(default = "default_brownout", skip_serializing_if = "is_default_brownout")]
-    max_brownout_ms: u64,
-    #[serde(rename = "grace_ms")]
-    postcopy_timeout_ms: Option<u64>,
-    streams: u8,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    bandwidth: Option<u64>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Postcopy", rename_all = "kebab-case")]
-enum StoredPostcopy {
-    Auto,
-    Force,
-    Never,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Attempt")]
-struct StoredAttempt {
-    id: MigrationId,
-    ticket: String,
-    #[serde(flatten, with = "vm")]
-    vm: VmSpec,
-    epoch: u64,
-    source: String,
-    destination: String,
-    #[serde(flatten, with = "goals")]
-    parameters: Parameters,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    timed_by_controller: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Migration")]
-struct StoredMigration {
-    id: MigrationId,
-    vm: String,
-    epoch: u64,
-    source: String,
-    destination: String,
-    #[serde(flatten, with = "goals")]
-    parameters: Parameters,
-    #[serde(default, with = "self", skip_serializing_if = "is_decant")]
-    engine: MigrationEngine,
-    #[serde(with = "self")]
-    phase: Phase,
-    #[serde(default, with = "self")]
-    failure: Option<Failure>,
-    #[serde(default, rename = "hindrance")]
-    resume_error: Option<String>,
-    #[serde(default, with = "self", skip_serializing_if = "Option::is_none")]
-    warning: Option<Warning>,
-    #[serde(default)]
-    stalled_s: Option<u64>,
-    #[serde(default, with = "self")]
-    stall_cause: Option<StallCause>,
-    #[serde(with = "self")]
-    timeline: Vec<Mark>,
-    #[serde(rename = "figures", serialize_with = "store_stats", deserialize_with = "deserialize")]
-    stats: Stats,
-    #[serde(rename = "streams")]
-    stream_addresses: Vec<SocketAddr>,
-    #[serde(default, with = "self")]
-    channels: Channels,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Warning")]
-struct StoredWarning {
-    #[serde(with = "self")]
-    kind: WarningKind,
-    message: String,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "WarningKind", rename_all = "kebab-case")]
-enum StoredWarningKind {
-    GuestShutDown,
-    NotDefined,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MigrationEngine", rename_all = "kebab-case")]
-enum StoredEngine {
-    Decant,
-    Libvirt,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Phase", rename_all = "kebab-case")]
-enum StoredPhase {
-    Setup,
-    Queued,
-    Active,
-    Handover,
-    PostcopyActive,
-    PostcopyPaused,
-    Completed,
-    Failed,
-    Cancelled,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Failure")]
-struct StoredFailure {
-    #[serde(with = "self")]
-    kind: FailureKind,
-    #[serde(rename = "fate", with = "self")]
-    vm_outcome: VmOutcome,
-    message: String,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "FailureKind", rename_all = "kebab-case")]
-enum StoredFailureKind {
-    Cancelled,
-    Incompatible,
-    NotConverging,
-    PeerLost,
-    GuestExited,
-    Host,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "VmOutcome", rename_all = "kebab-case")]
-enum StoredVmOutcome {
-    Stayed,
-    InDoubt,
-    Lost,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "StallCause", rename_all = "kebab-case")]
-enum StoredStallCause {
-    Disks,
-    Vmm,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Channels")]
-struct StoredChannels {
-    control: Option<SocketAddr>,
-    urgent: Option<SocketAddr>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Mark")]
-struct StoredMark {
-    #[serde(with = "self")]
-    milestone: Milestone,
-    at_us: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Milestone", rename_all = "kebab-case")]
-enum StoredMilestone {
-    Started,
-    Copying,
-    Paused,
-    Committed,
-    Resumed,
-    Postcopy,
-    Ended,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Stats")]
-struct StoredStats {
-    total_bytes: u64,
-    sent_bytes: u64,
-    remaining_bytes: u64,
-    zero_pages: u64,
-    #[serde(default)]
-    delta_pages: u64,
-    #[serde(default)]
-    delta_saved_bytes: u64,
-    #[serde(default)]
-    compression_saved_bytes: u64,
-    transfer_rate: u64,
-    #[serde(default)]
-    path_rate: u64,
-    dirty_rate: u64,
-    #[serde(default)]
-    throttle_percent: u8,
-    #[serde(default)]
-    peak_throttle_percent: u8,
-    #[serde(default)]
-    throttle_refusal: Option<String>,
-    #[serde(default)]
-    disk_wait_us: u64,
-    #[serde(default)]
-    longest_disk_wait_us: u64,
-    #[serde(default, skip_serializing_if = "is_default")]
-    compared_bytes: u64,
-    #[serde(with = "self")]
-    rounds: Vec<Round>,
-    streams_replaced: u64,
-    #[serde(default)]
-    stalls: u64,
-    #[serde(rename = "switchover")]
-    switchover_reason: Option<String>,
-    #[serde(rename = "pause_us")]
-    downtime_us: Option<u64>,
-    #[serde(default)]
-    brownout_forecast_us: Option<u64>,
-    #[serde(default, with = "self")]
-    brownout_miss: Option<BrownoutMiss>,
-    postcopy_us: Option<u64>,
-    remote_faults: u64,
-    #[serde(default, with = "self")]
-    fault_latency: Option<Latency>,
-    stale_pages: u64,
-    #[serde(default)]
-    refused_deltas: u64,
-    #[serde(default, skip_serializing_if = "is_default")]
-    lacks_source_counts: bool,
-    #[serde(default, skip_serializing_if = "is_default")]
-    lacks_destination_counts: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Round")]
-struct StoredRound {
-    pages: u64,
-    duration_us: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Latency")]
-struct StoredLatency {
-    p50_us: u64,
-    p99_us: u64,
-    max_us: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "BrownoutMiss", rename_all = "kebab-case")]
-enum StoredBrownoutMiss {
-    DirtyRate,
-    NoProgress,
-    Forced,
-    SlowPostcopy,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Policy")]
-struct StoredPolicy {
-    #[serde(rename = "max_out")]
-    max_unavailable: Option<usize>,
-    #[serde(rename = "max_out_per_rack")]
-    max_unavailable_per_rack: Option<usize>,
-    moves_per_host: Option<usize>,
-    max_failures: Option<usize>,
-    patch_timeout_ms: u64,
-    reboot: bool,
-    window_ms: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    max_brownout_ms: Option<u64>,
-    // These are only in `LaterGoals`.
-    #[serde(skip)]
-    links_per_uplink: Option<usize>,
-    #[serde(skip)]
-    headroom_mib: Option<u64>,
-    #[serde(skip)]
-    checks: Checks,
-    #[serde(skip)]
-    schedule: Option<Schedule>,
-    #[serde(skip)]
-    max_installing: Option<usize>,
-    #[serde(skip)]
-    unmovable: Unmovable,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Checks")]
-struct StoredChecks {
-    doctor: bool,
-    kernel: Option<String>,
-    skip_patched: bool,
-    timeout_ms: u64,
-    canaries: usize,
-    min_ready_ms: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Schedule")]
-struct StoredSchedule {
-    #[serde(with = "self")]
-    windows: Vec<DailyWindow>,
-    time_zone: String,
-    days: Vec<String>,
-    patch_ms: Option<u64>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "DailyWindow")]
-struct StoredDailyWindow {
-    start_time: String,
-    end_time: String,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Unmovable", rename_all = "kebab-case")]
-enum StoredUnmovable {
-    Block,
-    Skip,
-    ShutDown,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Turn")]
-struct StoredTurn {
-    installed_ms: Option<u64>,
-    out_ms: Option<u64>,
-    drained_ms: Option<u64>,
-    handed_over_ms: Option<u64>,
-    patched_ms: Option<u64>,
-    back_ms: Option<u64>,
-    kernel_before: Option<String>,
-    kernel_after: Option<String>,
-    is_canary: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "VmRules")]
-struct StoredVmRules {
-    vm: String,
-    uuid: Option<String>,
-    pinned: bool,
-    anti_affinity_group: Option<String>,
-    host_selector: Labels,
-    #[serde(with = "self")]
-    parameters: Option<Parameters>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "State", tag = "state", rename_all = "kebab-case")]
-enum StoredState {
-    Running,
-    Blocked,
-    Paused { reason: String },
-    Aborted,
-    Finished,
-}
-
-/// Adds `fences`, which is no longer counted, but without which c4d8218 cannot load the record.
-fn store_stats<S: Serializer>(stats: &Stats, to: S) -> Result<S::Ok, S::Error> {
-    #[derive(Serialize)]
-    struct WithFences<'a> {
-        #[serde(flatten, with = "StoredStats")]
-        stats: &'a Stats,
-        fences: u64,
-    }
-    WithFences { stats, fences: 0 }.serialize(to)
-}
-
-fn is_decant(engine: &MigrationEngine) -> bool {
-    *engine == MigrationEngine::Decant
-}
-
-fn default_throttle() -> u8 {
-    Parameters::default().max_throttle_percent
-}
-
-fn default_brownout() -> u64 {
-    Parameters::default().max_brownout_ms
-}
-
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, from_value, to_value};
 
     use super::*;
+    use crate::agent::Attempt;
+    use crate::{Migration, MigrationId, Stats, Vm};
 
     /// Whether the first release, which refuses unknown keys under these, could read a record.
     fn suits_the_first_release(record: &Value) -> bool {

@@ -187,7 +187,7 @@ mod tests {
             "hindrance": "a disk is locked", "timeline": [{"milestone": "started", "at_us": 1799116214500814}],
             "figures": {
                 "total_bytes": 134217728, "sent_bytes": 1, "remaining_bytes": 2, "zero_pages": 3,
-                "transfer_rate": 4, "dirty_rate": 5, "rounds": [{"pages": 6, "duration_us": 7}], "fences": 0,
+                "transfer_rate": 4, "dirty_rate": 5, "rounds": [{"pages": 6, "duration_us": 7}],
                 "streams_replaced": 8, "switchover": "forced", "pause_us": 3200, "postcopy_us": 454547,
                 "remote_faults": 1657, "fault_latency": {"p50_us": 75, "p99_us": 2847, "max_us": 5055},
                 "stale_pages": 27},
@@ -200,6 +200,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut record: Value = serde_json::from_str(FROM_C4D8218).unwrap();
         record["address"] = Value::Null;
+        record["migration"]["figures"]["fences"] = 0.into();
         record["silence"] = serde_json::json!({ "length_ms": 8000, "at_ms": 1 });
         let step = Step::Destination(decant_protocol::handover::destination::Step::Running);
         fs::write(directory.path().join("1.json"), record.to_string()).unwrap();
@@ -224,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn a_record_of_the_first_release_loads_and_is_written_back_as_that_release_reads_it() {
+    fn an_old_record_loads_and_is_written_back_under_the_same_keys() {
         let record: Record = serde_json::from_str(FROM_C4D8218).unwrap();
         let Migration { phase, failure, .. } = record.migration.clone();
         assert_eq!((phase, failure.unwrap().vm_outcome), (Phase::Failed, VmOutcome::InDoubt));
