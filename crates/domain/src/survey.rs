@@ -225,18 +225,7 @@ impl Survey {
         };
         // It is still listed, so that its host is not taken for empty.
         let Some(xml) = xml else {
-            let why = Some(BUSY.into());
-            let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
-            let memory_mib = self.connection.memory_mib(domain)?;
-            return Ok(Some(Found {
-                name,
-                memory_mib,
-                settings,
-                activity,
-                cloud: None,
-                demands: Demands::default(),
-                lacks_free_page_reporting: false,
-            }));
+            return self.unreadable(domain, name, activity, BUSY.into()).map(Some);
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
@@ -260,18 +249,8 @@ impl Survey {
                     Ok(_) => format!("its name, {:?}, has a control character", domain.name),
                     Err(error) => error.to_string(),
                 };
-                let why = Some(format!("{why}; mend that, or move it with `virsh migrate`"));
-                let settings = DomainSettings { uuid: domain.uuid.to_string(), engine: None, why };
-                let memory_mib = self.connection.memory_mib(domain)?;
-                return Ok(Some(Found {
-                    name,
-                    memory_mib,
-                    settings,
-                    activity,
-                    cloud: None,
-                    demands: Demands::default(),
-                    lacks_free_page_reporting: false,
-                }));
+                let why = format!("{why}; mend that, or move it with `virsh migrate`");
+                return self.unreadable(domain, name, activity, why).map(Some);
             }
         };
         let (engine, why) = match cloud.filter(|_| !self.is_for_callers) {
@@ -290,6 +269,29 @@ impl Survey {
             demands,
             lacks_free_page_reporting,
         }))
+    }
+
+    /// A domain whose XML tells nothing, so that nothing can move it.
+    fn unreadable(
+        &mut self,
+        domain: &Domain,
+        name: String,
+        activity: Activity,
+        why: String,
+    ) -> Result<Found, Error> {
+        Ok(Found {
+            name,
+            memory_mib: self.connection.memory_mib(domain)?,
+            settings: DomainSettings {
+                uuid: domain.uuid.to_string(),
+                engine: None,
+                why: Some(why),
+            },
+            activity,
+            cloud: None,
+            demands: Demands::default(),
+            lacks_free_page_reporting: false,
+        })
     }
 
     /// Also says why, unless it is decant's.
