@@ -31,7 +31,8 @@ But an event has no figures, so that record now follows the outcome. It costs on
 Waiting until no host is unreachable would leave the seconds before a silence is noticed, and a libvirtd that hangs. So a start now waits for a scan of every other host that began after the start became due.
 Hosts that a rollout has handed over empty are left out, since a zone always has some that reboot; starting a guest there is outside the fault model. The cost is some seconds for each start, and a domain that stays off while any other host is silent.
 The checker broke the first form twice: an agent that had yet to scan was taken for one with no libvirt, and a copy under another name was missed. It also saw that one dead host would have had a rollout shut domains down that could not start.
-A guest that was unpinned and moved while it was shutting down stayed off on its destination. The duty to start it now goes with it.
+A guest that was unpinned and moved while it was shutting down stayed off on its destination. Passing the duty to start it along with the move (d8d7f832) failed a fresh tester twice, with a guest that obeyed in precopy and in postcopy. So that was taken out, and such a domain is not moved.
+That tester also found that libvirt's autostart booted a second copy after the reboot, so the agent now puts the link aside; and that the next rollout made a host forget its failed patch, which is now stored apart from the turn.
 
 **`rebalance back` followed a VM by its name and host.** The same checker moved a domain on with `virsh`, and it was left there unnamed; another, made anew under an old name, was sent "back". A move's record now has the domain's UUID.
 

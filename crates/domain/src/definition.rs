@@ -183,6 +183,30 @@ pub fn put_back_autostart_once(domain: &Domain) -> Result<(), Error> {
     put_back.map_err(|error| Error::failed("have its autostart set", error))
 }
 
+/// Keeps the next boot from starting a domain that is shut down for a drain. It may be repeated.
+pub fn suspend_autostart(domain: &Domain) -> Result<(), Error> {
+    let [always, once] = suspended_links(domain);
+    rename_link(&xml_file(AUTOSTART_DIR, domain), &always)
+        .and_then(|()| rename_link(&once_link(domain), &once))
+        .map_err(|error| Error::failed("be kept from autostart", error))
+}
+
+/// Undoes [`suspend_autostart`].
+pub fn resume_autostart(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let [always, once] = suspended_links(domain);
+    if always.is_symlink() {
+        set_autostart(connection, domain, true)?;
+    }
+    unless_missing(fs::remove_file(always))
+        .and_then(|()| rename_link(&once, &once_link(domain)))
+        .map_err(|error| Error::failed("have its autostart set", error))
+}
+
+fn suspended_links(domain: &Domain) -> [PathBuf; 2] {
+    let link = |kind| Path::new(AUTOSTART_DIR).join(format!("{}.{kind}", domain.uuid));
+    ["suspended", "once-suspended"].map(link)
+}
+
 fn once_link(domain: &Domain) -> PathBuf {
     xml_file(AUTOSTART_DIR, domain).with_added_extension("once")
 }

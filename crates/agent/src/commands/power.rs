@@ -1,27 +1,37 @@
 //! Shuts down a domain that cannot move, and starts it again after its host's drain.
 
 use decant_api::{Problem, ProblemKind};
-use decant_libvirt::{Connection, Domain, Error};
+use decant_domain::definition::{resume_autostart, suspend_autostart};
+use decant_libvirt::{Connection, Domain};
 
 use super::Agent;
 use super::domains::is_in_hand;
 use crate::moving::internal;
 
 impl Agent {
+    /// Its autostart is off meanwhile, since by the next boot it may run on another host.
     pub fn shut_down_domain(&self, uuid: &str) -> Result<(), Problem> {
-        self.switch_domain(uuid, true, Connection::shut_down)
+        self.switch_domain(uuid, |libvirt, domain, is_active| {
+            suspend_autostart(domain).map_err(internal)?;
+            if is_active { libvirt.shut_down(domain).map_err(internal) } else { Ok(()) }
+        })
     }
 
+    /// One that runs already only gets its autostart back.
     pub fn start_domain(&self, uuid: &str) -> Result<(), Problem> {
-        self.switch_domain(uuid, false, Connection::start)
+        self.switch_domain(uuid, |libvirt, domain, is_active| {
+            if !is_active {
+                libvirt.start(domain).map_err(internal)?;
+            }
+            resume_autostart(libvirt, domain).map_err(internal)
+        })
     }
 
-    /// Does nothing unless the domain `is_active`, or is not.
+    /// `switch` is told whether the domain is active.
     fn switch_domain(
         &self,
         uuid: &str,
-        is_active: bool,
-        switch: fn(&mut Connection, &Domain) -> Result<(), Error>,
+        switch: fn(&mut Connection, &Domain, bool) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         let mut libvirt = self.libvirt()?.connect().map_err(internal)?;
         let mut domains = libvirt.all_domains().map_err(internal)?.into_iter();
@@ -35,11 +45,7 @@ impl Agent {
         if !libvirt.is_persistent(&domain).map_err(internal)? {
             return refuse("it is transient, and could not be started again");
         }
-        if libvirt.active_domains().map_err(internal)?.iter().any(|it| it.uuid == domain.uuid)
-            == is_active
-        {
-            switch(&mut libvirt, &domain).map_err(internal)?;
-        }
-        Ok(())
+        let active = libvirt.active_domains().map_err(internal)?;
+        switch(&mut libvirt, &domain, active.iter().any(|it| it.uuid == domain.uuid))
     }
 }

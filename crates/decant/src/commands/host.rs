@@ -241,13 +241,7 @@ fn list(hosts: &[Host]) -> String {
             host.version.clone().unwrap_or("-".into()),
             host.qemu_version.clone().unwrap_or("-".into()),
             show::labels(&host.labels),
-            (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
-                .or(host.compute_service.as_ref().map(compute_service))
-                .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
-                .or(Some(shut_off(host).trim_start().replace('\n', "; "))
-                    .filter(|it| !it.is_empty()))
-                .or(host.migration_address.map(|it| format!("VMs arrive at {it}")))
-                .unwrap_or_default(),
+            note(host),
         ]
     };
     let head = [
@@ -255,6 +249,15 @@ fn list(hosts: &[Host]) -> String {
         "NOTE",
     ];
     table(head, hosts.iter().map(row))
+}
+
+/// The most pressing remark on a host, and then the domains that are off.
+fn note(host: &Host) -> String {
+    let remark = (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
+        .or(host.compute_service.as_ref().map(compute_service))
+        .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
+        .or(host.migration_address.map(|it| format!("VMs arrive at {it}")));
+    (remark.unwrap_or_default() + &shut_off(host)).trim_start().replace('\n', "; ")
 }
 
 /// A line each for the domains that a drain has found shut off, and for those that it has shut down.

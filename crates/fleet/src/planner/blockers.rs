@@ -132,7 +132,7 @@ impl<'a> CapacityTable<'a> {
                  or `decant vm destroy {}`",
                 vm.name
             ),
-            Mobility::Refused => match &vm.nova_refusal {
+            Mobility::Refused => match &vm.refusal {
                 Some(reason) => reason.to_string(),
                 None => host.spec_of(vm).why_not_decant().unwrap_or_default(),
             },

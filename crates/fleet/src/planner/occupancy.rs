@@ -64,8 +64,8 @@ pub struct Vm {
     pub disks: Vec<NeededDisk>,
     /// Whether Nova would be asked for the VM's move.
     pub is_novas: bool,
-    /// Why Nova cannot be.
-    pub nova_refusal: Option<Box<str>>,
+    /// Why the VM is refused, if its description does not say.
+    pub refusal: Option<Box<str>>,
     /// The key of its UUID, if it is a domain.
     pub(super) uuid: Option<Key>,
     pub(super) vmm: String,
@@ -92,7 +92,7 @@ impl Vm {
             needs: Default::default(),
             disks: Vec::new(),
             is_novas: false,
-            nova_refusal: None,
+            refusal: None,
             vmm: spec.vmm.clone(),
             engine: spec.engine().filter(|_| spec.vmm == LIBVIRT),
             group: group.cloned(),

@@ -179,7 +179,7 @@ fn a_host_that_reboots_for_its_patch_keeps_no_domain_off() {
 }
 
 #[test]
-fn a_guest_that_is_moved_before_it_obeys_is_started_on_its_new_host() {
+fn a_guest_that_may_yet_shut_down_is_not_moved() {
     let mut simulator = at_rest(site(|it| {
         let engine = Some(decant_api::MigrationEngine::Decant);
         it.vms[1].spec = DomainSettings { uuid: "1".into(), engine, why: None }.into_spec("gpu", 1);
@@ -191,11 +191,27 @@ fn a_guest_that_is_moved_before_it_obeys_is_started_on_its_new_host() {
     drain(&mut simulator, Unmovable::ShutDown);
     in_vain(&mut simulator, 1, None);
     simulator.fleet.set_vm_rules("gpu", pin(false)).unwrap();
+    drain(&mut simulator, Unmovable::Block);
     simulator.handovers(60);
-    assert_eq!(gpu(&simulator)[0].host, "b");
-    simulator.shut_down_domain("1");
+    assert_eq!(gpu(&simulator)[0].host, "a");
+    simulator.fleet.uncordon("a").unwrap();
+    let refusal = simulator.fleet.plan_move("gpu", None).unwrap_err();
+    assert!(refusal.to_string().contains("asked to shut down"), "{refusal}");
+    in_vain(&mut simulator, 11, None);
+    assert_eq!(simulator.fleet.plan_move("gpu", None).unwrap().destination, "b");
+}
+
+#[test]
+fn a_failed_patch_keeps_the_domain_off_though_another_rollout_starts() {
+    let mut simulator = lone_turn();
+    assert_eq!(simulator.handovers(30), ["a"]);
+    simulator.fleet.patch_failed("a", "it broke".into());
+    simulator.fleet.cordon("a").unwrap();
     simulator.handovers(30);
-    assert_eq!(Vec::from_iter(gpu(&simulator).into_iter().map(|it| it.host)), ["b"]);
+    let next = StartRollout { hosts: vec!["b".into()], policy: policy() };
+    simulator.fleet.start_rollout(next, simulator.now_ms).unwrap();
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), []);
 }
 
 #[test]
@@ -219,6 +235,42 @@ fn nothing_is_shut_down_while_a_silent_host_would_keep_it_off() {
     simulator.set_reachable("b", true);
     simulator.handovers(30);
     assert_eq!(gpu(&simulator), []);
+}
+
+#[test]
+fn a_domain_that_waited_too_long_for_a_silent_host_starts_once_that_is_back() {
+    let mut simulator = lone_turn();
+    assert_eq!(simulator.handovers(30), ["a"]);
+    simulator.set_reachable("b", false);
+    simulator.patch("a");
+    in_vain(&mut simulator, 5, None);
+    assert!(matches!(simulator.stage("a"), Stage::Failed { reason } if reason.contains("`b`")));
+    simulator.set_reachable("b", true);
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+}
+
+#[test]
+fn a_destroy_after_the_drain_was_called_off_is_not_undone() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    drain(&mut simulator, Unmovable::ShutDown);
+    in_vain(&mut simulator, 1, None);
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.fleet.destroy_vm("gpu").unwrap();
+    simulator.shut_down_domain("1");
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), []);
+}
+
+#[test]
+fn a_new_namesake_of_an_undefined_domain_does_not_keep_its_host_closed() {
+    let mut simulator =
+        at_rest(site(|it| it.definitions.as_mut().unwrap().shut_off.push("gpu".into())));
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(60);
+    simulator.fleet.uncordon("a").unwrap();
+    in_vain(&mut simulator, 1, None);
+    assert_eq!(simulator.cordoned(), [""; 0]);
 }
 
 #[test]

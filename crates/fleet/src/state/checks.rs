@@ -106,6 +106,7 @@ impl Fleet {
         let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
         self.amend(name, |it| {
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
+            it.has_bad_patch = false;
             (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);
             (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);
         });

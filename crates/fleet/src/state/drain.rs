@@ -25,7 +25,7 @@ impl Fleet {
         self.end_consolidation(name);
         self.amend(name, |intent| {
             intent.set_cordon(false);
-            intent.may_shut_down = false;
+            (intent.may_shut_down, intent.has_bad_patch) = (false, false);
             // The operator thus vouches that it is not about to reboot, whatever the store has missed.
             (intent.drain, intent.max_brownout_ms, intent.outdated) = (false, None, false)
         });

@@ -123,7 +123,9 @@ pub(super) struct PowerOrders {
     pub next_ms: u64,
     /// The UUIDs of those that it has seen shut off.
     pub seen_off: BTreeSet<String>,
-    /// Why the agent last refused, or why it is not asked.
+    /// The UUIDs of those whose start the agent has confirmed.
+    pub started: BTreeSet<String>,
+    /// Why the agent last refused.
     pub refusal: Option<String>,
     /// Set once it has all taken too long.
     pub overdue: Option<String>,
@@ -374,6 +376,10 @@ impl HostRecord {
                 .is_some_and(|it| it.state == VmState::Running && it.spec.domain().is_some())
             && (report.and_then(|it| it.definitions.as_ref()))
                 .is_some_and(|it| !it.transient.contains(&vm.name))
+    }
+
+    pub fn is_to_restart(&self, spec: &VmSpec) -> bool {
+        spec.uuid().is_some_and(|uuid| self.intent.to_restart.contains_key(uuid))
     }
 
     /// The UUIDs and names of the domains that a drain has shut down, and that do not run again yet.

@@ -319,6 +319,9 @@ pub struct HostIntent {
     /// Only a failed patch has cordoned the host, so one that works opens it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned_by_failure: bool,
+    /// The host failed once its patch had begun, and has been neither uncordoned nor patched since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_bad_patch: bool,
     /// The [`HookRun::id`](super::HookRun::id) of an install hook that has not been heard to end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub install_run: Option<u64>,
@@ -365,6 +368,7 @@ impl HostIntent {
             may_reboot_again: false,
             is_handover_unchecked: false,
             cordoned_by_failure: false,
+            has_bad_patch: false,
             install_run: None,
             may_shut_down: false,
             to_restart: BTreeMap::new(),
@@ -374,6 +378,8 @@ impl HostIntent {
 
     /// Ends the host's part in the rollout, and cordons it.
     pub(super) fn fail(&mut self, reason: String) {
+        let Turn { handed_over_ms, installed_ms, is_canary, .. } = self.turn;
+        self.has_bad_patch |= handed_over_ms.is_some() || is_canary && installed_ms.is_some();
         self.cordoned_by_failure |= !self.cordoned;
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }

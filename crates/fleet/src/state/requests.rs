@@ -8,6 +8,7 @@ use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
 use super::names::{Target, either, is_alive, is_same_vm};
+use super::shutdowns::WAS_ASKED;
 use super::validation::{check_new_spec, check_parameters};
 use super::{Boot, Change, Fleet, HostIntent, HostRecord};
 use crate::planner::{self, Mobility};
@@ -267,6 +268,9 @@ impl Fleet {
                 if found.mobility == Mobility::Pinned {
                     return Err(Error::Refused { vm: vm.into(), reason: planner::why_pinned(vm) });
                 }
+                if self.hosts[source].is_to_restart(spec) {
+                    return Err(Error::Refused { vm: vm.into(), reason: WAS_ASKED.into() });
+                }
                 let destination = self.choose(found, Some(source), wanted)?;
                 let vm = self.as_sent(spec, source, &destination);
                 Ok(ProposedMove::new(&vm, source, &destination))
@@ -292,6 +296,7 @@ impl Fleet {
             self.check_not_hidden(target.name())?;
         }
         self.backoff.reset(target.name());
+        self.forget_destroyed(&target);
         self.destroying.push(target.clone());
         Ok(target)
     }

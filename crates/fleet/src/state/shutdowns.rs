@@ -6,13 +6,13 @@
 //! Its owner may have started it on another host meanwhile. So a start waits until every other host
 //! has listed its domains since that start became due.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::rollout::{State, Turn, Unmovable};
-use decant_api::{Migration, Vm};
+use decant_api::Vm;
+use decant_api::rollout::{State, Unmovable};
 
 use super::host::PowerOrders;
-use super::names::is_alive;
+use super::names::{Target, is_alive};
 use super::{Fleet, HostRecord, Order, Repair, RolloutStep};
 use crate::planner::Patch;
 
@@ -22,6 +22,10 @@ const GRACE_PERIOD_MS: u64 = 10 * 60_000;
 const START_TIMEOUT_MS: u64 = 3 * 60_000;
 /// A guest that is still booting misses the request, so it is repeated.
 const INTERVAL_MS: u64 = 10_000;
+
+/// Why such a domain is not moved: no other host would start it again.
+pub(super) const WAS_ASKED: &str = "it was asked to shut down, and may yet do so; it can move 10 \
+                                    minutes after its host has been uncordoned";
 
 impl Fleet {
     /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy.
@@ -42,15 +46,9 @@ impl Fleet {
 
     /// Not on a host that may reboot, or whose patch has failed; nor on the word of an old store.
     pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
-        let Turn { handed_over_ms, installed_ms, is_canary, .. } = host.intent.turn;
-        let has_bad_patch = match host.intent.rollout_step {
-            Some(RolloutStep::Failed { .. }) => {
-                host.intent.cordoned
-                    && (handed_over_ms.is_some() || is_canary && installed_ms.is_some())
-            }
-            _ => host.intent.cordoned_by_failure,
-        };
-        !(host.has_drain() || host.is_patching() || has_bad_patch) && self.witnesses.is_empty()
+        let may_reboot =
+            host.has_drain() || host.is_patching() || host.intent.unfinished_hook.is_some();
+        !may_reboot && !host.intent.has_bad_patch && self.witnesses.is_empty()
     }
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
@@ -74,17 +72,21 @@ impl Fleet {
         let is_wanted = is_on || self.is_shutdown_due(name, host);
         let last = host.power.wanted.filter(|&(was_on, _)| was_on == is_on);
         let since_ms = last.map_or(now_ms, |(_, since_ms)| since_ms);
+        self.forget_restarted(name, is_on);
         // A guest that still runs may yet act on the request.
-        self.follow_moved(name);
-        self.forget_restarted(name, is_on && now_ms >= since_ms + GRACE_PERIOD_MS);
+        let is_late = now_ms >= since_ms + GRACE_PERIOD_MS;
         let host = &self.hosts[name];
         let domain = |vm: &Vm| Some((vm.spec.uuid()?.to_owned(), vm.spec.name.clone()));
         let pending: Vec<(String, String)> = match is_on {
             _ if !is_wanted => Vec::new(),
-            true => host.unstarted().map(|(uuid, vm)| (uuid.clone(), vm.clone())).collect(),
+            // One that runs needs the order too, to get its autostart back.
+            true => (host.intent.to_restart.clone().into_iter())
+                .filter(|(id, _)| is_late || host.power.seen_off.contains(id))
+                .collect(),
             false => host.live_copies().filter_map(domain).collect(),
         };
-        self.amend(name, |it| it.to_restart.extend(pending.clone()));
+        let needs_others = !is_on || host.unstarted().next().is_some();
+        self.amend_restarts(name, |it| it.extend(pending.clone()));
 
         let saved = self.changes.saved;
         let host = self.host_mut(name);
@@ -108,7 +110,9 @@ impl Fleet {
         let Some((_, vm)) = pending.first() else { return Vec::new() };
         let waited_ms = now_ms.saturating_sub(power.pending_ms);
         // Nothing is shut down that could not be started again.
-        let awaited = self.awaited_host(name, if is_on { due_ms } else { 0 }).filter(|_| is_due);
+        let awaited = (is_due && needs_others)
+            .then(|| self.awaited_host(name, if is_on { due_ms } else { 0 }))
+            .flatten();
         // Every start waits for a moment, which must not hide why the last one failed.
         let silent = awaited.as_deref().filter(|_| now_ms >= due_ms + INTERVAL_MS);
         if waited_ms >= if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS } {
@@ -125,7 +129,7 @@ impl Fleet {
         // The fleet's index is by name, so only this pass finds a domain that runs under another.
         let others = self.hosts.iter().filter(|it| it.0 != name).flat_map(|it| it.1.live_copies());
         let running = Vec::from_iter(others.filter_map(|copy| ids.take(copy.spec.uuid()?)));
-        self.amend(name, |it| it.to_restart.retain(|id, _| !running.contains(id)));
+        self.amend_restarts(name, |it| it.retain(|id, _| !running.contains(id)));
         ids.into_iter().map(Repair::Start).collect()
     }
 
@@ -144,12 +148,16 @@ impl Fleet {
         let Some(host) = self.hosts.get_mut(name) else { return };
         match (repair, refusal) {
             (Repair::ShutDown(_) | Repair::Start(_), Some(why)) => host.power.refusal = Some(why),
-            // Either it runs, or it has been undefined. A report that still has it shut off is behind.
+            // Either it runs, or it has been undefined. A report that still has it shut off is behind,
+            // or has a new domain of its name.
             (Repair::Start(id), None) => {
+                let is_repeated = !host.power.started.insert(id.clone());
                 let definitions = host.report.as_ref().and_then(|it| it.definitions.as_ref());
                 let vm = host.intent.to_restart.get(id);
-                if definitions.zip(vm).is_some_and(|(it, vm)| !it.shut_off.contains(vm)) {
-                    self.amend(name, |it| _ = it.to_restart.remove(id));
+                if is_repeated
+                    || definitions.zip(vm).is_some_and(|(it, vm)| !it.shut_off.contains(vm))
+                {
+                    self.amend_restarts(name, |it| _ = it.remove(id));
                     if self.hosts[name].intent.to_restart.is_empty() {
                         self.host_mut(name).power = PowerOrders::default();
                     }
@@ -159,42 +167,45 @@ impl Fleet {
         }
     }
 
-    /// Passes each domain that has been moved away to its new host, since it may yet shut down there.
-    fn follow_moved(&mut self, name: &str) {
-        for (id, vm) in self.hosts[name].intent.to_restart.clone() {
-            let has_brought = |it: &&Migration| {
-                let copy = self.hosts.get(&it.destination).and_then(|host| host.live_copy(&vm));
-                it.source == name
-                    && copy
-                        .is_some_and(|copy| copy.epoch == it.epoch && copy.spec.uuid() == Some(&id))
-            };
-            let arrival = self.moves.of_vm(&vm).map(|record| &record.attempt).find(has_brought);
-            if let Some(destination) = arrival.map(|it| it.destination.clone())
-                && self.hosts[name].live_copy(&vm).is_none()
-            {
-                // In this order, so that two hosts never both mean to start it.
-                self.amend(name, |it| _ = it.to_restart.remove(&id));
-                self.amend(&destination, |it| _ = it.to_restart.insert(id, vm));
-            }
+    /// An operator's destroy is not undone, unless it helps a drain that is still under way.
+    pub(super) fn forget_destroyed(&mut self, target: &Target) {
+        let Some(id) = target.spec.uuid() else { return };
+        let is_concerned = |host: &HostRecord| host.is_to_restart(&target.spec);
+        for name in self.hosts_where(|host| is_concerned(host) && self.may_restart(host)) {
+            self.amend_restarts(&name, |it| _ = it.remove(id));
         }
     }
 
-    /// Forgets the domains that run again, here or elsewhere; and if `is_late`, those that never stopped.
-    fn forget_restarted(&mut self, name: &str, is_late: bool) {
+    /// Changes which domains are to be started again, and so which may move.
+    fn amend_restarts(&mut self, name: &str, change: impl FnOnce(&mut BTreeMap<String, String>)) {
+        let before = self.hosts[name].intent.to_restart.clone();
+        self.amend(name, |it| change(&mut it.to_restart));
+        let after = self.hosts[name].intent.to_restart.clone();
+        if after != before {
+            let vms =
+                BTreeSet::from_iter(before.values().chain(after.values()).map(String::as_str));
+            self.refresh_occupants(name, &Vec::from_iter(vms));
+        }
+    }
+
+    /// Forgets the domains that the agent has started again, and those that run elsewhere.
+    fn forget_restarted(&mut self, name: &str, is_on: bool) {
         let host = &self.hosts[name];
         let off = BTreeSet::from_iter(host.unstarted().map(|(uuid, _)| uuid.clone()));
         let mut kept = host.intent.to_restart.clone();
         kept.retain(|id, vm| {
             let registered = self.entries_of(vm).map(|(_, vm)| vm);
             let mut copies = self.copies_of(vm).filter(|copy| is_alive(copy)).chain(registered);
-            let runs_elsewhere = copies.any(|it| it.host != name && it.spec.uuid() == Some(id));
             match off.contains(id) {
-                true => !runs_elsewhere,
-                false => !(is_late || host.power.seen_off.contains(id)),
+                true => !copies.any(|it| it.host != name && it.spec.uuid() == Some(id)),
+                false => !(is_on && host.power.started.contains(id)),
             }
         });
-        self.host_mut(name).power.seen_off = off;
-        self.amend(name, |it| it.to_restart = kept);
+        let PowerOrders { seen_off, started, .. } = &mut self.host_mut(name).power;
+        started.retain(|id| is_on && kept.contains_key(id));
+        seen_off.retain(|id| is_on && kept.contains_key(id));
+        seen_off.extend(off);
+        self.amend_restarts(name, |it| *it = kept);
     }
 
     /// A rollout gives up on the host, since another turn would shut its guests down again.
@@ -224,7 +235,11 @@ impl Fleet {
             && self.is_rolling()
         {
             self.count_failure();
-            self.amend(name, |it| it.fail(reason));
+            self.amend(name, |it| {
+                it.fail(reason);
+                // The domain is to start as soon as the other host is heard.
+                it.has_bad_patch &= !(is_on && silent.is_some());
+            });
         }
     }
 }

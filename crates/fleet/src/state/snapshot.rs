@@ -8,6 +8,7 @@ use decant_api::agent::Report;
 use decant_api::traits::{DomainNeeds, Names};
 
 use super::compute_host::is_novas;
+use super::shutdowns::WAS_ASKED;
 use super::{Fleet, HostRecord, rules};
 use crate::planner::{self, Key, Mobility, Occupancy, Patch, Snapshot};
 
@@ -89,7 +90,10 @@ impl Fleet {
         for (spec, mobility) in changed {
             let mut vm = planner::Vm::new(spec, mobility, self.rules.get(rules::key_of(spec)));
             if let Some(compute) = host.compute.as_ref().filter(|_| is_novas(spec)) {
-                (vm.is_novas, vm.nova_refusal) = (true, compute.refusal(spec).map(Into::into));
+                (vm.is_novas, vm.refusal) = (true, compute.refusal(spec).map(Into::into));
+            }
+            if vm.mobility == Mobility::Movable && host.is_to_restart(spec) {
+                (vm.mobility, vm.refusal) = (Mobility::Refused, Some(WAS_ASKED.into()));
             }
             vms.push(vm);
         }

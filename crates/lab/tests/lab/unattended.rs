@@ -220,7 +220,10 @@ fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down
                     <os><type>hvm</type></os><features><acpi/></features></domain>\" >/run/domain.xml
                 virsh define /run/domain.xml
                 [ $name = old ] || virsh start $name
-            done")?;
+            done
+            virsh autostart kept")?;
+        let would_autostart =
+            || rig.script("a", "test -L /etc/libvirt/qemu/autostart/kept.xml").is_ok();
         testbed.start_agents()?;
         for name in ["gone", "kept"] {
             rig.retry("it to be found", || decant(testbed, &format!("vm pin {name}")))?;
@@ -241,7 +244,8 @@ fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down
             rig.virsh("a", &format!("destroy {name}"))?;
         }
         let drained = decant(testbed, "host drain a --unmovable shut-down")?;
-        assert!(drained.contains("left on the host: old\n") && drained.contains("in service: "));
+        assert!(drained.contains("left on the host: old\n") && drained.contains("host opens: "));
+        assert!(!would_autostart());
         rig.virsh("a", "undefine gone")?;
         kill_leader(testbed)?;
         testbed.insist(async |api| api.uncordon("a").await)?;
@@ -249,6 +253,7 @@ fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down
             !testbed.insist(async |api| api.host("a").await).unwrap().cordoned
         });
         assert_eq!(rig.virsh("a", "list --name")?, "kept");
+        eventually("its autostart to be back", would_autostart);
         Ok(())
     });
 }
