@@ -16,6 +16,9 @@ const PAUSED: &str = "paused";
 /// Follows a cloud's name in [`DomainSettings::why`]. Controllers read it, so it must not change.
 const RUNS_IT: &str = " runs it and would lose track of it";
 
+/// Ends a [`DomainSettings::why`] that may pass by itself. Controllers read it too.
+const MAY_PASS: &str = "; that may pass";
+
 /// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
 pub fn prepare_timeout(memory_mib: u64) -> Duration {
     Duration::from_secs(90 + (memory_mib >> 10))
@@ -47,6 +50,12 @@ impl DomainSettings {
     /// The [`Self::why`] of a cloud's domain.
     pub fn why_of_cloud(cloud: &str) -> String {
         format!("{cloud}{RUNS_IT}; have {cloud} move it")
+    }
+
+    /// The [`Self::why`] of a domain that cannot move only for now.
+    pub fn why_for_now(cause: &str) -> String {
+        // Short enough that no limit on a reason cuts the end off.
+        format!("{cause:.900}{MAY_PASS}")
     }
 
     /// The domain as a VM.
@@ -91,6 +100,11 @@ impl VmSpec {
     pub fn cloud(&self) -> Option<&str> {
         let why = self.settings["why"].as_str().filter(|_| self.engine().is_none())?;
         Some(why.split_once(RUNS_IT)?.0)
+    }
+
+    /// Whether what keeps it from moving may pass by itself, as a backup does.
+    pub fn may_move_soon(&self) -> bool {
+        self.settings["why"].as_str().is_some_and(|why| why.ends_with(MAY_PASS))
     }
 
     /// What would move it, if anything can.

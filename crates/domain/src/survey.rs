@@ -225,7 +225,9 @@ impl Survey {
         };
         // It is still listed, so that its host is not taken for empty.
         let Some(xml) = xml else {
-            return self.unreadable(domain, name, activity, BUSY.into()).map(Some);
+            return self
+                .unreadable(domain, name, activity, DomainSettings::why_for_now(BUSY))
+                .map(Some);
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
@@ -301,10 +303,11 @@ impl Survey {
         xml: String,
         activity: &Activity,
     ) -> (Option<MigrationEngine>, Option<String>) {
+        let for_now = |cause: &str| (None, Some(DomainSettings::why_for_now(cause)));
         match veto::of_domain(&mut self.connection, domain, &xml) {
             Ok(None) => {}
             Ok(why) => return (None, why),
-            Err(cause) => return (None, Some(format!("it cannot be inspected just now: {cause}"))),
+            Err(cause) => return for_now(&format!("it cannot be inspected just now: {cause}")),
         }
         // Neither engine could move it safely.
         let plan = self.libvirt.plan_disks(&mut self.connection, domain);
@@ -313,12 +316,12 @@ impl Survey {
         match plan.map(|plan| plan.refusal.clone().or_else(|| for_labels(plan).err())) {
             Ok(None) => {}
             Ok(why) => return (None, why),
-            Err(cause) => return (None, Some(format!("its disks cannot be found: {cause}"))),
+            Err(cause) => return for_now(&format!("its disks cannot be found: {cause}")),
         }
         match self.judge(domain, xml.clone(), activity) {
             Ok(None) => (Some(MigrationEngine::Decant), None),
             // Begin would hang too, and hold the domain's job against every other caller.
-            Ok(Some(why)) if why == HANGS => (None, Some(why)),
+            Ok(Some(why)) if why == HANGS => for_now(HANGS),
             Ok(Some(why)) => {
                 match self.libvirt.stream_refusal(&mut self.connection, domain, &xml) {
                     None => match self.ask_libvirt(domain, xml, activity) {
@@ -329,7 +332,7 @@ impl Survey {
                     Some(cause) => (None, Some(format!("{why}, and {cause}"))),
                 }
             }
-            Err(cause) => (None, Some(format!("it cannot be inspected just now: {cause}"))),
+            Err(cause) => for_now(&format!("it cannot be inspected just now: {cause}")),
         }
     }
 
@@ -344,7 +347,7 @@ impl Survey {
             return last?.refusal.clone();
         }
         if has_hung_image(&mut self.connection, domain) {
-            return Some(HANGS.into());
+            return Some(DomainSettings::why_for_now(HANGS));
         }
         let begun = self.libvirt.connect().and_then(|mut connection| {
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;

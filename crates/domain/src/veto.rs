@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use decant_api::MigrationEngine;
+use decant_api::{DomainSettings, MigrationEngine};
 use decant_libvirt::files::Role;
 use decant_libvirt::vetting::Verdict;
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
@@ -25,7 +25,7 @@ pub fn of_domain(
     }
     if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
         let why = "libvirt migrates no domain that has a block job; see `virsh blockjob`";
-        return Ok(Some(why.into()));
+        return Ok(Some(DomainSettings::why_for_now(why)));
     }
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";

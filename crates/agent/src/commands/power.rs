@@ -1,5 +1,7 @@
 //! Shuts down a domain that cannot move, and starts it again after its host's drain.
 
+use std::time::{Duration, Instant};
+
 use decant_api::{Problem, ProblemKind};
 use decant_domain::definition::{resume_autostart, suspend_autostart};
 use decant_libvirt::{Connection, Domain};
@@ -7,6 +9,9 @@ use decant_libvirt::{Connection, Domain};
 use super::Agent;
 use super::domains::is_in_hand;
 use crate::moving::internal;
+
+/// An order to start that has waited longer is dropped, since the domain may run elsewhere by then.
+const MAX_START_DELAY: Duration = Duration::from_secs(2);
 
 impl Agent {
     /// Its autostart is off meanwhile, since by the next boot it may run on another host.
@@ -19,8 +24,15 @@ impl Agent {
 
     /// One that runs already only gets its autostart back.
     pub fn start_domain(&self, uuid: &str) -> Result<(), Problem> {
+        let ordered = Instant::now();
         self.switch_domain(uuid, |libvirt, domain, is_active| {
             if !is_active {
+                if ordered.elapsed() > MAX_START_DELAY {
+                    return Err(Problem::new(
+                        ProblemKind::Unavailable,
+                        "libvirtd is slow to answer",
+                    ));
+                }
                 libvirt.start(domain).map_err(internal)?;
             }
             resume_autostart(libvirt, domain).map_err(internal)
@@ -31,7 +43,7 @@ impl Agent {
     fn switch_domain(
         &self,
         uuid: &str,
-        switch: fn(&mut Connection, &Domain, bool) -> Result<(), Problem>,
+        switch: impl FnOnce(&mut Connection, &Domain, bool) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         let mut libvirt = self.libvirt()?.connect().map_err(internal)?;
         let mut domains = libvirt.all_domains().map_err(internal)?.into_iter();

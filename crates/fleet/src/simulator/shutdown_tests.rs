@@ -80,7 +80,10 @@ fn a_rollout_shuts_the_domain_down_last_and_finishes_only_once_it_runs_again() {
 #[test]
 fn nothing_is_shut_down_by_default_nor_what_would_be_lost_nor_for_a_blocked_drain() {
     type Edit = fn(&mut Report);
-    let cases: [(Unmovable, Edit); 5] = [
+    let cases: [(Unmovable, Edit); 6] = [
+        (Unmovable::ShutDown, |it| {
+            it.vms[1].spec.settings["why"] = DomainSettings::why_for_now("a backup runs").into()
+        }),
         (Unmovable::default(), |_| ()),
         (Unmovable::ShutDown, |it| it.definitions.as_mut().unwrap().transient.push("gpu".into())),
         (Unmovable::ShutDown, |it| it.definitions = None),
@@ -271,6 +274,18 @@ fn a_new_namesake_of_an_undefined_domain_does_not_keep_its_host_closed() {
     simulator.fleet.uncordon("a").unwrap();
     in_vain(&mut simulator, 1, None);
     assert_eq!(simulator.cordoned(), [""; 0]);
+}
+
+#[test]
+fn a_guest_that_has_just_halted_does_not_block_its_drain() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    drain(&mut simulator, Unmovable::ShutDown);
+    in_vain(&mut simulator, 1, None);
+    let epoch = gpu(&simulator)[0].epoch;
+    simulator.hosts.agent("a").set_state("gpu", decant_api::VmState::Paused, epoch);
+    simulator.deliver_reports();
+    in_vain(&mut simulator, 1, None);
+    assert_eq!(simulator.fleet.host("a").unwrap().drain, Some(Drain::Draining));
 }
 
 #[test]

@@ -371,9 +371,18 @@ impl HostRecord {
     /// Whether a VM cannot move, and could be shut down and started again. A cloud would start its own.
     pub fn can_shut_down(&self, vm: &planner::Vm) -> bool {
         let report = self.report.as_ref().filter(|it| it.cloud.is_none());
-        matches!(vm.mobility, Mobility::Pinned | Mobility::Refused)
-            && (self.live_copy(&vm.name))
-                .is_some_and(|it| it.state == VmState::Running && it.spec.domain().is_some())
+        let qualifies = |copy: &Vm| match vm.mobility {
+            // A guest that has obeyed is listed as paused until its QEMU has ended.
+            _ if self.is_to_restart(&copy.spec) => true,
+            Mobility::Paused => false,
+            _ => {
+                copy.state == VmState::Running
+                    && copy.spec.domain().is_some()
+                    && !copy.spec.may_move_soon()
+            }
+        };
+        matches!(vm.mobility, Mobility::Pinned | Mobility::Refused | Mobility::Paused)
+            && self.live_copy(&vm.name).is_some_and(qualifies)
             && (report.and_then(|it| it.definitions.as_ref()))
                 .is_some_and(|it| !it.transient.contains(&vm.name))
     }

@@ -96,8 +96,8 @@ impl Fleet {
             self.count_failure();
         }
         self.amend(name, |it| {
-            it.install_run = None;
             it.fail(reason);
+            it.install_run = None;
         });
     }
 }

@@ -379,7 +379,8 @@ impl HostIntent {
     /// Ends the host's part in the rollout, and cordons it.
     pub(super) fn fail(&mut self, reason: String) {
         let Turn { handed_over_ms, installed_ms, is_canary, .. } = self.turn;
-        self.has_bad_patch |= handed_over_ms.is_some() || is_canary && installed_ms.is_some();
+        self.has_bad_patch |= handed_over_ms.is_some()
+            || is_canary && (installed_ms.is_some() || self.install_run.is_some());
         self.cordoned_by_failure |= !self.cordoned;
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }
@@ -538,6 +539,14 @@ impl Changes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_canary_that_fails_in_its_install_has_a_bad_patch() {
+        let mut host = HostIntent::new(([192, 0, 2, 1], 7401).into(), None);
+        (host.turn.is_canary, host.install_run) = (true, Some(1));
+        host.fail("the install failed".into());
+        assert!(host.has_bad_patch);
+    }
 
     #[test]
     fn a_host_keeps_the_keys_that_earlier_releases_stored() {

@@ -48,7 +48,8 @@ impl Fleet {
     pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
         let may_reboot =
             host.has_drain() || host.is_patching() || host.intent.unfinished_hook.is_some();
-        !may_reboot && !host.intent.has_bad_patch && self.witnesses.is_empty()
+        let is_on_trial = host.intent.turn.is_canary && host.is_installing();
+        !may_reboot && !is_on_trial && !host.intent.has_bad_patch && self.witnesses.is_empty()
     }
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
