@@ -34,7 +34,8 @@ The checker broke the first form twice: an agent that had yet to scan was taken 
 A guest that was unpinned and moved while it was shutting down stayed off on its destination. Passing the duty to start it along with the move (d8d7f832) failed a fresh tester twice, with a guest that obeyed in precopy and in postcopy. So that was taken out, and such a domain is not moved.
 That tester also found that libvirt's autostart booted a second copy after the reboot, so the agent now puts the link aside; and that the next rollout made a host forget its failed patch, which is now stored apart from the turn.
 Seven more came from the same tester, whose guests obeyed the power button, where every test had used `virsh destroy`. A halted guest blocked its own drain. A running backup got a movable domain shut down. A start that had waited for a frozen libvirtd went through after the owner had started the domain elsewhere.
-A canary's failed install did not count as a failed patch, a wait for a silent host did, `vm destroy` was undone, and a new namesake kept a host closed. Starting a domain has no handover to fence it, so a libvirtd that freezes within the start call itself can still start it late, as under `virsh start`.
+A canary's failed install did not count as a failed patch, a wait for a silent host did, `vm destroy` was undone, and a new namesake kept a host closed. The worst outage: a host counted as patched before its domains ran, so a patch that broke their start passed its canary, and took all of them down. It now stays out until they run. And a rollout's policy hid the blocker of a plain drain.
+Starting a domain has no handover to fence it, so a libvirtd that freezes within the start call itself can still start it late, as under `virsh start`.
 
 **`rebalance back` followed a VM by its name and host.** The same checker moved a domain on with `virsh`, and it was left there unnamed; another, made anew under an old name, was sent "back". A move's record now has the domain's UUID.
 

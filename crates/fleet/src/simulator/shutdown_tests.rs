@@ -289,6 +289,27 @@ fn a_guest_that_has_just_halted_does_not_block_its_drain() {
 }
 
 #[test]
+fn a_host_stays_out_until_its_domains_run_again() {
+    let mut simulator = lone_turn();
+    assert_eq!(simulator.handovers(30), ["a"]);
+    simulator.patch("a");
+    in_vain(&mut simulator, 1, Some("no such device"));
+    assert_eq!(simulator.stage("a"), Stage::Returning);
+    simulator.handovers(30);
+    assert_eq!((simulator.stage("a"), gpu(&simulator).len()), (Stage::Patched, 1));
+}
+
+#[test]
+fn a_plain_drain_before_a_hosts_turn_is_blocked_whatever_the_rollouts_policy() {
+    let mut simulator = lone_turn();
+    simulator.fleet.pause_rollout("for now").unwrap();
+    assert_eq!(simulator.fleet.drain_plan("a", 0).unwrap().blockers.len(), 1);
+    drain(&mut simulator, Unmovable::Block);
+    simulator.handovers(30);
+    assert!(matches!(simulator.fleet.host("a").unwrap().drain, Some(Drain::Blocked { .. })));
+}
+
+#[test]
 fn a_guest_is_asked_only_once_the_store_knows() {
     let mut simulator = lone_turn();
     assert_eq!([0, 1, 2].map(|ms| simulator.fleet.step(ms)), [[], [], []]);

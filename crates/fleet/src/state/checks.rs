@@ -44,6 +44,10 @@ impl Fleet {
     /// For a host that is back from its patch: orders its checks, or acts on their result.
     pub(super) fn advance_checks(&mut self, name: &str) -> Option<Order> {
         let (now_ms, checks) = (self.now_ms, self.policy().checks.clone());
+        if self.hosts[name].has_passed_checks() {
+            self.return_once_restarted(name);
+            return None;
+        }
         let hook = self.hooks.checks || self.rollout.as_ref()?.has_check_hook;
         let host = self.host_mut(name);
         let boot = boot_of(host.boot_id()?).to_owned();
@@ -76,7 +80,8 @@ impl Fleet {
                 let (_, ready_ms) = *probation.ready.get_or_insert((boot, now_ms));
                 probation.next_ms = now_ms + INTERVAL_MS.min(soak_ms / 4);
                 if now_ms.saturating_sub(ready_ms) >= soak_ms {
-                    self.return_to_service(name);
+                    probation.has_passed = true;
+                    self.return_once_restarted(name);
                 }
             }
         }
@@ -102,7 +107,12 @@ impl Fleet {
         self.amend(name, |it| it.turn.kernel_after = kernel);
     }
 
-    fn return_to_service(&mut self, name: &str) {
+    /// The host stays out until then, so that a patch which keeps domains from starting does not spread.
+    fn return_once_restarted(&mut self, name: &str) {
+        let host = &self.hosts[name];
+        if host.unstarted().next().is_some() && !host.has_drain() {
+            return;
+        }
         let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
         self.amend(name, |it| {
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
@@ -121,11 +131,20 @@ fn wrong_kernel(kernel: Option<&str>, expected: &str) -> Option<String> {
     }
 }
 
+impl HostRecord {
+    /// Whether the host is out only until its shut-down domains run again.
+    pub(super) fn has_passed_checks(&self) -> bool {
+        let boot = self.probation.ready.as_ref().map(|(boot, _)| boot.as_str());
+        self.probation.has_passed && self.is_patching() && boot == self.boot_id().map(boot_of)
+    }
+}
+
 impl Probation {
     /// What the host waits for.
     pub(super) fn explanation(&self) -> String {
         match (&self.failure, &self.ready) {
             (Some(why), _) => format!("its checks are repeated, since {why}"),
+            _ if self.has_passed => "the domains that were shut down are being started".into(),
             (None, Some(_)) => "it has passed its checks, and as a canary must stay healthy".into(),
             (None, None) => "it is being checked".into(),
         }

@@ -84,7 +84,10 @@ impl Fleet {
         now_ms: u64,
         refusals: &Refusals,
     ) -> Result<DrainPlan, Error> {
-        let snapshot = Snapshot { refusals, ..self.snapshot(now_ms) };
+        let mut snapshot = Snapshot { refusals, ..self.snapshot(now_ms) };
+        if let Some(host) = snapshot.hosts.iter_mut().find(|it| it.name == name) {
+            host.occupancy = self.with_departures(name, &self.hosts[name], true);
+        }
         let unlisted = self.known(name)?.unlisted();
         let mut plan = planner::preview(snapshot, &self.plan.reservations, name);
         let blocker = unlisted.map(|reason| Blocker { vm: None, reason: reason.into() });

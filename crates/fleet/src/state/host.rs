@@ -110,6 +110,8 @@ pub(super) struct Probation {
     pub failure: Option<String>,
     /// The boot in which a canary first passed, and when.
     pub ready: Option<(String, u64)>,
+    /// It has passed for good in that boot, and only its shut-down domains have yet to start.
+    pub has_passed: bool,
 }
 
 /// What this controller has done to [shut down](super::shutdowns) a host's domains, or to start them.
@@ -361,7 +363,7 @@ impl HostRecord {
     /// Whether libvirt is to begin or to cease refusing starts, if either is due. While a drain has VMs
     /// left, an operator may have to restart one.
     pub fn start_lock_change(&self) -> Option<bool> {
-        let may_reboot = self.has_drain() || self.is_patching();
+        let may_reboot = self.has_drain() || self.is_patching() && !self.has_passed_checks();
         match self.refuses_starts()? {
             false => (may_reboot && self.is_empty()).then_some(true),
             true => (!may_reboot || self.occupants().next().is_some()).then_some(false),

@@ -354,12 +354,7 @@ impl Fleet {
     }
 
     pub(super) fn is_every_turn_over(&self) -> bool {
-        let is_restarting = |host: &HostRecord| {
-            host.intent.rollout_step == Some(RolloutStep::Patched)
-                && host.unstarted().next().is_some()
-                && self.may_restart(host)
-        };
-        self.patch_statuses().all(|(_, host, patch)| patch == Patch::Done && !is_restarting(host))
+        self.patch_statuses().all(|(_, _, patch)| patch == Patch::Done)
     }
 
     fn finish_if_done(&mut self, now_ms: u64) {

@@ -13,7 +13,7 @@ use decant_api::rollout::{State, Unmovable};
 
 use super::host::PowerOrders;
 use super::names::{Target, is_alive};
-use super::{Fleet, HostRecord, Order, Repair, RolloutStep};
+use super::{Fleet, HostIntent, HostRecord, Order, Repair, RolloutStep};
 use crate::planner::Patch;
 
 /// How long a guest may take to shut down.
@@ -28,28 +28,34 @@ pub(super) const WAS_ASKED: &str = "it was asked to shut down, and may yet do so
                                     minutes after its host has been uncordoned";
 
 impl Fleet {
-    /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy.
-    pub(super) fn may_shut_down(&self, name: &str, host: &HostRecord) -> bool {
+    /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy. An
+    /// operator's drain before that turn goes by its own.
+    pub(super) fn may_shut_down(&self, name: &str, host: &HostRecord, has_drain: bool) -> bool {
         host.intent.may_shut_down
             || self.policy().unmovable == Unmovable::ShutDown
-                && self.patch_status(name, host) != Patch::Done
+                && match self.patch_status(name, host) {
+                    Patch::Due => !has_drain,
+                    patch => patch == Patch::Out,
+                }
     }
 
     fn is_shutdown_due(&self, name: &str, host: &HostRecord) -> bool {
         let could_hand_over = host.intent.rollout_step == Some(RolloutStep::Draining)
             && self.rollout_state() == Some(&State::Running);
         let vms = host.occupancy.vms();
-        (host.intent.may_shut_down || could_hand_over && self.may_shut_down(name, host))
+        (host.intent.may_shut_down || could_hand_over && self.may_shut_down(name, host, false))
             && !vms.is_empty()
             && vms.iter().all(|vm| host.can_shut_down(vm))
     }
 
     /// Not on a host that may reboot, or whose patch has failed; nor on the word of an old store.
     pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
-        let may_reboot =
-            host.has_drain() || host.is_patching() || host.intent.unfinished_hook.is_some();
-        let is_on_trial = host.intent.turn.is_canary && host.is_installing();
-        !may_reboot && !is_on_trial && !host.intent.has_bad_patch && self.witnesses.is_empty()
+        let HostIntent { unfinished_hook, has_bad_patch, turn, .. } = &host.intent;
+        let is_in_patch = host.is_patching()
+            || unfinished_hook.is_some()
+            || turn.is_canary && host.is_installing();
+        let is_sound = host.has_passed_checks() || !(is_in_patch || *has_bad_patch);
+        is_sound && !host.has_drain() && self.witnesses.is_empty()
     }
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
@@ -230,10 +236,13 @@ impl Fleet {
                 format!("`{vm}` was asked to shut down, and has not{cause}; shut it down yourself")
             }
         };
-        let step = if is_on { RolloutStep::Patched } else { RolloutStep::Draining };
+        let is_in_turn = match is_on {
+            true => host.is_patching(),
+            false => host.intent.rollout_step == Some(RolloutStep::Draining),
+        };
         if host.power.overdue.replace(reason.clone()).is_none()
-            && host.intent.rollout_step == Some(step)
-            && self.is_rolling()
+            && is_in_turn
+            && (is_on || self.is_rolling())
         {
             self.count_failure();
             self.amend(name, |it| {

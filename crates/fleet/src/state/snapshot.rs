@@ -63,7 +63,7 @@ impl Fleet {
             max_brownout_ms: self.brownout_goal(host),
             report: host.report.as_ref().unwrap_or(&NO_REPORT),
             copies: host.copies(),
-            occupancy: self.with_departures(name, host),
+            occupancy: self.with_departures(name, host, host.intent.drain),
         });
         Snapshot {
             now_ms,
@@ -104,7 +104,12 @@ impl Fleet {
     /// A host's VMs. Those that will go with no move count as leaving: the ones that are being
     /// destroyed, and the held copies that a destination is fetching from. Those that may be shut
     /// down count as stopping.
-    fn with_departures<'a>(&self, name: &str, host: &'a HostRecord) -> Cow<'a, Occupancy> {
+    pub(super) fn with_departures<'a>(
+        &self,
+        name: &str,
+        host: &'a HostRecord,
+        has_drain: bool,
+    ) -> Cow<'a, Occupancy> {
         let occupancy = &host.occupancy;
         let is_leaving = |vm: &planner::Vm| match vm.mobility {
             Mobility::Movable | Mobility::Pinned => {
@@ -119,7 +124,7 @@ impl Fleet {
             _ => false,
         };
         let is_stopping =
-            |vm: &planner::Vm| host.can_shut_down(vm) && self.may_shut_down(name, host);
+            |vm: &planner::Vm| host.can_shut_down(vm) && self.may_shut_down(name, host, has_drain);
         let may_have_any = occupancy.has_stuck() || !self.destroying.is_empty();
         if !(may_have_any && occupancy.vms().iter().any(|vm| is_leaving(vm) || is_stopping(vm))) {
             return Cow::Borrowed(occupancy);
