@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, bail};
 use decant_api::controller::{MigrateVm, StartVm};
+use decant_api::lists::VmQuery;
 use decant_api::{MigrationId, Parameters, Postcopy, Vm, VmSpec, VmState};
 use decant_http::{ControllerClient, Error};
 use parking_lot::{Mutex, RwLock};
@@ -115,8 +116,9 @@ impl<'a> Operator<'a> {
 
     /// Whether the controller lists the VM as running.
     pub fn is_listed(&self, vm: &VmSpec) -> bool {
-        let vms = self.ask(async |api| api.vms().await).unwrap_or_default();
-        vms.iter().any(|it| it.spec.name == vm.name && it.state == VmState::Running)
+        let query = VmQuery { name: Some(vm.name.clone()), ..VmQuery::default() };
+        let vms = self.ask(async |api| api.vms_where(query).await).unwrap_or_default();
+        vms.iter().any(|it| it.state == VmState::Running)
     }
 
     /// Stops the VMs that stay held, since they keep their hosts from being patched.

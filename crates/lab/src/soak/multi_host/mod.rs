@@ -7,12 +7,14 @@
 //!
 //! Faults come from outside, by any means. The `recorder` sees them as silences and restarts, and
 //! copies each host's trace file as it grows. It also measures each host's clock offset (`clocks`).
+//! `requests` times the controller's answers.
 
 mod access;
 mod clocks;
 mod host;
 mod linux;
 mod recorder;
+mod requests;
 mod run;
 mod summary;
 mod trace_server;

@@ -17,7 +17,9 @@ use super::trace_server::{DATAGRAM_BYTES, Position, Request, Response, TRACE_EXT
 use crate::clock::{self, Seconds};
 use crate::operator::record::{Fact, Record};
 
-const INTERVAL: Seconds = 0.1;
+const MIN_INTERVAL: Seconds = 0.1;
+/// The most polls in a second, of all hosts together. A big fleet's hosts are polled less often.
+const MAX_RATE: f64 = 10_000.0;
 /// A silence this long is a fault, and not just a few lost packets.
 const MIN_SILENCE: Seconds = 1.0;
 
@@ -25,6 +27,8 @@ pub struct Recorder<'a> {
     directory: &'a Path,
     record: &'a Record,
     postcopy_timeout: Seconds,
+    /// How often each host is polled.
+    interval: Seconds,
     pub clocks: Mutex<Clocks>,
     /// When each host last answered.
     heard: Mutex<BTreeMap<String, Seconds>>,
@@ -44,9 +48,15 @@ struct HostState<'a> {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(directory: &'a Path, record: &'a Record, postcopy_timeout: Seconds) -> Self {
+    pub fn new(
+        directory: &'a Path,
+        record: &'a Record,
+        postcopy_timeout: Seconds,
+        hosts: usize,
+    ) -> Self {
+        let interval = MIN_INTERVAL.max(hosts as f64 / MAX_RATE);
         let (clocks, heard, stopped) = Default::default();
-        Self { directory, record, postcopy_timeout, clocks, heard, stopped }
+        Self { directory, record, postcopy_timeout, interval, clocks, heard, stopped }
     }
 
     /// Whether a host has been silent for twice the postcopy timeout, and so counts as dead.
@@ -68,10 +78,12 @@ impl<'a> Recorder<'a> {
             SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?,
         };
         let mut state = HostState { host, ..HostState::default() };
+        // Spreads the hosts' polls over the interval.
+        clock::sleep(rand::random_range(0.0..self.interval));
         while !self.stopped.load(Relaxed) {
             let request = Request { asked: clock::now(), from: state.copied };
             _ = socket.send_to(&serde_json::to_vec(&request)?, address);
-            while let Some(response) = receive(&socket, request.asked + INTERVAL) {
+            while let Some(response) = receive(&socket, request.asked + self.interval) {
                 self.hear(&mut state, &response);
                 if self.copy(&mut state, &response)? {
                     break;
@@ -102,7 +114,7 @@ impl<'a> Recorder<'a> {
         if state.boot_id.replace(boot_id).is_some_and(|before| before != boot_id) {
             self.record.note(since, Fact::Fault(format!("Restarted {host}")));
             self.record.note(since, Fact::Crashed(host.into()));
-        } else if silence > MIN_SILENCE {
+        } else if silence > MIN_SILENCE.max(4.0 * self.interval) {
             self.record.note(since, Fact::Fault(format!("Silent {host}")));
             // The recorder only samples a silence, so one within 1 s of the postcopy timeout may be past it.
             if silence > self.postcopy_timeout - 1.0 {
@@ -123,8 +135,10 @@ impl<'a> Recorder<'a> {
         }
         if response.from != state.copied {
             return Ok(false);
-        } else if response.lines.is_empty() {
+        } else if response.is_end {
             state.complete_until = response.asked;
+        }
+        if response.lines.is_empty() {
             return Ok(false);
         }
         let path = self
@@ -136,7 +150,7 @@ impl<'a> Recorder<'a> {
             .open(path)?
             .write_all(response.lines.as_bytes())?;
         state.copied.offset += response.lines.len() as u64;
-        Ok(true)
+        Ok(!response.is_end)
     }
 }
 

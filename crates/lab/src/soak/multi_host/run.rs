@@ -8,12 +8,14 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use decant_api::VmSpec;
 use decant_api::controller::AddHost;
+use decant_http::ControllerClient;
 use decant_memory::PAGE_BYTES;
 use rand::RngExt;
 
 use super::access::Access;
 use super::linux;
 use super::recorder::Recorder;
+use super::requests;
 use super::summary::{RUN_FILE, RunRecord, Summary, check};
 use crate::clock::{self, Seconds, sleep};
 use crate::draw::generator;
@@ -22,16 +24,21 @@ use crate::operator::rollouts::{Outcome, Rollouts};
 use crate::progress::progress;
 use crate::soak::guest::{HEARTBEAT_INTERVAL, Settings, parameters, spec};
 use crate::soak::script::{Script, THREADS};
+use crate::threads::side_by_side;
 
 const STEP_INTERVAL: Seconds = 0.02;
 const TRACE_EVERY: Seconds = 1.0;
 /// Enough time for the controllers and the hosts to come up.
 const TIMEOUT: Seconds = 120.0;
+/// How many hosts are added, or filled, at once.
+const FILLERS: usize = 64;
+/// The longest wait between two readings of the lists of VMs and moves.
+const MAX_WATCH_INTERVAL: Seconds = 2.0;
 
 /// The flags of `soak multi-host`.
 #[derive(clap::Args)]
 pub struct Plan {
-    /// Each machine's name and its `--listen`, with commas between
+    /// Each host's name and address, with commas between. Those of one IP address are a rack
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME=ADDRESS", value_parser = host)]
     hosts: Vec<(String, SocketAddr)>,
     /// The sizes of each host's VMs, with commas between
@@ -57,6 +64,11 @@ pub struct Plan {
     // (docs/multi-host.md). Use it to hunt bugs, not to time moves. No journal entry is about it.
     #[arg(long, alias = "restless", value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
     churn: Option<u8>,
+    /// Slow handovers down, as `--churn` does
+    // Lets a fault meet more handovers. Gain not measured. Off because it adds up to 0.6 s to a
+    // pause. Use it when VMs are tiny. See journal/four-thousand-agents.md.
+    #[arg(long)]
+    slow_handovers: bool,
     /// Also run Linux on QEMU, from the hosts' `--images`
     // Tests a real kernel too. Gain not measured. Off because each host needs QEMU and the images.
     // Use it after changing QEMU's adapter. No journal entry.
@@ -87,15 +99,18 @@ impl Plan {
             .with_context(|| format!("making {}", self.record.display()))?;
         let (api, runtime) = (self.access.connect()?, tokio::runtime::Runtime::new()?);
         let operator = &Operator::new(&api, &runtime);
-        let recorder =
-            &Recorder::new(&self.record, &operator.record, self.postcopy_timeout_s.into());
+        // A connection of its own keeps the timed requests from waiting behind the operator's lists.
+        let timed = self.access.connect()?;
+        let timeout = self.postcopy_timeout_s.into();
+        let recorder = &Recorder::new(&self.record, &operator.record, timeout, self.hosts.len());
         let mut run = thread::scope(|scope| {
             let follow = |(name, at): &'_ (String, _)| {
                 let (name, at) = (name.clone(), *at);
                 scope.spawn(move || recorder.follow(&name, at))
             };
             let following: Vec<_> = self.hosts.iter().map(follow).collect();
-            let run = self.fill(operator).map(|vms| self.exercise(&vms, operator, recorder));
+            let run =
+                self.fill(operator).map(|vms| self.exercise(&vms, operator, recorder, &timed));
             recorder.stop();
             following.into_iter().try_for_each(|it| it.join().expect("the recorder panicked"))?;
             run
@@ -107,40 +122,52 @@ impl Plan {
 
     /// Adds the hosts and boots their VMs.
     fn fill(&self, operator: &Operator) -> Result<Vec<VmSpec>> {
-        let deadline = clock::now() + TIMEOUT;
-        let fill = |index: usize| {
-            let (name, add) = (&self.hosts[index].0, AddHost::at(self.hosts[index].1));
-            loop {
-                match operator.ask(async |api| api.add_host(name, &add).await) {
-                    Ok(host) if host.reachable => break,
-                    other => ensure!(clock::now() < deadline, "cannot add {name}: {other:?}"),
-                }
+        progress("adding the hosts");
+        self.for_each_host(|host| self.add(host, operator))?;
+        progress("booting the VMs");
+        self.for_each_host(|host| self.boot(host, operator))?;
+        progress("every VM has booted");
+        Ok((0..self.hosts.len()).flat_map(|host| self.vms_of(host)).collect())
+    }
+
+    fn for_each_host(&self, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
+        let share = |first| (first..self.hosts.len()).step_by(FILLERS).try_for_each(&work);
+        side_by_side(0..FILLERS, share).map(drop)
+    }
+
+    fn add(&self, host: usize, operator: &Operator) -> Result<()> {
+        let ((name, address), deadline) = (&self.hosts[host], clock::now() + TIMEOUT);
+        // A rack is named after its first host.
+        let first = self.hosts.iter().find(|(_, other)| other.ip() == address.ip());
+        let add = AddHost { rack: first.map(|(name, _)| name.clone()), ..AddHost::at(*address) };
+        loop {
+            match operator.ask(async |api| api.add_host(name, &add).await) {
+                Ok(host) if host.reachable => return Ok(()),
+                other => ensure!(clock::now() < deadline, "cannot add {name}: {other:?}"),
+            }
+            sleep(0.5);
+        }
+    }
+
+    fn boot(&self, host: usize, operator: &Operator) -> Result<()> {
+        let (name, deadline) = (&self.hosts[host].0, clock::now() + TIMEOUT);
+        for vm in &self.vms_of(host) {
+            // A start is refused while another host has yet to answer. It may also succeed
+            // unanswered.
+            while operator.start(vm, Some(name.clone())).is_none() && !operator.is_listed(vm) {
+                ensure!(clock::now() < deadline, "cannot start {}; is there room?", vm.name);
                 sleep(0.5);
             }
-            let vms = self.vms_of(index);
-            for vm in &vms {
-                // A start is refused while another host has yet to answer. It may also succeed
-                // unanswered.
-                while operator.start(vm, Some(name.clone())).is_none() && !operator.is_listed(vm) {
-                    ensure!(clock::now() < deadline, "cannot start {}; is there room?", vm.name);
-                    sleep(0.5);
-                }
-            }
-            Ok(vms)
-        };
-        thread::scope(|scope| {
-            let hosts: Vec<_> =
-                (0..self.hosts.len()).map(|it| scope.spawn(move || fill(it))).collect();
-            let vms = hosts.into_iter().map(|it| it.join().expect("the filling panicked"));
-            Ok(vms.collect::<Result<Vec<_>>>()?.concat())
-        })
+        }
+        Ok(())
     }
 
     fn vms_of(&self, host: usize) -> Vec<VmSpec> {
         let mut random = generator([self.seed, host as u64]);
         let vm = |(index, &memory_mib)| {
             let steps = (self.steps_per_interval() * random.random_range(0.5..1.5)).ceil() as u64;
-            let handover_delay = if self.churn.is_some() { 0.2 } else { 0.0 };
+            let handover_delay =
+                if self.slow_handovers || self.churn.is_some() { 0.2 } else { 0.0 };
             let settings = Settings {
                 fills: true,
                 compressible: false,
@@ -156,7 +183,13 @@ impl Plan {
         self.vms_mib.iter().enumerate().filter(|(index, _)| is_wanted(*index)).map(vm).collect()
     }
 
-    fn exercise(&self, vms: &[VmSpec], operator: &Operator, recorder: &Recorder) -> RunRecord {
+    fn exercise(
+        &self,
+        vms: &[VmSpec],
+        operator: &Operator,
+        recorder: &Recorder,
+        timed: &ControllerClient,
+    ) -> RunRecord {
         let (mut rollouts, mut consoles, mut problems) = (Vec::new(), Vec::new(), Vec::new());
         let linux = self
             .images
@@ -164,8 +197,10 @@ impl Plan {
             .map(|it| linux::spec(it, parameters(self.postcopy_timeout_s.into())));
         // A guest that has yet to fill its memory would be too easy to move.
         sleep(self.time_for(|script| script.pages / THREADS as u64));
+        let mut requests = Vec::new();
         thread::scope(|scope| {
-            scope.spawn(|| operator.watch(self.hosts.len() as f64 * 0.005));
+            scope.spawn(|| operator.watch(MAX_WATCH_INTERVAL.min(self.hosts.len() as f64 * 0.005)));
+            scope.spawn(|| requests = requests::keep_asking(operator, timed));
             if let Some(share) = self.churn.map(|percent| f64::from(percent) / 100.0) {
                 for (vm, index) in vms.iter().chain(&linux).zip(0..) {
                     scope.spawn(move || {
@@ -206,6 +241,7 @@ impl Plan {
             facts,
             clocks,
             rollouts,
+            requests,
             consoles,
             listed,
             idle_at,

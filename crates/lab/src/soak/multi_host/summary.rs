@@ -1,6 +1,6 @@
 //! Checks the records of a multi-host run, and sums them up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::{fmt, fs};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clocks::Clocks;
 use super::linux;
+use super::requests::{self, Request, Takeover};
 use super::trace_server::TRACE_EXTENSION;
 use crate::clock::Seconds;
 use crate::operator::record::Fact;
@@ -28,6 +29,8 @@ pub(super) struct RunRecord {
     pub facts: Vec<(Range<Seconds>, Fact)>,
     pub clocks: Clocks,
     pub rollouts: Vec<Outcome>,
+    #[serde(default)]
+    pub requests: Vec<Request>,
     pub consoles: Vec<linux::Boot>,
     pub listed: Vec<Vm>,
     pub idle_at: Seconds,
@@ -68,6 +71,9 @@ pub struct Summary {
     pub moves_hit: BTreeMap<String, usize>,
     pub pause_ms: Spread,
     pub status_ms: Spread,
+    pub requests_ms: BTreeMap<String, Spread>,
+    pub takeovers: Vec<Takeover>,
+    pub false_unreachable: BTreeSet<String>,
     pub clock_error_ms: Spread,
     pub linux_moves: usize,
     pub linux_passes: usize,
@@ -105,6 +111,8 @@ impl Summary {
             format!("{}: {:?}", incarnation.vm(), evidence.excuse_for_loss(incarnation))
         };
         let is_move = |fact: &Fact| matches!(fact, Fact::Attempt { phase: Phase::Completed, .. });
+        let receivers = traces.iter().filter(|it| it.attempt().is_some());
+        let arrivals: Vec<_> = receivers.map(|it| it.born).collect();
         Ok(Self {
             report,
             rollouts_s: rollouts.iter().map(|it| it.took_s).collect(),
@@ -120,6 +128,11 @@ impl Summary {
             status_ms: Spread::of(
                 rollouts.iter().flat_map(|it| &it.status_ms).map(|&it| it.into()),
             ),
+            requests_ms: (requests::latencies(&run.requests).into_iter())
+                .map(|(what, took)| (what.into(), Spread::of(took.iter().map(|it| it * 1e3))))
+                .collect(),
+            takeovers: requests::takeovers(&run.requests, &arrivals),
+            false_unreachable: requests::false_alarms(&run.requests, facts),
             clock_error_ms: Spread::of(traces.iter().map(|it| it.clock_error * 1e3)),
             linux_moves: about_linux.iter().filter(|(_, fact)| is_move(fact)).count(),
             linux_passes: consoles.iter().map(linux::Boot::passes).sum(),
@@ -187,6 +200,11 @@ impl fmt::Display for Summary {
         writeln!(f, "running   {running} VMs, which read all their {pages_swept} pages at rest")?;
         writeln!(f, "pauses    {}", self.pause_ms)?;
         writeln!(f, "status    {}", self.status_ms)?;
+        for (what, took) in &self.requests_ms {
+            writeln!(f, "request   {what}: {took}")?;
+        }
+        self.takeovers.iter().try_for_each(|it| writeln!(f, "takeover  {it}"))?;
+        writeln!(f, "alarms    {} healthy hosts called unreachable", self.false_unreachable.len())?;
         writeln!(f, "clocks    {}", self.clock_error_ms)?;
         writeln!(f, "linux     {} moves, {} passes", self.linux_moves, self.linux_passes)?;
         write!(f, "{}", self.report)

@@ -45,6 +45,8 @@ pub struct Response {
     pub from: Position,
     /// Whole lines, already synced to the host's disk.
     pub lines: String,
+    /// Whether the file had no further line.
+    pub is_end: bool,
 }
 
 pub struct TraceServer {
@@ -85,19 +87,21 @@ impl TraceServer {
             };
             let start = Position { trace_file: self.name, offset: 0 };
             let from = if from.trace_file == self.name { from } else { start };
-            let lines = self.read_chunk(from.offset).unwrap_or_default();
-            let answer = Response { asked, boot_id, clock, read: clock::now(), from, lines };
+            let (lines, is_end) = self.read_chunk(from.offset).unwrap_or_default();
+            let answer =
+                Response { asked, boot_id, clock, read: clock::now(), from, lines, is_end };
             _ = self.socket.send_to(&serde_json::to_vec(&answer)?, client);
         }
     }
 
-    fn read_chunk(&self, offset: u64) -> io::Result<String> {
+    /// Some lines, and whether they are the last.
+    fn read_chunk(&self, offset: u64) -> io::Result<(String, bool)> {
         let mut bytes = [0; CHUNK_BYTES];
         let length = self.trace_file.read_at(&mut bytes, offset)?;
         if length > 0 {
             self.trace_file.sync_data()?;
         }
-        Ok(String::from_utf8_lossy(whole_lines(&bytes[..length])).into())
+        Ok((String::from_utf8_lossy(whole_lines(&bytes[..length])).into(), length < CHUNK_BYTES))
     }
 }
 
