@@ -366,6 +366,7 @@ impl Fleet {
         }
         self.watch_nova(now_ms);
         self.note_rivals();
+        self.register_losses();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_consolidation();

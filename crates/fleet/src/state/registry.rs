@@ -57,6 +57,23 @@ impl Fleet {
         self.reindex_name(name);
     }
 
+    /// Records the VMs that their hosts no longer have. Otherwise a later leader that cannot hear
+    /// such a host would list them as running.
+    pub(super) fn register_losses(&mut self) {
+        let can_vouch = |host: &&HostRecord| {
+            host.reachable && host.report.as_ref().is_some_and(|it| it.watermark.busy == 0)
+        };
+        let is_gone = |entry: &Vm| {
+            let host = self.hosts.get(&entry.host).filter(can_vouch);
+            entry.state != VmState::Failed
+                && host.is_some_and(|host| host.copy(&entry.spec.name).is_none())
+        };
+        let mut names = Vec::from_iter(self.restless_names());
+        names.retain(|name| self.entries_of(name).any(|(_, entry)| is_gone(entry)));
+        let lost = self.missing(&names).into_iter().filter(|vm| vm.state == VmState::Failed);
+        lost.for_each(|vm| self.register(&vm));
+    }
+
     /// The entries of every VM that has this name, with their keys.
     pub(super) fn entries_of(&self, name: &str) -> impl Iterator<Item = (&String, &Vm)> {
         let prefix = [name, "/"].concat();
@@ -152,7 +169,6 @@ impl Fleet {
     fn presume_state(&self, vm: Vm, unknown_hosts: impl Fn() -> String) -> Vm {
         let name = &vm.host;
         let reason = match self.hosts.get(name) {
-            _ if vm.state == VmState::Failed => return vm,
             Some(host) if host.is_unknown() && host.intent.has_outdated_vms => {
                 let hosts = unknown_hosts();
                 let reason = format!(
@@ -161,6 +177,7 @@ impl Fleet {
                 );
                 return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
             }
+            _ if vm.state == VmState::Failed => return vm,
             Some(host) if host.is_unknown() || host.unconfirmed.contains(&vm.spec.name) => {
                 return vm;
             }

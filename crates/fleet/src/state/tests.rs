@@ -370,6 +370,32 @@ fn a_vm_whose_host_died_is_still_listed_by_the_next_controller() {
 }
 
 #[test]
+fn a_vm_that_died_with_its_host_stays_dead_to_a_controller_that_cannot_hear_that_host() {
+    let mut script = Script::new();
+    script.reboots("a");
+    script.step();
+    let mut script = script.with_a_new_controller();
+    script.says("b", None, None);
+    script.fleet.handle_unreachable("a", "cut off");
+    assert_eq!(script.fleet.vm_states(), [Failed]);
+}
+
+#[test]
+fn a_vm_that_was_taken_for_dead_lives_to_the_next_controller_once_any_host_has_reported_it() {
+    for (host, other, epoch) in [("a", "b", 1), ("b", "a", 1), ("b", "a", 2)] {
+        let mut script = Script::new();
+        script.says("a", None, None);
+        script.step();
+        script.says(host, Some((Running, epoch)), None);
+        let mut script = script.with_a_new_controller();
+        script.says(other, None, None);
+        script.fleet.handle_unreachable(host, "cut off");
+        let [vm] = script.fleet.vms().try_into().unwrap();
+        assert_eq!((&*vm.host, vm.state), (host, Running));
+    }
+}
+
+#[test]
 fn nothing_that_a_host_reports_is_too_big_for_the_store() {
     let mut script = Script::new();
     let huge = "x".repeat(2 << 20);
