@@ -65,6 +65,22 @@ fn a_stored_end_gives_its_event_though_no_host_remembers_the_move() {
 }
 
 #[test]
+fn each_of_thousands_of_orders_that_a_dead_leader_never_sent_gives_its_end() {
+    const ORDERS: usize = 2500;
+    let (script, _) = Script::draining();
+    let mut script = script.with_a_new_controller();
+    let (_, order) = script.orders.pop_first().unwrap();
+    script.orders.extend((0..ORDERS as u64).map(|id| (MigrationId(id), order.clone())));
+    let mut script = script.with_a_new_controller();
+    script.fleet.unheard.insert("slow".into());
+    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    script.fleet.handle_unreachable("slow", "cut off");
+    let outcomes = publish(&mut script);
+    assert_eq!((outcomes.len(), BTreeSet::from_iter(outcomes)), (ORDERS, ["cancelled"].into()));
+}
+
+#[test]
 fn an_end_is_not_told_again_though_a_host_still_has_the_move_under_way() {
     let (mut script, attempt) = Script::draining();
     for expected in [&["stayed"][..], &[]] {

@@ -41,6 +41,9 @@ pub(super) struct MoveRecords {
     /// The expected attempts that may have no host left to report them.
     maybe_unexpected: BTreeSet<MigrationId>,
     retired: VecDeque<MigrationId>,
+    /// How many `inherited` moves were [pending](Self::is_pending) at the start. The history is that
+    /// much longer, since a zone's leader may die with thousands.
+    backlog: usize,
     /// The highest epoch of each VM's attempts, those that never reached the source included.
     epochs: HashMap<String, u64>,
     count: u64,
@@ -66,6 +69,7 @@ impl MoveRecords {
         let mut this = Self { untold, inherited, orders, ..Self::default() };
         this.expected.extend(this.inherited.keys());
         this.maybe_unexpected = this.expected.clone();
+        this.backlog = this.expected.iter().filter(|&&id| this.is_pending(id)).count();
         for (&id, outcome) in &this.inherited {
             outcome.hosts.iter().for_each(|host| this.expected_from.insert(host, id));
         }
@@ -76,6 +80,11 @@ impl MoveRecords {
     /// Whether a move is open, or may yet get a final outcome.
     fn is_active(&self, id: MigrationId) -> bool {
         self.open.contains(&id) || self.unsettled.contains(&id) || self.orders.contains_key(&id)
+    }
+
+    /// Whether a move has yet to get the event of its end, or its order a final outcome.
+    fn is_pending(&self, id: MigrationId) -> bool {
+        self.untold.contains(&id) || self.orders.contains_key(&id)
     }
 
     fn hosts_of(&self, id: MigrationId) -> Vec<String> {
@@ -342,13 +351,14 @@ impl MoveRecords {
             self.expected.contains(id) && is_told() && self.expected.remove(id)
         });
         if !told.is_empty() {
-            // By age, so that the oldest are dropped. What this term has seen is newer than these.
+            // The oldest that are not pending are dropped. What this term has seen is newer than these.
             let started_us = |id: &_| match self.inherited.get(id) {
                 Some(outcome) => outcome.summary.as_ref().and_then(|it| it.started_us),
                 None => Some(u64::MAX),
             };
-            self.retired.extend(told);
-            self.retired.make_contiguous().sort_by_cached_key(|id| Reverse(started_us(id)));
+            let mut retired = Vec::from_iter(self.retired.iter().copied().chain(told));
+            retired.sort_by_cached_key(|id| Reverse((self.is_pending(*id), started_us(id))));
+            self.retired = retired.into();
             self.drop_oldest(changes);
         }
     }
@@ -400,7 +410,7 @@ impl MoveRecords {
     }
 
     fn drop_oldest(&mut self, changes: &mut Changes) {
-        for old in self.retired.split_off(HISTORY.min(self.retired.len())) {
+        for old in self.retired.split_off(self.retired.len().min(HISTORY + self.backlog)) {
             self.hosts_of(old).iter().for_each(|host| self.active.remove(host, old));
             let record = self.all.remove(&old);
             if let Some(MoveRecord { attempt, number, .. }) = record.as_deref() {
