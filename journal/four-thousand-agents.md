@@ -9,3 +9,5 @@
 
 Sixty hosts on one machine gave the size. With five tiny guests, a host costs 0.016 cores at rest, 50 threads and 45 MiB. So 4,000 need 64 cores before anything moves, and 200,000 threads.
 Twenty machines of 8 cores leave as much again for the moves and for slower processors. Three more run the controllers and etcd, and one records.
+
+A second question needs only thirteen small machines: **does the rewritten handover keep its promises for busy guests, when kernels and clocks are really separate?**

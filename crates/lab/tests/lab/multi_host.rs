@@ -6,7 +6,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use nix::sched::{CloneFlags, unshare};
-use serde_json::Value;
+use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::support::{LAB, eventually, lab, sandboxed, text};
 
@@ -39,28 +40,34 @@ fn is_rolling_out() -> bool {
     status.output().unwrap().status.success()
 }
 
+/// Enters a new directory and network, and makes certificates for `h0` to `h3`.
+#[expect(clippy::zombie_processes, reason = "it ends with the sandbox")]
+fn start_controller() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    std::env::set_current_dir(&directory).unwrap();
+    unshare(CloneFlags::CLONE_NEWNET).unwrap();
+    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+    let names = (0..4).map(|host| format!("--host=h{host}"));
+    assert!(
+        decant()
+            .args(["certs", "init", "--dir", "certs"])
+            .args(names)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    fs::write("controller.toml", CONTROLLER).unwrap();
+    let mut controller = decant();
+    controller.args(["controller", "--config", "controller.toml"]);
+    controller.stderr(Stdio::null()).spawn().unwrap();
+    directory
+}
+
 #[test]
-#[expect(clippy::zombie_processes, reason = "they end with the sandbox")]
 fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged() {
     sandboxed(|| {
-        let directory = tempfile::tempdir().unwrap();
-        std::env::set_current_dir(&directory).unwrap();
-        unshare(CloneFlags::CLONE_NEWNET).unwrap();
-        assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
-        let names = (0..4).map(|host| format!("--host=h{host}"));
-        assert!(
-            decant()
-                .args(["certs", "init", "--dir", "certs"])
-                .args(names)
-                .output()
-                .unwrap()
-                .status
-                .success()
-        );
-        fs::write("controller.toml", CONTROLLER).unwrap();
-        let mut controller = decant();
-        controller.args(["controller", "--config", "controller.toml"]);
-        controller.stderr(Stdio::null()).spawn().unwrap();
+        let _directory = start_controller();
         let mut hosts = [0, 1, 2, 3].map(|host| power_on(host, 1 + host));
 
         let addresses = [0, 1, 2, 3].map(|host| format!("h{host}=127.0.0.1{host}:7401")).join(",");
@@ -112,5 +119,32 @@ fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged()
                 text(&output)
             );
         }
+    });
+}
+
+#[test]
+#[expect(clippy::zombie_processes, reason = "they end with the sandbox")]
+fn the_hosts_of_one_machine_reboot_one_by_one_and_lose_their_power_together() {
+    sandboxed(|| {
+        let _directory = start_controller();
+        let machine = |names: &str, address: &str| {
+            let mut command = lab(&["soak", "host", "--capacity-mib=4", "--reboot-s=1"]);
+            command.args(["--name", names, "--disk", names, "--listen", address]).args(ACCESS);
+            command.stderr(Stdio::null()).spawn().unwrap()
+        };
+        let _steady = machine("h0,h1", "127.0.0.10:7401");
+        let mut struck = machine("h2,h3", "127.0.0.11:7401");
+        let hosts = "h0=127.0.0.10:7401,h1=127.0.0.10:7403,h2=127.0.0.11:7401,h3=127.0.0.11:7403";
+        let mut run = lab(&["soak", "multi-host", "--hosts", hosts, "--record=record", "--json"]);
+        run.args(["--vms-mib=2", "--seed=1"]).args(ACCESS);
+        let run = run.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        eventually("the rollout", is_rolling_out);
+        power_off(&mut struck);
+        let _back = machine("h2,h3", "127.0.0.11:7401");
+
+        let output = run.wait_with_output().unwrap();
+        let report: Value =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{}", text(&output)));
+        assert_eq!((&report["violations"], &report["patched"]), (&json!([]), &json!(4)));
     });
 }

@@ -67,6 +67,20 @@ impl<'a> Recorder<'a> {
             .is_some_and(|heard| clock::now() > heard + 2.0 * self.postcopy_timeout)
     }
 
+    /// Waits until each host that is silent now has answered, or is gone.
+    pub fn wait_for_silent_hosts(&self) {
+        let (heard, since) = (self.heard.lock().clone(), clock::now() - self.min_silence());
+        for host in heard.keys() {
+            while self.heard.lock()[host] < since && !self.is_gone(host) {
+                clock::sleep(self.interval);
+            }
+        }
+    }
+
+    fn min_silence(&self) -> Seconds {
+        MIN_SILENCE.max(4.0 * self.interval)
+    }
+
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);
     }
@@ -114,7 +128,7 @@ impl<'a> Recorder<'a> {
         if state.boot_id.replace(boot_id).is_some_and(|before| before != boot_id) {
             self.record.note(since, Fact::Fault(format!("Restarted {host}")));
             self.record.note(since, Fact::Crashed(host.into()));
-        } else if silence > MIN_SILENCE.max(4.0 * self.interval) {
+        } else if silence > self.min_silence() {
             self.record.note(since, Fact::Fault(format!("Silent {host}")));
             // The recorder only samples a silence, so one within 1 s of the postcopy timeout may be past it.
             if silence > self.postcopy_timeout - 1.0 {

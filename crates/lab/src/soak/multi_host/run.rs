@@ -26,7 +26,9 @@ use crate::soak::guest::{HEARTBEAT_INTERVAL, Settings, parameters, spec};
 use crate::soak::script::{Script, THREADS};
 use crate::threads::side_by_side;
 
-const STEP_INTERVAL: Seconds = 0.02;
+const MIN_STEP_INTERVAL: Seconds = 0.02;
+/// A slow guest sleeps longer and takes this many steps at a time, since a wake-up costs more than they do.
+const MIN_STEPS: f64 = 20.0;
 const TRACE_EVERY: Seconds = 1.0;
 /// Enough time for the controllers and the hosts to come up.
 const TIMEOUT: Seconds = 120.0;
@@ -131,8 +133,10 @@ impl Plan {
     }
 
     fn for_each_host(&self, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
-        let share = |first| (first..self.hosts.len()).step_by(FILLERS).try_for_each(&work);
-        side_by_side(0..FILLERS, share).map(drop)
+        // Neighbours may share a machine, so they take turns.
+        let hosts = Vec::from_iter(0..self.hosts.len());
+        let shares = hosts.chunks(hosts.len().div_ceil(FILLERS));
+        side_by_side(shares, |share| share.iter().copied().try_for_each(&work)).map(drop)
     }
 
     fn add(&self, host: usize, operator: &Operator) -> Result<()> {
@@ -172,7 +176,7 @@ impl Plan {
                 fills: true,
                 compressible: false,
                 steps,
-                interval: STEP_INTERVAL,
+                interval: self.step_interval(),
                 trace_every: TRACE_EVERY,
                 handover_delay,
             };
@@ -222,6 +226,7 @@ impl Plan {
         });
 
         progress("checking every page");
+        recorder.wait_for_silent_hosts();
         let idle = operator.await_idle(|host| recorder.is_gone(host));
         let (listed, idle_at) = (idle.map_err(|it| problems.push(it)), clock::now());
         sleep(
@@ -264,8 +269,12 @@ impl Plan {
         Ok(())
     }
 
+    fn step_interval(&self) -> Seconds {
+        MIN_STEP_INTERVAL.max(MIN_STEPS * THREADS as f64 / f64::from(self.rate))
+    }
+
     fn steps_per_interval(&self) -> f64 {
-        f64::from(self.rate) / THREADS as f64 * STEP_INTERVAL
+        f64::from(self.rate) / THREADS as f64 * self.step_interval()
     }
 
     /// The time that the biggest VM needs for `steps` at the slowest rate, plus half for a busy
@@ -273,7 +282,7 @@ impl Plan {
     fn time_for(&self, steps: impl Fn(Script) -> u64) -> Seconds {
         let pages = (self.vms_mib.iter().max().unwrap_or(&0) << 20) / PAGE_BYTES as u64;
         steps(Script { seed: 0, pages, fills: true }) as f64 / (0.5 * self.steps_per_interval())
-            * STEP_INTERVAL
+            * self.step_interval()
             * 1.5
     }
 }
