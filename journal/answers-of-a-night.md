@@ -37,6 +37,8 @@ Seven more came from the same tester, whose guests obeyed the power button, wher
 A canary's failed install did not count as a failed patch, a wait for a silent host did, `vm destroy` was undone, and a new namesake kept a host closed. The worst outage: a host counted as patched before its domains ran, so a patch that broke their start passed its canary, and took all of them down. It now stays out until they run. And a rollout's policy hid the blocker of a plain drain.
 Starting a domain has no handover to fence it, so a libvirtd that freezes within the start call itself can still start it late, as under `virsh start`.
 
+**Canaries and installs,** from that tester too. A canary's time ran on while its libvirtd was dead and no check could run; a missed check now starts it anew. A host was skipped while its install ran, which hid the install's failure; the skip now waits.
+
 **`rebalance back` followed a VM by its name and host.** The same checker moved a domain on with `virsh`, and it was left there unnamed; another, made anew under an old name, was sent "back". A move's record now has the domain's UUID.
 
 **The address.** One tester would fail a healthy host for its own fault, so up to three are asked, and one success is enough. Hosts of other pools, or with no migration address, may have no route there, and are not asked.

@@ -105,9 +105,7 @@ pub enum RequestError {
 impl From<RequestError> for Problem {
     fn from(error: RequestError) -> Self {
         let kind = match error {
-            RequestError::BadName(_) | RequestError::NoMemory | RequestError::Different(_) => {
-                ProblemKind::Invalid
-            }
+            RequestError::BadName(_) | RequestError::NoMemory => ProblemKind::Invalid,
             RequestError::Unknown(_) => ProblemKind::NotFound,
             RequestError::Busy(_) => ProblemKind::Unavailable,
             RequestError::NoCapacity { .. } | RequestError::NoSpace { .. } => ProblemKind::NoRoom,

@@ -245,3 +245,34 @@ fn a_migration_address_is_tried_by_hosts_of_its_pool_that_answer_and_are_on_that
     script.fleet.cordon("h").unwrap();
     assert_eq!(script.fleet.path_testers("c"), ["i", "b"]);
 }
+
+#[test]
+fn time_in_which_a_canary_could_not_be_checked_does_not_count() {
+    let mut script = back(one_canary());
+    check_after(&mut script, 0, None);
+    let mut blind = Report { boot_id: "second".into(), ..script.report("b", None, None) };
+    blind.watermark.busy = 1;
+    script.fleet.handle_report(blind);
+    script.now_ms += 20 * MINUTE_MS;
+    assert_eq!(unanswered(&mut script), []);
+    boots(&mut script, "second", "new");
+    assert_eq!(check_after(&mut script, 45, None), Stage::Returning);
+    assert_eq!(check_after(&mut script, 60, None), Stage::Patched);
+}
+
+#[test]
+fn a_host_is_not_skipped_while_its_install_may_yet_fail() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(INSTALLS);
+    let policy = Policy { unmovable: decant_api::rollout::Unmovable::Skip, ..Policy::default() };
+    script.fleet.cordon("b").unwrap();
+    script.fleet.start_rollout(StartRollout { hosts: vec!["a".into()], policy }, 0).unwrap();
+    let run = expect_install(&mut script);
+    for _ in 0..3 {
+        script.now_ms += MINUTE_MS;
+        unanswered(&mut script);
+    }
+    script.fleet.handle_hook_end(&run, HookEnd::Exited(1));
+    let rollout = script.fleet.rollout().unwrap();
+    assert_eq!((rollout.failures, rollout.skipped), (1, vec![]));
+}

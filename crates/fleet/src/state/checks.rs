@@ -140,6 +140,13 @@ impl HostRecord {
 }
 
 impl Probation {
+    /// Notes that the host cannot be checked now. A canary that so misses a check starts its time anew.
+    pub(super) fn note_wait(&mut self, now_ms: u64) {
+        if !self.has_passed && now_ms >= self.next_ms + INTERVAL_MS {
+            self.ready = None;
+        }
+    }
+
     /// What the host waits for.
     pub(super) fn explanation(&self) -> String {
         match (&self.failure, &self.ready) {

@@ -81,6 +81,9 @@ impl Fleet {
             self.host_mut(name).patching_ms = Some(now_ms);
             return self.advance_checks(name);
         };
+        if wait != Wait::Agent {
+            self.host_mut(name).probation.note_wait(now_ms);
+        }
         if wait == Wait::Agent && self.hosts[name].probation.ready.is_some() {
             self.fail_canary(name, &wait.to_string());
         } else if let Some(reason) =

@@ -341,7 +341,9 @@ impl Fleet {
         let mut skipped = Vec::new();
         for (name, blockers) in &self.plan.held_back {
             let Some(host) = self.hosts.get_mut(name).filter(|it| it.reachable) else { continue };
-            if now_ms >= *host.left_over_ms.get_or_insert(now_ms) + BLOCKED_TIMEOUT_MS {
+            let is_due = now_ms >= *host.left_over_ms.get_or_insert(now_ms) + BLOCKED_TIMEOUT_MS;
+            // An install may yet fail, which must count.
+            if is_due && !host.is_installing() {
                 skipped.extend(blockers.first().map(|it| (name.clone(), Some(describe(it)))));
             }
         }
