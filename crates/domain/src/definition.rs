@@ -184,11 +184,13 @@ pub fn put_back_autostart_once(domain: &Domain) -> Result<(), Error> {
 }
 
 /// Keeps the next boot from starting a domain that is shut down for a drain. It may be repeated.
-pub fn suspend_autostart(domain: &Domain) -> Result<(), Error> {
+pub fn suspend_autostart(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let [always, once] = suspended_links(domain);
     rename_link(&xml_file(AUTOSTART_DIR, domain), &always)
         .and_then(|()| rename_link(&once_link(domain), &once))
-        .map_err(|error| Error::failed("be kept from autostart", error))
+        .map_err(|error| Error::failed("be kept from autostart", error))?;
+    // Otherwise libvirtd would say that it is on, and ignore `virsh autostart`.
+    set_autostart(connection, domain, false)
 }
 
 /// Undoes [`suspend_autostart`].

@@ -17,7 +17,7 @@ impl Agent {
     /// Its autostart is off meanwhile, since by the next boot it may run on another host.
     pub fn shut_down_domain(&self, uuid: &str) -> Result<(), Problem> {
         self.switch_domain(uuid, |libvirt, domain, is_active| {
-            suspend_autostart(domain).map_err(internal)?;
+            suspend_autostart(libvirt, domain).map_err(internal)?;
             if is_active { libvirt.shut_down(domain).map_err(internal) } else { Ok(()) }
         })
     }

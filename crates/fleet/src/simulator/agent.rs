@@ -28,7 +28,9 @@ pub(super) struct Agent {
 }
 
 impl Agent {
-    pub fn new(report: Report) -> Self {
+    pub fn new(mut report: Report) -> Self {
+        // A modelled agent always knows its domains, and makes no scans.
+        report.scanned_us = None;
         let (changed_vms, changed_moves, has_other_vms, forgotten) = Default::default();
         let (is_reachable, is_new_connection) = (true, true);
         Self {

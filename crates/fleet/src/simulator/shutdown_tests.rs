@@ -71,8 +71,9 @@ fn a_rollout_shuts_the_domain_down_last_and_finishes_only_once_it_runs_again() {
     simulator.handovers(30);
     assert_eq!(gpu(&simulator), [], "its owner's own shutdown was undone");
 
-    let ((intent, reports), rollout) =
+    let ((intent, mut reports), rollout) =
         (site(|_| ()), StartRollout { hosts: vec![], policy: policy() });
+    reports.iter_mut().for_each(|it| it.scanned_us = Some(0));
     let request = DryRun { rollout, link_rate: 1 << 20, patch_ms: 1000 };
     assert_eq!(forecast(intent, reports, request).unwrap().blocked, []);
 }
@@ -235,6 +236,7 @@ fn nothing_is_shut_down_while_a_silent_host_would_keep_it_off() {
     drain(&mut simulator, Unmovable::ShutDown);
     simulator.handovers(30);
     assert_eq!(gpu(&simulator).len(), 1);
+    assert!(matches!(simulator.fleet.host("a").unwrap().drain, Some(Drain::Blocked { .. })));
     simulator.set_reachable("b", true);
     simulator.handovers(30);
     assert_eq!(gpu(&simulator), []);

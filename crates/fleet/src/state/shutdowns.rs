@@ -27,6 +27,8 @@ const INTERVAL_MS: u64 = 10_000;
 pub(super) const WAS_ASKED: &str = "it was asked to shut down, and may yet do so; it can move 10 \
                                     minutes after its host has been uncordoned";
 
+const IS_SILENT: &str = "which does not list its domains; bring that back, or remove it";
+
 impl Fleet {
     /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy. An
     /// operator's drain before that turn goes by its own.
@@ -92,7 +94,16 @@ impl Fleet {
                 .collect(),
             false => host.live_copies().filter_map(domain).collect(),
         };
-        let needs_others = !is_on || host.unstarted().next().is_some();
+        let is_starting = is_on && host.unstarted().next().is_some();
+        // Nothing is shut down that could not be started again.
+        if let Some((_, vm)) = pending.iter().find(|it| !host.intent.to_restart.contains_key(&it.0))
+            && let Some(other) = self.awaited_host(name, 0)
+        {
+            let why = format!("`{vm}` is not shut down, since its start would wait for `{other}`");
+            let power = &mut self.host_mut(name).power;
+            (power.wanted, power.overdue) = (None, Some(format!("{why}, {IS_SILENT}")));
+            return Vec::new();
+        }
         self.amend_restarts(name, |it| it.extend(pending.clone()));
 
         let saved = self.changes.saved;
@@ -116,10 +127,7 @@ impl Fleet {
         let is_due = is_listening && host.last_change <= saved && now_ms >= due_ms;
         let Some((_, vm)) = pending.first() else { return Vec::new() };
         let waited_ms = now_ms.saturating_sub(power.pending_ms);
-        // Nothing is shut down that could not be started again.
-        let awaited = (is_due && needs_others)
-            .then(|| self.awaited_host(name, if is_on { due_ms } else { 0 }))
-            .flatten();
+        let awaited = (is_due && is_starting).then(|| self.awaited_host(name, due_ms)).flatten();
         // Every start waits for a moment, which must not hide why the last one failed.
         let silent = awaited.as_deref().filter(|_| now_ms >= due_ms + INTERVAL_MS);
         if waited_ms >= if is_on { START_TIMEOUT_MS } else { GRACE_PERIOD_MS } {
@@ -219,20 +227,14 @@ impl Fleet {
     fn note_overdue(&mut self, name: &str, vm: &str, is_on: bool, silent: Option<&str>) {
         let host = self.host_mut(name);
         let cause = host.power.refusal.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
-        let remedy = "which does not list its domains; bring that back, or remove it";
         let reason = match (is_on, silent) {
             (true, Some(other)) => {
-                format!("`{vm}` stays shut down, since it may run on host `{other}`, {remedy}")
-            }
-            (false, Some(other)) => {
-                format!(
-                    "`{vm}` is not shut down, since its start would wait for `{other}`, {remedy}"
-                )
+                format!("`{vm}` stays shut down, since it may run on host `{other}`, {IS_SILENT}")
             }
             (true, None) => format!(
                 "`{vm}` was shut down, and has not started again{cause}; mend that, or undefine it"
             ),
-            (false, None) => {
+            (false, _) => {
                 format!("`{vm}` was asked to shut down, and has not{cause}; shut it down yourself")
             }
         };
@@ -248,7 +250,7 @@ impl Fleet {
             self.amend(name, |it| {
                 it.fail(reason);
                 // The domain is to start as soon as the other host is heard.
-                it.has_bad_patch &= !(is_on && silent.is_some());
+                it.has_bad_patch &= silent.is_none();
             });
         }
     }

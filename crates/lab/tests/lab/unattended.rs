@@ -246,6 +246,7 @@ fn a_drain_names_what_it_leaves_and_the_next_leader_starts_what_it_has_shut_down
         let drained = decant(testbed, "host drain a --unmovable shut-down")?;
         assert!(drained.contains("left on the host: old\n") && drained.contains("host opens: "));
         assert!(!would_autostart());
+        assert_eq!(rig.virsh("a", "list --all --autostart --name")?, "");
         rig.virsh("a", "undefine gone")?;
         kill_leader(testbed)?;
         testbed.insist(async |api| api.uncordon("a").await)?;
