@@ -14,4 +14,8 @@ The agent gives such disks back, but it noted their owners only after Prepare ha
 **Again, by a power cut** (the same soak, seed 4402). The source died between its Confirm, at which libvirt 9.0 gave the image to root, and its agent's giving it back.
 No repair by the host whose QEMU ended can cover that. So the host whose QEMU lives now checks the owners too, ever more rarely, for as long as it lives (`KeptOwners`).
 
+**A third time, and it lost a VM.** The independent checker saw it in `make libvirt-soak`, in 2 of 6 runs under load. The source's QEMU was killed after the commit, and root got the image. QEMU 11 opens it anew to resume, and could not.
+The survey's check came 0.5 s after the destination had given the guest back to its dead source. So a resume that fails now puts the owners back itself, on either host: `a_guest_resumes_though_root_got_its_disk_after_the_commit`.
+A destination still gives back a guest that it cannot resume for 3 s, without knowing whether the source lives. That takes a second fault, such as another program's lock on the disk.
+
 Stock libvirt probably does the same. No control was run, and nor was NFS.

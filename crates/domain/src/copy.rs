@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
+use crate::disks::activation;
 use crate::disks::owners::{DiskOwner, KeptOwners};
 use crate::record::{Record, Side};
 use crate::shutdown::ShutdownWatch;
@@ -200,8 +201,22 @@ impl DomainCopy {
             {
                 connection.qmp(&self.domain, "cont", json!({})).map(drop)
             }
-            outcome => outcome,
+            outcome => outcome.inspect_err(|_| self.restore_disk_owners()),
         }
+    }
+
+    /// Has the QEMU of a guest that stays paused open its disks again.
+    pub fn activate(&self, connection: &mut Connection) -> Result<(), decant_libvirt::Error> {
+        activation::activate(connection, &self.domain).or_else(|_| {
+            self.restore_disk_owners();
+            activation::activate(connection, &self.domain)
+        })
+    }
+
+    /// Undoes what the end of either host's QEMU does to the [disks](crate::disks::owners).
+    fn restore_disk_owners(&self) {
+        let owners = self.record.lock().disk_owners.clone();
+        DiskOwner::restore_all(&owners);
     }
 
     /// Once QEMU has ended: waits for libvirt to clean up, since it would refuse the next attempt until
@@ -214,8 +229,7 @@ impl DomainCopy {
             }
             Ok(())
         })?;
-        let owners = self.record.lock().disk_owners.clone();
-        DiskOwner::restore_all(&owners);
+        self.restore_disk_owners();
         Ok(())
     }
 

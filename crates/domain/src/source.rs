@@ -387,7 +387,7 @@ impl Departure {
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
         // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
         if self.copy.stays_paused {
-            activation::activate(job, domain)?;
+            self.copy.activate(job)?;
         } else if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
             self.copy.resume(job)?;
         }

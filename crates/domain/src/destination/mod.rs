@@ -29,7 +29,6 @@ use crate::carrier::protection::Protection;
 use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
-use crate::disks::activation;
 use crate::disks::arriving::ArrivingDisks;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
@@ -157,7 +156,7 @@ impl Arrival {
             proven.check_network_disks(&mut connection, domain, pid)?;
         }
         if self.copy.stays_paused {
-            activation::activate(&mut connection, domain)?;
+            self.copy.activate(&mut connection)?;
         }
         Ok(connection)
     }

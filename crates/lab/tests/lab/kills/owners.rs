@@ -48,3 +48,28 @@ fn the_host_that_runs_a_moved_guest_takes_its_disk_back_from_root() {
         })
     });
 }
+
+/// QEMU 11 opens its disks anew to resume. The test stands in for a source whose QEMU has just died.
+#[test]
+fn a_guest_resumes_though_root_got_its_disk_after_the_commit() {
+    in_sandbox(|options| {
+        let options = Options { debian: vec!["forky".into()], ..options };
+        let table = Table::start(MigrationEngine::Decant, Victim::Libvirtd(Destination), options)?;
+        let (rig, disk) = (&table.rig, Libvirtd::shared_directory().join("web.qcow2"));
+        let _guest = Guest::boot(rig, "web".into(), table.carrier)?;
+        ensure!(fs::metadata(&disk)?.uid() != 0, "QEMU runs as root");
+        let held = table.relays[1].hold(Before(RESUME));
+        std::thread::scope(|scope| {
+            scope.spawn(|| table.order("web", "b"));
+            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            // A survey may come too late to mend it, so none does here.
+            for host in ["a", "b"] {
+                rig.script(host, "rm -r /run/libvirt/decant-kept-owners")?;
+            }
+            std::os::unix::fs::chown(&disk, Some(0), Some(0))?;
+            anyhow::Ok(release.send(true)?)
+        })?;
+        ensure!(rig.settle("web")? == Some("b"), "it was given back");
+        Ok(())
+    });
+}
