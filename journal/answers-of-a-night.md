@@ -40,6 +40,7 @@ Starting a domain has no handover to fence it, so a libvirtd that freezes within
 **Canaries and installs,** from that tester too. A canary's time ran on while its libvirtd was dead and no check could run; a missed check now starts it anew. A host was skipped while its install ran, which hid the install's failure; the skip now waits.
 
 **`rebalance back` followed a VM by its name and host.** The same checker moved a domain on with `virsh`, and it was left there unnamed; another, made anew under an old name, was sent "back". A move's record now has the domain's UUID.
+The fresh tester found that it also passed over the VMs of a host that a new leader had never heard. The registry now names those.
 
 **The address.** One tester would fail a healthy host for its own fault, so up to three are asked, and one success is enough. Hosts of other pools, or with no migration address, may have no route there, and are not asked.
 If no host can try, the check passes: otherwise the first canary of an upgrade from 39a7c91 could never return.

@@ -262,3 +262,12 @@ fn a_domain_goes_back_after_others_have_moved_it_and_a_new_namesake_does_not() {
         assert_eq!(simulator.places()["web"], end);
     }
 }
+
+#[test]
+fn vms_on_a_host_that_the_leader_has_never_heard_are_named_as_not_back() {
+    let (mut simulator, request) = after_a_drain();
+    simulator.settle();
+    simulator.set_reachable("b", false);
+    simulator.elect_leader();
+    assert_eq!(simulator.rebalance(&request, |_| ()).0.stranded.count, 2);
+}

@@ -3,13 +3,14 @@
 //! The store has only the goal. A leader plans the whole way there, and works through that plan.
 //! Once nothing moves and nothing can start, it plans again; a plan with no move is the end.
 
-use decant_api::VmOutcome;
 use decant_api::controller::Blocker;
 use decant_api::rebalance::{
     Rebalance, RebalanceGoal, RebalancePlan, RebalanceState, StartRebalance, Stranded,
 };
+use decant_api::{Vm, VmOutcome};
 
 use super::intent::RebalanceIntent;
+use super::names::is_alive;
 use super::{Change, Error, Fleet, Order};
 use crate::planner::{self, Goal, MoveQueue, Origins, Refusals, Snapshot};
 
@@ -51,7 +52,32 @@ impl Fleet {
     ) -> Result<RebalancePlan, Error> {
         let goal = self.goal_of(&self.rebalance_intent(request)?);
         let snapshot = Snapshot { refusals, ..self.snapshot(self.now_ms) };
-        Ok(planner::rebalance(&snapshot, &self.plan.reservations, &goal, true).0)
+        Ok(self.plan_rebalance(&snapshot, &goal, true).0)
+    }
+
+    /// The planner knows no VMs of a host that this leader has never heard, so the registry adds those.
+    fn plan_rebalance(
+        &self,
+        snapshot: &Snapshot,
+        goal: &Goal,
+        is_requested: bool,
+    ) -> (RebalancePlan, MoveQueue) {
+        let (mut plan, queue) =
+            planner::rebalance(snapshot, &self.plan.reservations, goal, is_requested);
+        if let Goal::Back(origins) = goal {
+            let is_unheard =
+                |it: &&Vm| self.hosts.get(&it.host).is_some_and(|it| it.report.is_none());
+            let unheard = self.registry.values().filter(is_unheard).filter(|it| is_alive(it));
+            for Vm { spec, host, .. } in
+                unheard.filter(|it| origins.is_displaced(&it.spec, &it.host))
+            {
+                let reason = format!("its host `{host}` does not answer");
+                plan.stranded.blockers.push(Blocker { vm: Some(spec.name.clone()), reason });
+                plan.stranded.count += 1;
+            }
+            plan.stranded.blockers.truncate(Stranded::MAX_BLOCKERS);
+        }
+        (plan, queue)
     }
 
     /// Starts no further move. Those under way finish.
@@ -190,8 +216,7 @@ impl Fleet {
         let intent = self.rebalance.clone().expect("it is under way");
         let (snapshot, goal) = (self.snapshot(self.now_ms), self.goal_of(&intent));
         let is_requested = std::mem::take(&mut progress.is_requested);
-        let (mut plan, mut queue) =
-            planner::rebalance(&snapshot, &self.plan.reservations, &goal, is_requested);
+        let (mut plan, mut queue) = self.plan_rebalance(&snapshot, &goal, is_requested);
         let began_ms = *progress.began_ms.get_or_insert(self.now_ms);
         if let Goal::Spread = goal {
             plan.stranded = self.failed_since(began_ms);

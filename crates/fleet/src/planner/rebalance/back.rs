@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use decant_api::VmSpec;
 use decant_api::controller::Blocker;
 use decant_api::rebalance::Stranded;
 use rustc_hash::FxHashMap;
@@ -36,6 +37,16 @@ impl Origins {
         self.0.entry((vm, uuid)).or_insert(origin);
     }
 
+    /// Whether a VM that is on `host` was on another at first.
+    pub fn is_displaced(&self, spec: &VmSpec, host: &str) -> bool {
+        let host = Key::of(host);
+        self.of(Key::of(&spec.name), spec.uuid().map(Key::of), host).is_some_and(|it| it != host)
+    }
+
+    fn of(&self, vm: Key, uuid: Option<Key>, host: Key) -> Option<Key> {
+        uuid.into_iter().chain([host]).find_map(|key| self.0.get(&(vm, key)).copied())
+    }
+
     /// Forgets the VMs that were not on this host.
     pub fn keep_only(&mut self, host: &str) {
         let host = Key::of(host);
@@ -61,14 +72,12 @@ struct Return<'t, 'a> {
 }
 
 impl<'a> CapacityTable<'a> {
-    pub(super) fn send_back(&mut self, Origins(origins): &Origins, is_requested: bool) -> Stranded {
+    pub(super) fn send_back(&mut self, origins: &Origins, is_requested: bool) -> Stranded {
         let (hosts, mut vms) = (&self.snapshot.hosts, Vec::new());
         for (source, host) in hosts.iter().enumerate() {
             let is_at_rest = |it| !matches!(it, Mobility::Arriving | Mobility::Leaving);
             for vm in host.vms().iter().filter(|vm| is_at_rest(vm.mobility)) {
-                let mut keys = vm.uuid.into_iter().chain([host.key]);
-                let origin = keys.find_map(|key| origins.get(&(vm.key, key)));
-                let origin = origin.and_then(|&key| self.find(key));
+                let origin = origins.of(vm.key, vm.uuid, host.key).and_then(|key| self.find(key));
                 let Some(origin) = origin.filter(|&origin| origin != source) else { continue };
                 let subject = VmToPlace { is_requested, ..VmToPlace::on(source, vm) };
                 vms.push(Displaced { subject, origin });
