@@ -237,6 +237,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L42](bug-l42-libvirt-forgets-an-arrived-guest.md). libvirt forgot an arrived guest whose definition only the agent could write.
 - [L43](bug-l43-slow-source-taken-for-silent.md). A destination gave up on a source that was still taking its order.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
+- [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
 - [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*

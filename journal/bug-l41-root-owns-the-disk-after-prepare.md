@@ -16,6 +16,6 @@ No repair by the host whose QEMU ended can cover that. So the host whose QEMU li
 
 **A third time, and it lost a VM.** The independent checker saw it in `make libvirt-soak`, in 2 of 6 runs under load. The source's QEMU was killed after the commit, and root got the image. QEMU 11 opens it anew to resume, and could not.
 The survey's check came 0.5 s after the destination had given the guest back to its dead source. So a resume that fails now puts the owners back itself, on either host: `a_guest_resumes_though_root_got_its_disk_after_the_commit`.
-A destination still gives back a guest that it cannot resume for 3 s, without knowing whether the source lives. That takes a second fault, such as another program's lock on the disk.
+With a second fault it can still happen: [L46](bug-l46-given-back-to-a-dead-source.md).
 
 Stock libvirt probably does the same. No control was run, and nor was NFS.

@@ -1,6 +1,6 @@
 //! libvirt 9.0 cannot be told that storage is shared, and gives a disk to root as it ends any QEMU.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use super::*;
 
@@ -49,27 +49,58 @@ fn the_host_that_runs_a_moved_guest_takes_its_disk_back_from_root() {
     });
 }
 
-/// QEMU 11 opens its disks anew to resume. The test stands in for a source whose QEMU has just died.
-#[test]
-fn a_guest_resumes_though_root_got_its_disk_after_the_commit() {
+/// Moves a guest under QEMU 11, which opens its disk anew to resume, and has `strike` come just before
+/// that. `check` gets the disk too.
+fn strike_before_the_resume(
+    strike: fn(&Table, &Path) -> Result<()>,
+    check: fn(&Rig, &Path) -> Result<()>,
+) {
     in_sandbox(|options| {
         let options = Options { debian: vec!["forky".into()], ..options };
-        let table = Table::start(MigrationEngine::Decant, Victim::Libvirtd(Destination), options)?;
-        let (rig, disk) = (&table.rig, Libvirtd::shared_directory().join("web.qcow2"));
-        let _guest = Guest::boot(rig, "web".into(), table.carrier)?;
+        let table = Table::start(MigrationEngine::Decant, Victim::Qemu(Source), options)?;
+        let disk = Libvirtd::shared_directory().join("web.qcow2");
+        let _guest = Guest::boot(&table.rig, "web".into(), table.carrier)?;
         ensure!(fs::metadata(&disk)?.uid() != 0, "QEMU runs as root");
         let held = table.relays[1].hold(Before(RESUME));
         std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", "b"));
             let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
-            // A survey may come too late to mend it, so none does here.
-            for host in ["a", "b"] {
-                rig.script(host, "rm -r /run/libvirt/decant-kept-owners")?;
-            }
-            std::os::unix::fs::chown(&disk, Some(0), Some(0))?;
+            strike(&table, &disk)?;
             anyhow::Ok(release.send(true)?)
         })?;
-        ensure!(rig.settle("web")? == Some("b"), "it was given back");
-        Ok(())
+        check(&table.rig, &disk)
     });
+}
+
+/// The test stands in for a source whose QEMU has just died.
+#[test]
+fn a_guest_resumes_though_root_got_its_disk_after_the_commit() {
+    strike_before_the_resume(
+        |table, disk| {
+            // A survey may come too late to mend it, so none does here.
+            for host in ["a", "b"] {
+                table.rig.script(host, "rm -r /run/libvirt/decant-kept-owners")?;
+            }
+            Ok(std::os::unix::fs::chown(disk, Some(0), Some(0))?)
+        },
+        |rig, _| {
+            ensure!(rig.settle("web")? == Some("b"), "it was given back");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn known_issue_l46_a_guest_that_cannot_resume_is_given_back_to_a_dead_source() {
+    strike_before_the_resume(
+        |table, disk| {
+            fs::set_permissions(disk, fs::Permissions::from_mode(0o000))?;
+            table.kill("web", |_| "a").map(drop)
+        },
+        |rig, _| {
+            let home = rig.settle("web").context("L46 may be fixed: the guest still waits")?;
+            ensure!(home.is_none(), "it runs on {home:?}");
+            Ok(())
+        },
+    );
 }
