@@ -312,6 +312,16 @@ fn a_plain_drain_before_a_hosts_turn_is_blocked_whatever_the_rollouts_policy() {
 }
 
 #[test]
+fn a_host_that_lost_its_turn_to_a_silent_one_gets_another_once_that_is_back() {
+    let mut simulator = lone_turn();
+    simulator.set_reachable("b", false);
+    in_vain(&mut simulator, 2, None);
+    assert!(matches!(simulator.stage("a"), Stage::Waiting { blockers } if !blockers.is_empty()));
+    simulator.set_reachable("b", true);
+    assert_eq!(simulator.handovers(60), ["a"]);
+}
+
+#[test]
 fn a_guest_is_asked_only_once_the_store_knows() {
     let mut simulator = lone_turn();
     assert_eq!([0, 1, 2].map(|ms| simulator.fleet.step(ms)), [[], [], []]);

@@ -14,7 +14,7 @@ use decant_api::rollout::{State, Unmovable};
 use super::host::PowerOrders;
 use super::names::{Target, is_alive};
 use super::{Fleet, HostIntent, HostRecord, Order, Repair, RolloutStep};
-use crate::planner::Patch;
+use crate::planner::{self, Patch};
 
 /// How long a guest may take to shut down.
 const GRACE_PERIOD_MS: u64 = 10 * 60_000;
@@ -62,7 +62,9 @@ impl Fleet {
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
         let is_concerned = |(name, host): &(&String, &HostRecord)| {
-            !host.intent.to_restart.is_empty() || self.is_shutdown_due(name, host)
+            !host.intent.to_restart.is_empty()
+                || host.power.overdue.is_some()
+                || self.is_shutdown_due(name, host)
         };
         let names = Vec::from_iter(self.hosts.iter().filter(is_concerned).map(|it| it.0.clone()));
         let mut orders = Vec::new();
@@ -75,9 +77,32 @@ impl Fleet {
         orders
     }
 
+    /// Nothing is shut down that could not be started again. A host that has lost its turn for that
+    /// stays blocked for as long as it holds.
+    fn why_no_shutdown(&self, name: &str) -> Option<String> {
+        let host = &self.hosts[name];
+        let is_unasked =
+            |vm: &&planner::Vm| !host.intent.to_restart.values().any(|it| *it == vm.name);
+        let vm =
+            &host.occupancy.vms().iter().filter(is_unasked).find(|vm| host.can_shut_down(vm))?.name;
+        let other = self
+            .may_shut_down(name, host, host.intent.drain)
+            .then(|| self.awaited_host(name, 0))??;
+        Some(format!(
+            "`{vm}` is not shut down, since its start would wait for `{other}`, {IS_SILENT}"
+        ))
+    }
+
     fn advance_shutdown(&mut self, name: &str) -> Vec<Repair> {
         let (host, now_ms) = (&self.hosts[name], self.now_ms);
         let is_on = self.may_restart(host);
+        if (!is_on || host.intent.to_restart.is_empty())
+            && let Some(why) = self.why_no_shutdown(name)
+        {
+            let power = &mut self.host_mut(name).power;
+            (power.wanted, power.overdue) = (None, Some(why));
+            return Vec::new();
+        }
         let is_wanted = is_on || self.is_shutdown_due(name, host);
         let last = host.power.wanted.filter(|&(was_on, _)| was_on == is_on);
         let since_ms = last.map_or(now_ms, |(_, since_ms)| since_ms);
@@ -95,15 +120,6 @@ impl Fleet {
             false => host.live_copies().filter_map(domain).collect(),
         };
         let is_starting = is_on && host.unstarted().next().is_some();
-        // Nothing is shut down that could not be started again.
-        if let Some((_, vm)) = pending.iter().find(|it| !host.intent.to_restart.contains_key(&it.0))
-            && let Some(other) = self.awaited_host(name, 0)
-        {
-            let why = format!("`{vm}` is not shut down, since its start would wait for `{other}`");
-            let power = &mut self.host_mut(name).power;
-            (power.wanted, power.overdue) = (None, Some(format!("{why}, {IS_SILENT}")));
-            return Vec::new();
-        }
         self.amend_restarts(name, |it| it.extend(pending.clone()));
 
         let saved = self.changes.saved;
