@@ -28,10 +28,17 @@ pub use self::socket::listen;
 use self::socket::{Socket, Traffic, Wait};
 use self::writer::Writer;
 use crate::link::SocketQueues;
+use crate::spares::{Shared, Spares};
 use decant_core::timeout;
 
 /// Enough for any message but the device state and the bitmap of final pages.
 const SMALL_FRAME_BYTES: usize = 1 << 20;
+
+/// A longer frame of pages is read into one of [`BODIES`]. A host may have hundreds of connections, of
+/// which few are in the middle of a frame.
+const OWN_BODY_BYTES: usize = 32 << 10;
+
+static BODIES: Shared<Spares<Buffer>> = Shared::new();
 
 /// What a [`Hello`]'s ticket begins with if it is only a proof of the ticket.
 const PROOF: &str = "proof:";
@@ -87,6 +94,9 @@ pub struct Receiver {
     expected: Option<Expected>,
     filled: usize,
     body: Buffer,
+    /// What holds the body in place of `body`, until the next frame is asked for.
+    borrowed: Option<Buffer>,
+    spares: Arc<Spares<Buffer>>,
     max_body_bytes: usize,
 }
 
@@ -196,6 +206,8 @@ impl Connection {
             expected: None,
             filled: 0,
             body: Buffer::default(),
+            borrowed: None,
+            spares: BODIES.get(),
             max_body_bytes: SMALL_FRAME_BYTES,
         };
         Ok(Self { sender, receiver, peer, binding })
@@ -413,16 +425,21 @@ impl Receiver {
 
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
         let expected = self.expect(kinds)?;
+        let is_pages = !matches!(expected.header.kind, Kind::Handshake | Kind::Message);
+        let body = if is_pages && expected.body_bytes > OWN_BODY_BYTES {
+            self.borrowed.get_or_insert_with(|| self.spares.take().unwrap_or_default())
+        } else {
+            &mut self.body
+        };
         while self.filled < expected.body_bytes {
             // The buffer grows only as the body really comes, whatever length the header claims.
-            let room =
-                self.body.refill(self.filled, (expected.body_bytes - self.filled).min(1 << 20));
+            let room = body.refill(self.filled, (expected.body_bytes - self.filled).min(1 << 20));
             self.filled += self.reader.read(room, self.wait)?;
         }
-        self.body.truncate(expected.body_bytes);
+        body.truncate(expected.body_bytes);
         (self.expected, self.filled) = (None, 0);
-        expected.verify(&self.body, self.reader.is_authenticated())?;
-        Ok((expected.header, &self.body))
+        expected.verify(body, self.reader.is_authenticated())?;
+        Ok((expected.header, body))
     }
 
     fn expect(&mut self, kinds: &[Kind]) -> Result<Expected, Error> {
@@ -430,6 +447,9 @@ impl Receiver {
     }
 
     fn read_header(&mut self, kinds: &[Kind]) -> Result<Expected, Error> {
+        if let Some(borrowed) = self.borrowed.take() {
+            self.spares.give_back(borrowed);
+        }
         while self.filled < HEADER_BYTES {
             self.filled += self.reader.read(&mut self.header[self.filled..], self.wait)?;
         }

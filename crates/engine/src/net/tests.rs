@@ -141,3 +141,38 @@ fn a_message_may_have_1_mib_and_where_more_is_allowed_256() {
     // `a_length_is_bounded_by_the_kinds_expected` shows that no header may claim more than this.
     assert_eq!(Kind::Message.max_bytes(), 256 << 20);
 }
+
+#[test]
+fn connections_share_a_buffer_for_pages_but_not_while_one_is_in_the_middle_of_a_frame() {
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let [(mut to_a, mut a), (mut to_b, mut b)] = [(); 2].map(|()| {
+        let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = Socket::new(listener.accept().unwrap().0).unwrap();
+        (peer, Connection::new(socket, None, LABEL, Wait::Never).unwrap().receiver)
+    });
+    let spares = Arc::new(Spares::default());
+    (a.spares, b.spares) = (spares.clone(), spares.clone());
+    let [ones, twos] = [1, 2].map(|byte| vec![byte; OWN_BODY_BYTES + 100 * usize::from(byte)]);
+    let try_read = |from: &mut Receiver| match from.frame(&[Kind::Pages]) {
+        Err(error) if error.would_block() => None,
+        frame => Some(frame.unwrap().1.to_vec()),
+    };
+    let read = |from: &mut Receiver| {
+        let body = std::iter::repeat_with(|| try_read(from)).flatten().next();
+        assert_eq!(try_read(from), None);
+        body.unwrap()
+    };
+
+    to_b.write_all(&sealed(Kind::Pages, &twos)).unwrap();
+    assert!(read(&mut b) == twos && spares.count() == 1);
+    let frame = sealed(Kind::Pages, &ones);
+    to_a.write_all(&frame[..HEADER_BYTES + 5000]).unwrap();
+    while a.filled < 5000 {
+        assert_eq!(try_read(&mut a), None);
+    }
+    assert_eq!(spares.count(), 0);
+    to_b.write_all(&sealed(Kind::Pages, &twos)).unwrap();
+    assert!(read(&mut b) == twos);
+    to_a.write_all(&frame[HEADER_BYTES + 5000..]).unwrap();
+    assert!(read(&mut a) == ones && spares.count() == 2);
+}

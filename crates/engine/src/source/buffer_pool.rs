@@ -1,12 +1,13 @@
 //! The frames' buffers, which all of a host's outgoing moves share. A set takes 3 MiB, and a drain of
 //! small VMs may have 200 workers. See journal/agent-memory.md.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 
 use decant_protocol::compression::Compressor;
 use decant_protocol::pages::Builder;
-use parking_lot::Mutex;
+
+use crate::spares::{Shared, Spares};
 
 /// Enough for all the workers of the move that has the link, and for a few frames of others that wait.
 const PLENTY: usize = 24;
@@ -19,19 +20,15 @@ pub struct Buffers {
 
 #[derive(Default)]
 pub struct BufferPool {
-    /// The last to come back is the first to go, since it may still be in a cache.
-    idle: Mutex<Vec<Buffers>>,
+    idle: Spares<Buffers>,
     lent: AtomicUsize,
 }
 
 impl BufferPool {
     /// This process's pool, which is freed when no move holds it.
     pub fn shared() -> Arc<Self> {
-        static CURRENT: Mutex<Weak<BufferPool>> = Mutex::new(Weak::new());
-        let mut current = CURRENT.lock();
-        let pool = current.upgrade().unwrap_or_default();
-        *current = Arc::downgrade(&pool);
-        pool
+        static POOL: Shared<BufferPool> = Shared::new();
+        POOL.get()
     }
 
     /// Whether a move should make do with the workers that have buffers. Nobody waits for one, since
@@ -42,14 +39,14 @@ impl BufferPool {
 
     pub fn take(&self) -> Buffers {
         self.lent.fetch_add(1, Relaxed);
-        self.idle.lock().pop().unwrap_or_else(|| Buffers {
+        self.idle.take().unwrap_or_else(|| Buffers {
             builder: Builder::default(),
             compressor: Compressor::new(decant_memory::fastest_widelz()),
         })
     }
 
     pub fn give_back(&self, buffers: Buffers) {
-        self.idle.lock().push(buffers);
+        self.idle.give_back(buffers);
         self.lent.fetch_sub(1, Relaxed);
     }
 }
@@ -68,7 +65,7 @@ mod tests {
             }
             lent.push(pool.take());
             lent.into_iter().for_each(|it| pool.give_back(it));
-            assert_eq!((pool.is_short(), pool.idle.lock().len()), (false, PLENTY + 1));
+            assert_eq!((pool.is_short(), pool.idle.count()), (false, PLENTY + 1));
         }
     }
 }
