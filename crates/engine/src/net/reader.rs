@@ -7,6 +7,9 @@ use std::sync::Arc;
 use super::records::{self, Key};
 use super::socket::{Socket, Wait};
 
+/// The least that is asked of the socket, so that one read takes many messages.
+const MIN_READ_BYTES: usize = 4 << 10;
+
 pub struct SocketReader {
     intake: Intake,
     key: Option<Key>,
@@ -18,8 +21,12 @@ pub struct SocketReader {
 pub struct Intake {
     socket: Arc<Socket>,
     pending: Pending,
+    /// The most that `pending` grows to.
+    max_bytes: usize,
 }
 
+/// Most connections carry only short messages, so this starts empty and grows as it is needed.
+#[derive(Default)]
 struct Pending {
     bytes: Vec<u8>,
     unread: Range<usize>,
@@ -27,12 +34,12 @@ struct Pending {
 
 impl SocketReader {
     pub fn plain(socket: Arc<Socket>) -> Self {
-        Self { intake: Intake::new(socket, 4 << 10), key: None, spare: Pending::new(0) }
+        Self { intake: Intake::new(socket, MIN_READ_BYTES), key: None, spare: Pending::default() }
     }
 
     /// A reader that takes over from a finished TLS handshake.
     pub fn decrypting(intake: Intake, key: Key) -> Self {
-        Self { intake, key: Some(key), spare: Pending::new(records::MAX_BYTES) }
+        Self { intake, key: Some(key), spare: Pending::default() }
     }
 
     pub fn has_more(&self) -> bool {
@@ -53,6 +60,7 @@ impl SocketReader {
             if records::opened_bytes(record) <= into.len() {
                 return key.open(record, into).map_err(io::Error::other);
             }
+            self.spare.grow_to(records::opened_bytes(record));
             let len = key.open(record, &mut self.spare.bytes).map_err(io::Error::other)?;
             self.spare.unread = 0..len;
         }
@@ -61,8 +69,8 @@ impl SocketReader {
 }
 
 impl Intake {
-    pub fn new(socket: Arc<Socket>, room: usize) -> Self {
-        Self { socket, pending: Pending::new(room) }
+    pub fn new(socket: Arc<Socket>, max_bytes: usize) -> Self {
+        Self { socket, pending: Pending::default(), max_bytes }
     }
 
     fn read(&mut self, into: &mut [u8], wait: Wait) -> io::Result<usize> {
@@ -84,6 +92,7 @@ impl Intake {
 
     /// Reads until `least` bytes are buffered, and returns all that are.
     fn fill(&mut self, least: usize, expected: usize, wait: Wait) -> io::Result<&[u8]> {
+        self.pending.grow_to(expected.max(least).clamp(MIN_READ_BYTES, self.max_bytes));
         let Pending { bytes, unread } = &mut self.pending;
         if unread.len() < least {
             bytes.copy_within(unread.clone(), 0);
@@ -98,8 +107,8 @@ impl Intake {
 }
 
 impl Pending {
-    fn new(room: usize) -> Self {
-        Self { bytes: vec![0; room], unread: 0..0 }
+    fn grow_to(&mut self, bytes: usize) {
+        self.bytes.resize(self.bytes.len().max(bytes), 0);
     }
 
     fn take(&mut self, most: usize) -> &[u8] {

@@ -67,6 +67,7 @@ impl Writer {
                 Err(error) => return Err(error),
             }
         }
+        self.unsent.reserve(rest.iter().map(|slice| slice.len()).sum());
         rest.iter().for_each(|slice| self.unsent.extend(&**slice));
         Ok(())
     }
