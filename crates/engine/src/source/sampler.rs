@@ -15,7 +15,11 @@ use super::policy::Writes;
 /// this many of them in the first round, which gives the rate to a few percent.
 const SAMPLES: u64 = 1024;
 
-/// In a small guest, at most one page in this many is sampled.
+/// A guest with under 1 GiB of data gets fewer in proportion, down to half. A dozen of those may leave at
+/// once, and each sample is a page of the agent's memory.
+const SMALL_GUEST_STRIDE: u64 = 256;
+
+/// In a tiny guest, at most one page in this many is sampled.
 const MIN_STRIDE: u64 = 16;
 
 /// Pages are compared no more often than this, since it takes up to a millisecond.
@@ -67,8 +71,9 @@ impl Sampler {
         read: impl Fn(Page, &mut Contents),
     ) -> Self {
         let pages: u64 = data.iter().map(|span| u64::from(span.len())).sum();
+        let count = (pages / SMALL_GUEST_STRIDE).clamp(SAMPLES / 2, SAMPLES);
         // An odd stride does not fall in step with the guest's own power-of-two alignments.
-        let stride = pages.div_ceil(SAMPLES).max(MIN_STRIDE) | 1;
+        let stride = pages.div_ceil(count).max(MIN_STRIDE) | 1;
         let sample = data.iter().flat_map(|span| span.pages()).step_by(narrow(stride));
         let mut samples: Vec<_> = sample
             .map(|page| Sample { page, copy: [0; PAGE_BYTES], changes: 0, bytes: 0 })
