@@ -26,6 +26,10 @@ use session::SessionArgs;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+// By default there are four arenas for each core. Each keeps its own threads' free memory, and gives it
+// all back when its last thread ends, to fault it in again for the next move (journal/agent-memory.md).
+decant_memory::allocator_options!("narenas:4");
+
 const EXAMPLES: &str = "\
 Examples:
   decant host list

@@ -8,7 +8,7 @@
 //! is no shared file is read through the VMM's process, and a VMM that has no userfaultfd is given
 //! one by injection.
 //!
-//! Real-time scheduling, the locking of the agent's own memory, the SIMD for deltas and WideLZ, a socket
+//! Real-time scheduling, the agent's allocator's options and the locking of its memory, the SIMD for deltas and WideLZ, a socket
 //! option, a signal and an exit handler that no safe crate offers are here too, because they are `unsafe`.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
@@ -19,6 +19,7 @@
 )]
 #![allow(unsafe_code)]
 
+mod allocator;
 mod backing;
 mod blocks;
 mod cachestat;
