@@ -37,7 +37,10 @@ Seven more came from the same tester, whose guests obeyed the power button, wher
 A canary's failed install did not count as a failed patch, a wait for a silent host did, `vm destroy` was undone, and a new namesake kept a host closed. The worst outage: a host counted as patched before its domains ran, so a patch that broke their start passed its canary, and took all of them down. It now stays out until they run. And a rollout's policy hid the blocker of a plain drain.
 Starting a domain has no handover to fence it, so a libvirtd that freezes within the start call itself can still start it late, as under `virsh start`.
 
-**Canaries and installs,** from that tester too. A canary's time ran on while its libvirtd was dead and no check could run; a missed check now starts it anew. A host was skipped while its install ran, which hid the install's failure; the skip now waits.
+Five of that tester's 22 finds came from these very fixes: a dry run that waited for scans, libvirtd's stale view of autostart, a blocker that came late, one that never went, and an agent's restart that failed a host while its domains started.
+Its three random soaks, of 25 such rollouts under reboots and kills, ran no VM twice and rebooted none. The third showed the last of those five. All ran with one controller.
+
+**Canaries and installs,** from that tester too. A canary's time ran on while its libvirtd was dead and no check could run; a missed check now starts it anew. A host was skipped while its install ran, which hid the install's failure; the skip now waits. `--skip-patched` passed over a host that had failed its checks.
 
 **`rebalance back` followed a VM by its name and host.** The same checker moved a domain on with `virsh`, and it was left there unnamed; another, made anew under an old name, was sent "back". A move's record now has the domain's UUID.
 The fresh tester found that it also passed over the VMs of a host that a new leader had never heard. The registry now names those.

@@ -297,6 +297,10 @@ fn a_host_stays_out_until_its_domains_run_again() {
     simulator.patch("a");
     in_vain(&mut simulator, 1, Some("no such device"));
     assert_eq!(simulator.stage("a"), Stage::Returning);
+    // It has passed its checks, so a restart of its agent is no failure.
+    simulator.set_reachable("a", false);
+    simulator.handovers(2);
+    simulator.set_reachable("a", true);
     simulator.handovers(30);
     assert_eq!((simulator.stage("a"), gpu(&simulator).len()), (Stage::Patched, 1));
 }

@@ -276,3 +276,13 @@ fn a_host_is_not_skipped_while_its_install_may_yet_fail() {
     let rollout = script.fleet.rollout().unwrap();
     assert_eq!((rollout.failures, rollout.skipped), (1, vec![]));
 }
+
+#[test]
+fn a_host_that_has_failed_its_checks_is_not_skipped_for_its_kernel() {
+    let mut script = back(Checks::default());
+    script.fleet.patch_failed("b", "no bridge".into());
+    script.fleet.abort_rollout(script.now_ms).unwrap();
+    let checks = Checks { skip_patched: true, kernel: Some("new".into()), ..Checks::default() };
+    start(&mut script, checks).unwrap();
+    assert_eq!(script.fleet.rollout().unwrap().skipped, []);
+}

@@ -84,7 +84,8 @@ impl Fleet {
         if wait != Wait::Agent {
             self.host_mut(name).probation.note_wait(now_ms);
         }
-        if wait == Wait::Agent && self.hosts[name].probation.ready.is_some() {
+        let probation = &self.hosts[name].probation;
+        if wait == Wait::Agent && probation.ready.is_some() && !probation.has_passed {
             self.fail_canary(name, &wait.to_string());
         } else if let Some(reason) =
             wait.overdue().filter(|_| now_ms.saturating_sub(since_ms) >= timeout_ms)

@@ -47,8 +47,10 @@ impl Fleet {
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_no_hook(name))?;
         let Checks { kernel, skip_patched, .. } = &policy.checks;
-        let has_patch =
-            |name: &String| *skip_patched && self.hosts[name].kernel() == kernel.as_deref();
+        let has_patch = |name: &String| {
+            let host = &self.hosts[name];
+            *skip_patched && host.kernel() == kernel.as_deref() && !host.intent.has_bad_patch
+        };
         let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
