@@ -14,7 +14,7 @@ const CORES_TO_SPARE: usize = 8;
 /// longer than a fault should.
 static BUSY_POLL: LazyLock<Duration> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Duration::from_millis(if cores >= crate::x::x!("SPIN", CORES_TO_SPARE) { 2 } else { 0 })
+    Duration::from_millis(if cores >= CORES_TO_SPARE { 2 } else { 0 })
 });
 
 /// Busy-polling saves little beside waits that are this long on average, as on a distant path.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 const MAX_KEPT: usize = 32;
 
 /// The last to come back is the first to go, since it may still be in a cache.
-pub struct Spares<T>(Mutex<Vec<(usize, T)>>);
+pub struct Spares<T>(Mutex<Vec<T>>);
 
 impl<T> Default for Spares<T> {
     fn default() -> Self {
@@ -18,9 +18,7 @@ impl<T> Default for Spares<T> {
 
 impl<T> Spares<T> {
     pub fn take(&self) -> Option<T> {
-        let (cpu, mut kept) = (rustix::thread::sched_getcpu(), self.0.lock());
-        let nearest = (0..kept.len()).rev().min_by_key(|&index| kept[index].0.abs_diff(cpu) * crate::x::x!("CPU", 1))?;
-        Some(kept.remove(nearest).1)
+        self.0.lock().pop()
     }
 
     #[cfg(test)]
@@ -31,7 +29,7 @@ impl<T> Spares<T> {
     pub fn give_back(&self, spare: T) {
         let mut kept = self.0.lock();
         if kept.len() < MAX_KEPT {
-            kept.push((rustix::thread::sched_getcpu(), spare));
+            kept.push(spare);
         }
     }
 }

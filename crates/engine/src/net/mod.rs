@@ -426,7 +426,7 @@ impl Receiver {
     fn any_frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
         let expected = self.expect(kinds)?;
         let is_pages = !matches!(expected.header.kind, Kind::Handshake | Kind::Message);
-        let body = if is_pages && expected.body_bytes > crate::x::x!("OWN", OWN_BODY_BYTES) {
+        let body = if is_pages && expected.body_bytes > OWN_BODY_BYTES {
             self.borrowed.get_or_insert_with(|| self.spares.take().unwrap_or_default())
         } else {
             &mut self.body

@@ -61,9 +61,6 @@ pub struct Socket {
     low_water: AtomicUsize,
     /// The frame size that `TCP_NOTSENT_LOWAT` is set for.
     frame_bytes: AtomicUsize,
-    /// How many writes have ended, and how many had when the socket was last found empty.
-    writes: AtomicUsize,
-    empty_after: AtomicUsize,
     busy_poll: priority::BusyPoll,
 }
 
@@ -113,8 +110,6 @@ impl Socket {
             stream,
             low_water: 1.into(),
             frame_bytes: 0.into(),
-            writes: 0.into(),
-            empty_after: 0.into(),
             busy_poll: Default::default(),
         })
     }
@@ -176,18 +171,12 @@ impl Socket {
     }
 
     pub fn queues(&self) -> SocketQueues {
-        let writes = self.writes.load(Ordering::Acquire);
-        if writes == self.empty_after.load(Ordering::Relaxed) && crate::x::x!("IDLE", 1) > 0 {
-            return SocketQueues::default();
-        }
         let counts = getsockopt(&self.stream, MemInfo).unwrap_or_default();
         let count = |index: i32| counts[narrow::<usize, _>(index)] as usize;
-        let (qdisc, unacknowledged) =
-            (count(libc::SK_MEMINFO_WMEM_ALLOC), count(libc::SK_MEMINFO_WMEM_QUEUED));
-        if qdisc + unacknowledged == 0 {
-            self.empty_after.store(writes, Ordering::Relaxed);
+        SocketQueues {
+            qdisc: count(libc::SK_MEMINFO_WMEM_ALLOC),
+            unacknowledged: count(libc::SK_MEMINFO_WMEM_QUEUED),
         }
-        SocketQueues { qdisc, unacknowledged }
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -198,9 +187,7 @@ impl Socket {
 
     /// Writes at least a byte.
     pub fn write(&self, parts: &[IoSlice], wait: Wait) -> io::Result<usize> {
-        let written = self.retry(PollFlags::OUT, wait, || (&self.stream).write_vectored(parts));
-        self.writes.fetch_add(1, Ordering::Release);
-        written
+        self.retry(PollFlags::OUT, wait, || (&self.stream).write_vectored(parts))
     }
 
     fn retry<T>(

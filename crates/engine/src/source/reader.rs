@@ -160,19 +160,7 @@ impl Reader {
         let mut reading = comparer.map(|it| it.begin_read(batch));
         let data = batch.runs.iter().filter(|run| run.fill == Fill::Data).map(|run| run.span);
         body.clear();
-        let read = if self.is_mapped && crate::x::x!("RUN", 0) > 0 {
-            let (mut pieces, mut end) = (data.flat_map(|it| it.split(decant_protocol::cast::narrow(crate::x::x!("RUN", 0)))), 0);
-            let load = |_, body: &mut Builder| {
-                if end == 0 {
-                    let piece = pieces.next().unwrap();
-                    end = piece.len();
-                    self.ram.read(piece, body.load(end))?;
-                }
-                end -= 1;
-                Ok(())
-            };
-            self.encode(batch, body, encoder, &mut reading, load, |_, _| ())
-        } else if self.is_mapped {
+        let read = if self.is_mapped {
             // Each page is fetched into the cache while the one before it is hashed.
             let mut next_pages = data.flat_map(Span::pages).skip(1);
             let load = |page, body: &mut Builder| {

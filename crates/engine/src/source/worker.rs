@@ -40,7 +40,7 @@ const SCANNING_WORKERS: usize = 8;
 
 /// How many workers a move has: one for each stream, as far as there are cores. Each can fill about 15 Gbit/s.
 pub fn count(this: &Move) -> usize {
-    (*CORES).clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS)).min(crate::x::x!("WORK", 99))
+    (*CORES).clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
 }
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
@@ -362,7 +362,7 @@ impl Workers {
 
     fn frame_bytes(&self) -> usize {
         let is_forced = self.dialer.host.forces_large_frames.load(Relaxed);
-        match if is_forced { LARGE_FRAME_BYTES } else { self.dialer.flow.frame_bytes().clamp(crate::x::x!("FMIN", 0) << 10, crate::x::x!("FMAX", 9999) << 10) } {
+        match if is_forced { LARGE_FRAME_BYTES } else { self.dialer.flow.frame_bytes() } {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
             bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
         }
