@@ -58,6 +58,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Judging a path by one trial, and sharing a destination](one-trial.md) among its sources; [why moves starved in the link's model](starvation.md).
 - [The start of a move, and where lost work comes from](fixed-costs.md): a slow random generator, and two leads that were wrong.
 - [What a small move costs besides its bytes](small-moves.md), and why other moves go on through a long pause.
+- [Where a drain's CPU time goes](cpu-time-of-a-drain.md) on a Zen 3, and why fewer handshakes do not shorten it.
 - [The urgent path](urgent-path.md), and [both ports of a bond](bonds.md).
 - [Where the processor time goes](cpu.md), and [the page path at 100 Gbit/s](page-path.md): what each change gained, and the bars that are missed.
 - [A domain's fixed costs](a-domains-fixed-costs.md): each step's time, QEMU's monitor, and two gains that were not safe.

@@ -64,5 +64,5 @@ In `bench drain --scale 8` at 5 Gbit/s the link then idled for 1.35 and 1.55 s, 
 ## What to try next
 
 Nearly half of the source's CPU time for the smallest VMs is not the workers'. The best next step is one pool of workers and buffers for the whole host, which should also bound the agent's memory, and then handing a finished move's TLS connections to the next move on its path.
-The second needs a wire feature, since each connection is bound to one move's ticket. Neither was tried.
+The second needs a wire feature, since each connection is bound to one move's ticket. [A later account](cpu-time-of-a-drain.md) shared the buffers, and found that fewer handshakes do not shorten the drain.
 Fewer streams for a small VM would ignore its `streams`.
