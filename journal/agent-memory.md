@@ -10,7 +10,7 @@ An agent should stay within 256 MiB and 1.5% of the RAM that it moves. Digests, 
 | At 24 GiB | 625 | 562 | 430 |
 | At 48 GiB, holding `pgshop` | 993 | about 1,060, extrapolated | **912** |
 | `many-small` at half its size, holding `pgshop`, on 32 cores | 361 | 436 | 288, 320 |
-| At an eighth: sixty VMs of 16 to 96 MiB | 282 | 289 | 190 to 219, [since more is shared](#for-each-connection-and-each-move) |
+| At an eighth: sixty VMs of 16 to 96 MiB | 282 | 289 | 201 to 241, [since more is shared](#for-each-connection-and-each-move) |
 
 But for the last, each figure is one run, and they scatter by about 30 MiB. `cpus` lowers them, since a move has no more workers than cores.
 
@@ -47,6 +47,7 @@ These are peaks in MiB, on a busy Xeon. The lab reads the largest agent's; a des
 | **Fewer samples of a small guest** | 190, 210, 219 | 181 | 111 |
 | Only three moves send at once | 166, 169, 176 | 146, 156, 159 | 96, 100, 112 |
 
+- The rows in bold were kept. With those, the tests' build then took 201, 218 and 241 for the tiny VMs, on a quieter machine. The last row was not: it changes the order of moves, and the budget is met without it.
 - Alone, four arenas gave the tiny VMs 245 and 246, and one arena 216 and 228. With one, a page fault's thread would share a lock with every worker.
 - jemalloc empties an arena when its last thread ends. With 32 or 128 arenas and threads that live for one move, that happened all the time: page faults were a tenth of the receivers' CPU time.
 - The runs had at least 256 samples. That was too few: the source hashes its first round until the sampler has shown small writes to be rare, and hashing rose from 0.32 CPU-s to 0.54. The least is now 512, which is up to 1 MiB more for each move.
