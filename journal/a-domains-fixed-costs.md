@@ -46,7 +46,10 @@ The arriving QEMU preloads our library already. Those 466 commands alone, to QEM
 | Peek once, and answer the polls and reads from that copy | 119 to 135 |
 | **And leave out the repeated writes to the eventfd** | **67 to 84** |
 
-We had guessed at two system calls a byte, and `strace -c` showed the other two. What is left is GLib's loop, mostly its mutex.
+We had guessed at two system calls a byte, and `strace -c` showed the other two. What was left was GLib's loop: 140 ms of a Prepare of 311, by a profile on a busy machine.
+So within one read the library now calls QEMU's own reader for each byte up to the next `}`. On that machine the 466 commands took **40 to 58 ms against 94 to 125,** in four runs each, in turn.
+QEMU stops reading only at a command's end, but malformed JSON can end anywhere, and enough such ends would overflow its queue and abort it. So this lasts only as long as Prepare,
+while libvirt alone has the monitor and there is no guest to lose. It therefore does nothing for the pause.
 
 - The bytes are peeked at, and stay in the socket until QEMU has had them. So a QEMU that waits in any other way still sees them, and only loses the gain.
 - *Return more than the one byte that QEMU asks for* would end the loop too, since its buffer happens to hold 4 KiB. It is a write past the length that was given. Not built.
@@ -90,4 +93,4 @@ Both are read from the code, and were not provoked. A drain pays the sleep once,
 ## What to try next
 
 - **For the pause:** send the ROMs during precopy. Sending and loading the state is its largest step.
-- **For the drain:** let other moves use the link during a domain's bar, Suspend and save, which send nothing. Each handover idles it for 40 to 70 ms.
+- **For the drain:** see [where its link idles](a-drains-idle-time.md).

@@ -105,6 +105,35 @@ const MONITOR: &str = r#"
         reconnect("./serial.sock"), say("abc", 0), hear(9), puts("other");
     }"#;
 
+/// Reads two commands from a loop like GLib's. It prints each byte, and `|` for each turn of the loop.
+const MAIN_LOOP: &str = r#"
+    #define _GNU_SOURCE
+    #include <poll.h>
+    #include <stdio.h>
+    #include <sys/socket.h>
+    #include <sys/un.h>
+    static int pair[2], has_guest;
+    /* The agent's directory exists only during Prepare. */
+    int access(const char *path, int mode) { return -has_guest; }
+    static int read_byte(int *fd) {
+        char byte = '$';
+        recvmsg(*fd, &(struct msghdr){ 0, 0, &(struct iovec){ &byte, 1 }, 1 }, 0);
+        return putchar(byte);
+    }
+    static void get(void *data, void *source, void **callback, void **user_data) { *callback = read_byte, *user_data = data; }
+    static int dispatch(void *source, int (*callback)(int *), int *fd) { return callback(fd); }
+    static void *source[] = { pair, (void *[]){ 0, 0, get }, (void *[]){ 0, 0, dispatch } };
+    void *g_main_current_source(void) { return source; }
+    int main(void) {
+        struct sockaddr_un address = { AF_UNIX, "./monitor.sock" };
+        socketpair(AF_UNIX, SOCK_STREAM, 0, pair), bind(pair[0], (void *)&address, sizeof address);
+        for (; has_guest < 2; has_guest++, puts("")) {
+            send(pair[1], "{a{b}c} {d}..", 13, 0);
+            while (poll(&(struct pollfd){ pair[0], POLLIN }, 1, 0))
+                putchar('|'), read_byte(pair);
+        }
+    }"#;
+
 /// What a program prints, with the library preloaded.
 fn run(program: &str) -> String {
     let directory = tempfile::tempdir().unwrap();
@@ -140,4 +169,10 @@ fn the_monitor_is_read_ahead_and_gets_each_byte_and_descriptor_once_and_in_its_p
         "a2b1c0 other",
     ];
     assert_eq!(Vec::from_iter(run(MONITOR).lines()), expected);
+}
+
+#[test]
+fn qemus_loop_is_spared_only_inside_a_command_and_only_while_it_has_no_guest() {
+    let expected = ["|{a{b}|c}| {d}|..", "|{|a|{|b|}|c|}| |{|d|}|.|."];
+    assert_eq!(Vec::from_iter(run(MAIN_LOOP).lines()), expected);
 }

@@ -29,6 +29,8 @@ static __thread struct {
     /* How many bytes were copied, and how many of those QEMU has had. */
     size_t length, given;
     int has_polled;
+    /* See `feed_reader`. */
+    int may_feed, is_feeding;
     /* The other descriptors that the thread polls. A bit of `woken` says that it has signalled that one. */
     int others[MAX_OTHERS];
     unsigned other_count, woken;
@@ -63,20 +65,58 @@ static void peek(int fd)
     struct msghdr message = { .msg_iov = &(struct iovec){ peeked.bytes, sizeof peeked.bytes }, .msg_iovlen = 1 };
     ssize_t length = syscall(SYS_recvmsg, (long)peeked.kept_fd, &message, (long)(MSG_PEEK | MSG_DONTWAIT));
     if (length > 0 && !(message.msg_flags & MSG_CTRUNC))
-        peeked.fd = fd, peeked.length = length;
+        peeked.fd = fd, peeked.length = length, peeked.may_feed = is_being_prepared();
     else
         close(peeked.kept_fd);
+}
+
+/* The start of GLib's GSource. Its layout is fixed, since programs embed it. */
+struct source {
+    void *callback_data;
+    struct {
+        void *ref, *unref;
+        void (*get)(void *callback_data, struct source *, void **callback, void **user_data);
+    } *callback_funcs;
+    struct {
+        void *prepare, *check;
+        int (*dispatch)(struct source *, void *callback, void *user_data);
+    } *source_funcs;
+};
+
+struct source *g_main_current_source(void) __attribute__((weak));
+
+/* QEMU may stop reading at the end of a command, so only its own loop may bring the byte after a `}`. */
+static int may_feed_next(void)
+{
+    return peeked.given + 1 < peeked.length && peeked.bytes[peeked.given] != '}';
+}
+
+/* Calls QEMU's reader for the bytes before the next `}`, without a turn of GLib's loop for each. Malformed JSON
+ * could end a command sooner, so this is done only while libvirt alone has the monitor, and no guest is at stake. */
+static void feed_reader(void)
+{
+    struct source *source = g_main_current_source ? g_main_current_source() : NULL;
+    if (!source || !source->callback_funcs)
+        return;
+    void *callback, *user_data;
+    source->callback_funcs->get(source->callback_data, source, &callback, &user_data);
+    peeked.is_feeding = 1;
+    for (size_t next = peeked.given; peeked.given == next && may_feed_next(); next++)
+        source->source_funcs->dispatch(source, callback, user_data);
+    peeked.is_feeding = 0;
 }
 
 ssize_t recvmsg(int fd, struct msghdr *message, int flags)
 {
     int wants_one_byte = message->msg_iovlen == 1 && message->msg_iov->iov_len == 1 && !(flags & ~MSG_CMSG_CLOEXEC);
-    int is_in_turn = wants_one_byte && peeked.has_polled;
+    int is_in_turn = wants_one_byte && (peeked.has_polled || peeked.is_feeding);
     peeked.has_polled = 0;
     if (!is_in_turn || fd != peeked.fd)
         drop_peeked();
     if (is_in_turn && !peeked.length)
         peek(fd);
+    if (peeked.may_feed && !peeked.is_feeding && may_feed_next())
+        feed_reader();
     if (!peeked.length)
         return syscall(SYS_recvmsg, (long)fd, message, (long)flags);
     *(char *)message->msg_iov->iov_base = peeked.bytes[peeked.given++];

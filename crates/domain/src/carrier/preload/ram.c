@@ -47,6 +47,11 @@ __attribute__((constructor)) static void read_arguments(int count, char **all)
         *suffix = 0;
 }
 
+int is_being_prepared(void)
+{
+    return arguments && !access(directory, F_OK);
+}
+
 /* If this mapping is of QEMU's next memory backend, returns a new file for it. */
 static int open_backend(size_t length, int is_anonymous)
 {

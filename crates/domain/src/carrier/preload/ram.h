@@ -44,6 +44,9 @@ extern _Atomic int is_trimmer_busy;
 /* When the trimmer should wake, by CLOCK_MONOTONIC_COARSE. On a busy host it may be late. */
 extern _Atomic int64_t trimmer_due_ns;
 
+/* Whether an agent is having libvirt start this QEMU, which so has no guest yet. */
+int is_being_prepared(void);
+
 int64_t time_ns(clockid_t clock);
 
 /* Waits for the trimmer, if it is behind and the calling thread may be the cause. */
