@@ -14,7 +14,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::lane::{Elapsed, Lane};
+use super::lane::{Elapsed, Lane, Turns};
 use super::revocations::CrlSync;
 use super::term::Term;
 
@@ -26,12 +26,17 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A host's domains are ordered this far apart. Set up all at once they slow each other, and the link
+/// idles until the first is ready. See `journal/a-drains-idle-time.md`.
+const HEAD_START: Duration = Duration::from_millis(60);
 
 #[derive(Debug)]
 pub(super) struct AgentConnection {
     host: String,
     pub address: SocketAddr,
     pub lane: Arc<Lane>,
+    /// For the moves of domains from this host. See [`HEAD_START`].
+    pub domain_starts: Turns,
     client: AgentClient,
     identity: Option<Identity>,
     /// The agent's boot ID and clock reading, and when they were received.
@@ -96,6 +101,7 @@ impl AgentConnection {
             address,
             client: AgentClient::new(host, address, identity).on(lane.runtime.clone()),
             lane,
+            domain_starts: Turns::new(1, HEAD_START),
             identity: identity.cloned(),
             clock: Mutex::default(),
             known_us: watch::Sender::new(0),
@@ -134,7 +140,7 @@ impl AgentConnection {
             let contact = self.contact.lock().clone();
             let watching = async {
                 // Before the dial's future is made: held across a wait, it would be part of this one for ever.
-                if self.lane.dials.available_permits() == 0 {
+                if self.lane.dials.are_all_taken() {
                     self.check_machine().await?;
                 }
                 let mut crl_sync = CrlSync::new(&self.host, &self.client, self.identity.as_ref());

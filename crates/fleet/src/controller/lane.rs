@@ -37,8 +37,26 @@ pub(super) struct Lane {
     waiter: tokio::sync::Mutex<()>,
     /// Wakes the other tasks when that one has stopped waiting.
     wait_ended: Notify,
-    pub dials: Semaphore,
-    pub starts: Semaphore,
+    pub dials: Turns,
+    pub starts: Turns,
+}
+
+/// Lets only so many tasks begin at once, in the order in which they ask.
+#[derive(Debug)]
+pub(super) struct Turns {
+    free: Semaphore,
+    /// After this time a task goes on without its turn.
+    longest: Duration,
+}
+
+impl Turns {
+    pub fn new(count: usize, longest: Duration) -> Self {
+        Self { free: Semaphore::new(count), longest }
+    }
+
+    pub fn are_all_taken(&self) -> bool {
+        self.free.available_permits() == 0
+    }
 }
 
 #[derive(Debug)]
@@ -64,7 +82,7 @@ impl Lane {
     pub fn new(runtime: SideRuntime) -> Self {
         let clock = Clock { reading: Duration::ZERO, ticked: Instant::now(), stalled: None }.into();
         let (waiter, wait_ended) = Default::default();
-        let [dials, starts] = [MAX_DIALS, MAX_STARTS].map(Semaphore::new);
+        let [dials, starts] = [MAX_DIALS, MAX_STARTS].map(|count| Turns::new(count, TURN));
         Self { runtime, clock, waiter, wait_ended, dials, starts }
     }
 
@@ -126,9 +144,9 @@ impl Lane {
     }
 
     /// Runs a task once it has one of the `turns`.
-    pub async fn in_turn<T>(&self, turns: &Semaphore, task: impl Future<Output = T>) -> T {
-        let (turn, mut task) = (turns.acquire().await, pin!(task));
-        let quick = self.timeout(TURN, &mut task).await;
+    pub async fn in_turn<T>(&self, turns: &Turns, task: impl Future<Output = T>) -> T {
+        let (turn, mut task) = (turns.free.acquire().await, pin!(task));
+        let quick = self.timeout(turns.longest, &mut task).await;
         drop(turn);
         match quick {
             Ok(result) => result,
@@ -146,6 +164,18 @@ mod tests {
     use tokio::sync::watch;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_task_keeps_its_turn_for_as_long_as_those_turns_allow() {
+        let (lane, turns) = (Lane::new(SideRuntime::default()), Turns::new(1, 2 * MAX_TICK));
+        let mut first = Box::pin(lane.in_turn(&turns, pending::<()>()));
+        let mut second = pin!(lane.in_turn(&turns, async {}));
+        // With no tick, the lane's clock stops at `MAX_TICK`.
+        assert!(timeout(2 * MAX_TICK, &mut first).await.is_err());
+        assert!(second.as_mut().now_or_never().is_none());
+        drop(first);
+        assert!(second.now_or_never().is_some());
+    }
 
     #[tokio::test]
     async fn a_burst_of_starts_goes_in_turns_and_slow_ones_give_theirs_up() {

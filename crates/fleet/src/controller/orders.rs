@@ -126,8 +126,10 @@ impl Leader {
         let saved = self.saved_up_to(needed).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
         let telling = Box::pin(self.tell_hosts(outgoing));
-        match self.connection(&attempt.source) {
-            Some(source) => source.lane.in_turn(&source.lane.starts, telling).await,
+        let Some(source) = self.connection(&attempt.source) else { return telling.await };
+        let telling = source.lane.in_turn(&source.lane.starts, telling);
+        match attempt.vm.domain() {
+            Some(_) => source.lane.in_turn(&source.domain_starts, telling).await,
             None => telling.await,
         }
     }
