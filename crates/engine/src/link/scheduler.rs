@@ -46,9 +46,9 @@ const HANDOVER_STEP: Duration = Duration::from_millis(50);
 
 /// A pause in which the guest's migration sends nothing for this long is waiting for its VMM. Other
 /// migrations then go on, at a share of its path's rate that leaves the queues empty.
-const QUICK_PAUSE: Duration = Duration::ZERO;
-const SHARE_BESIDE_PAUSE: f64 = 0.95;
-const BURST_BESIDE_PAUSE: Duration = Duration::from_millis(1);
+const QUICK_PAUSE: Duration = Duration::from_millis(4);
+const SHARE_BESIDE_PAUSE: f64 = 0.9;
+const BURST_BESIDE_PAUSE: Duration = Duration::from_micros(500);
 
 /// A postcopy does not count as brief if its handover takes longer than this.
 const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ const IDLE_LINK: Duration = Duration::from_millis(50);
 
 /// A queued migration also starts when those ahead have this little sending time left, since it
 /// needs a moment to get going.
-const NEARLY_DONE: Duration = Duration::from_millis(300);
+const NEARLY_DONE: Duration = Duration::from_millis(150);
 
 /// A path's measurements are forgotten this long after its last migration.
 const PATH_MEMORY: Duration = Duration::from_secs(60);
@@ -631,7 +631,7 @@ impl Scheduler {
     /// Whether the flow has used the link within the last `time`, plus its linger.
     fn is_busy(&self, flow: &Flow, time: Duration, now: Instant) -> bool {
         match () {
-            () if self.is_on_trial(flow, now) => {
+            () if flow.is_converging || self.is_on_trial(flow, now) => {
                 flow.is_sending(time + LONG_LINGER, now)
             }
             () if flow.is_in_long_postcopy(now) => flow.is_backlogged(time + LONG_LINGER, now),

@@ -70,7 +70,7 @@ impl<'a> CapacityTable<'a> {
                 () if self.probes.iter().any(|it| it.vm.name == vm.name) => Wait::No,
                 () if vm.mib() > small_mib => Wait::Yes,
                 () if looks_equal => Wait::No,
-                () if self.is_hot(vm, source) => Wait::Yes,
+                () if vm.engine.is_none() || self.is_hot(vm, source) => Wait::Yes,
                 () => Wait::WhileSupplied,
             }
         }

@@ -19,7 +19,7 @@ use super::uplinks::{Crossing, Uplinks};
 const MAX_MOVES_OUT: usize = 12;
 /// A move starts when those ahead of it have this many seconds left to send, so that it is ready in
 /// time. A domain's lead covers libvirt's Prepare, on a host that prepares several at once.
-const LEAD_S: f64 = 1.0;
+const LEAD_S: f64 = 0.3;
 const DOMAIN_LEAD_S: f64 = 1.5;
 /// The rate that a lead assumes until one is measured, which is 25 Gbit/s. A link that is too fast
 /// for its host's cores may never give a reading.
