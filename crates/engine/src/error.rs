@@ -94,6 +94,12 @@ pub enum Error {
          check the path and the destination's load, or allow postcopy"
     )]
     Straggling(u8),
+    /// The forecast met the downtime goal, but only on a link with no queue.
+    #[error(
+        "after {0} rounds, other traffic still keeps a longer queue on the path than the downtime allows; \
+         allow postcopy or a longer downtime, or try again when the link is less busy"
+    )]
+    LinkBusy(u8),
 }
 
 /// To the ms. A downtime that just misses its goal must not read as one that meets it.
@@ -118,9 +124,10 @@ impl From<Error> for Cause {
             }
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
-            Error::NotConverging { .. } | Error::Straggling(_) | Error::EndlessStream(_) => {
-                Self::NotConverging(error.to_string())
-            }
+            Error::NotConverging { .. }
+            | Error::Straggling(_)
+            | Error::LinkBusy(_)
+            | Error::EndlessStream(_) => Self::NotConverging(error.to_string()),
             _ => Self::Host(error.to_string()),
         }
     }

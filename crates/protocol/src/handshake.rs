@@ -74,6 +74,7 @@ impl Format {
                     delta::FEATURE,
                     frame::TLS_INTEGRITY,
                     crate::pages::LARGE_FRAMES,
+                    message::RESERVATIONS,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))

@@ -22,6 +22,9 @@ pub const FAILOVER: &str = "failover";
 /// The feature that lets a destination share its link among its sources, by [`Advice`].
 pub const SHARING: &str = "sharing";
 
+/// The feature that lets one migration have a link to itself, by [`Claim`] and [`Grant`].
+pub const RESERVATIONS: &str = "reservations";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -42,6 +45,8 @@ pub enum ToDestination {
     /// The source's demand from now on. Each later `Ping` renews it, and gets a
     /// `PongWith`.
     Demand(Demand),
+    /// With [`RESERVATIONS`]: this migration's claim from now on. Each later `Ping` renews it.
+    Claim(Claim),
 }
 
 impl ToDestination {
@@ -86,6 +91,35 @@ pub enum ToSource {
         /// The port on which QEMU listens, unless the source has chosen it.
         port: Option<u16>,
     },
+    /// With [`RESERVATIONS`]: as `PongWith`, while the destination's link is offered or reserved.
+    PongWithGrant(Advice, Grant),
+}
+
+/// One migration's part in reserving a host's link for a pause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Claim {
+    /// It shares the link, or has yet to stop.
+    #[default]
+    Sending,
+    /// It has stopped for another migration, and its sockets are empty.
+    Stopped,
+    /// It wants the link to itself. If it was told to stop, it has.
+    Wanted,
+    /// It takes the link, which both its hosts have offered.
+    Reserved,
+}
+
+/// A host's answer to a [`Claim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Grant {
+    /// Another migration has the link, so this one should suspend precopy.
+    Stop,
+    /// This migration may take the link.
+    Offered,
+    /// It has the link, and some other has yet to stop.
+    Clearing,
+    /// It has the link to itself.
+    Clear,
 }
 
 /// What a source wants of the destination's link, for all its migrations there.

@@ -117,6 +117,7 @@ fn messages() {
         ToDestination::State(vec![1, 2, 3]),
         ToDestination::MoveControl,
         ToDestination::Demand(Demand::Handover),
+        ToDestination::Claim(message::Claim::Wanted),
     ];
     assert_messages("to-destination", &to_destination);
 
@@ -137,6 +138,7 @@ fn messages() {
             share: Some(FairShare { rate: 1000, is_full: true }),
             ..Advice::of_pong(true)
         }),
+        ToSource::PongWithGrant(Advice::default(), message::Grant::Offered),
     ];
     assert_messages("to-source", &to_source);
 }

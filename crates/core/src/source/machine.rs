@@ -7,7 +7,7 @@ use decant_api::{Milestone, Parameters, Phase, Postcopy, StallCause};
 use decant_protocol::frame::Malformed;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
-use decant_protocol::message::{Advice, Reason, ToDestination, ToSource};
+use decant_protocol::message::{Advice, Grant, Reason, ToDestination, ToSource};
 use decant_protocol::{BatchId, Page, PageSet, StreamId};
 use decant_sabotage::Sabotage;
 
@@ -100,7 +100,7 @@ pub enum PageEvent {
     /// The guest waits for this page. Answer on the same connection.
     Fetch(Page),
     /// An RTT sample, and how the destination wants its link used.
-    Rtt(Duration, Advice),
+    Rtt(Duration, Advice, Option<Grant>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -383,9 +383,12 @@ impl Source {
             ToSource::Ack(batch) => return Ok(Some(self.on_ack(batch, Vec::new(), now))),
             ToSource::PartialAck(batch, pages) => return Ok(Some(self.on_ack(batch, pages, now))),
             ToSource::Pong { has_arrivals } => {
-                return Ok(self.on_pong(id, Advice::of_pong(has_arrivals), now));
+                return Ok(self.on_pong(id, Advice::of_pong(has_arrivals), None, now));
             }
-            ToSource::PongWith(advice) => return Ok(self.on_pong(id, advice, now)),
+            ToSource::PongWith(advice) => return Ok(self.on_pong(id, advice, None, now)),
+            ToSource::PongWithGrant(advice, grant) => {
+                return Ok(self.on_pong(id, advice, Some(grant), now));
+            }
             ToSource::Step(peer, reason) => self.handle(Input::Heard(peer, reason), now),
             ToSource::StreamLost(stream) => pool.close(stream, now),
             ToSource::Invitation { .. } => {
@@ -408,7 +411,13 @@ impl Source {
         PageEvent::Ack { batch, refused, bytes }
     }
 
-    fn on_pong(&mut self, id: StreamId, advice: Advice, now: Instant) -> Option<PageEvent> {
+    fn on_pong(
+        &mut self,
+        id: StreamId,
+        advice: Advice,
+        grant: Option<Grant>,
+        now: Instant,
+    ) -> Option<PageEvent> {
         let pool = self.sessions.pool_mut()?;
         let rtt = pool.on_pong(id, now);
         // With no connection that could carry pages, none is ever unacknowledged.
@@ -418,7 +427,7 @@ impl Source {
         if rtt.is_some_and(|rtt| self.sent_state.as_ref().is_none_or(|sent| sent.at + rtt < now)) {
             (self.sent_state, self.is_interrupted) = (None, false);
         }
-        rtt.map(|rtt| PageEvent::Rtt(rtt, advice))
+        rtt.map(|rtt| PageEvent::Rtt(rtt, advice, grant))
     }
 
     /// Runs the short timers. Gives the longest time until the next call.

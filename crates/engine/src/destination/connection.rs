@@ -50,6 +50,8 @@ pub struct Incoming {
     invitation: Option<Invitation>,
     /// For deltas, if the source may send them.
     hasher: Option<Hasher>,
+    /// Whether the source knows [`message::RESERVATIONS`].
+    takes_grants: bool,
 }
 
 impl Incoming {
@@ -69,6 +71,7 @@ impl Incoming {
             arrival: arrival.as_ref().map(Arc::downgrade).unwrap_or_default(),
             invitation,
             hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
+            takes_grants: hello.format.features().contains(message::RESERVATIONS),
         })
     }
 
@@ -146,6 +149,7 @@ impl Incoming {
             (ToDestination::Allocate(spans), Some(arrival)) => arrival.allocate_ahead(spans),
             // A source that gives up must not kill a guest whose last page has just been placed.
             (ToDestination::Step(..), Some(arrival)) => arrival.report_if_whole(),
+            (&ToDestination::Claim(claim), _) => self.link.on_claim(self.this.id(), claim),
             _ => {}
         }
         let is_ping = message == ToDestination::Ping;
@@ -154,9 +158,12 @@ impl Incoming {
             destination.demand()
         });
         if is_ping {
-            sender.tell(&match demand {
-                Some(it) => ToSource::PongWith(self.link.advise(&self.this.attempt().source, it)),
-                None => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
+            let advice = demand.map(|it| self.link.advise(&self.this.attempt().source, it));
+            let grant = self.link.grant(self.this.id()).filter(|_| self.takes_grants);
+            sender.tell(&match (advice, grant) {
+                (Some(advice), Some(grant)) => ToSource::PongWithGrant(advice, grant),
+                (Some(advice), None) => ToSource::PongWith(advice),
+                (None, _) => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
             });
         }
     }

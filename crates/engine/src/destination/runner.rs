@@ -24,7 +24,7 @@ use super::memory::{GuestMemory, finals_path};
 use super::relay::Relay;
 use super::stage::Stage;
 use crate::host::Host;
-use crate::link::{ArrivalGuard, Link};
+use crate::link::{ArrivalGuard, Link, Membership};
 use crate::{Error, Guest, Move, priority};
 
 /// What a move must have before it begins. After its commit it needs no other thread but one for each
@@ -62,6 +62,8 @@ pub struct Runner {
     threads: Vec<JoinHandle<()>>,
     /// From the handover on, whoever sends to this host should keep its queue short.
     low_latency: Option<ArrivalGuard>,
+    /// `None` once no more pages are taken.
+    membership: Option<Membership>,
     published: Option<Status>,
 }
 
@@ -96,6 +98,7 @@ impl Runner {
             is_open: host.is_open.clone(),
             dropped_callers: (host.dropped_callers.clone(), host.dropped_callers.load(Relaxed)),
             arrivals: arrivals.clone(),
+            membership: Some(host.link.join(this.id())),
             this,
             machine,
             guest,
@@ -210,6 +213,7 @@ impl Runner {
             Action::RevealPages => self.arrival().reveal_all(),
             Action::RepeatFaults => self.arrival.iter().for_each(|it| it.repeat_faults()),
             Action::ClosePages => {
+                self.membership = None;
                 self.relay.iter().for_each(|relay| relay.close());
                 self.update_stats();
                 if let Some(arrival) = self.arrival.take() {

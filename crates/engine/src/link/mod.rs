@@ -13,14 +13,17 @@
 //! TCP fills the link, and its backpressure is all that limits a worker. The [`scheduler`] puts
 //! migrations in order, by the rate and bottleneck that a [`trial`] measured for each path. A path
 //! is paced only during a long postcopy, to keep page faults out of queues: by a [`controller`], or
-//! by its [`share`] of a destination that has other sources. Those modules have no I/O; this one
+//! by its [`share`] of a destination that has other sources. With postcopy forbidden, a pause needs
+//! a [`reservation`] from the [`arbiter`] of each of its hosts. Those modules have no I/O; this one
 //! makes threads wait.
 
+mod arbiter;
 mod controller;
 mod estimator;
 mod inflow;
 mod pacer;
 mod path;
+mod reservation;
 mod scheduler;
 mod share;
 #[cfg(test)]
@@ -34,9 +37,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use decant_protocol::message::{Advice, Demand};
+use decant_api::MigrationId;
+use decant_protocol::message::{Advice, Claim, Demand, Grant};
 use parking_lot::Mutex;
 
+use self::arbiter::Arbiter;
 use self::inflow::Inflow;
 pub use self::path::SocketQueues;
 use self::scheduler::{FlowId, Scheduler};
@@ -47,7 +52,7 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// A thread that waits for the link asks again this often, so no event has to wake it.
 const POLL: Duration = Duration::from_millis(1);
 
-/// The demand is sent again this often, since it may have been lost with its connection.
+/// A demand or a claim is sent again this often, since it may have been lost with its connection.
 const RETELL: Duration = Duration::from_millis(100);
 
 /// Other migrations hold back a relayed frame for at most this long. A guest's disk write may be
@@ -60,6 +65,7 @@ pub struct Link(Arc<Shared>);
 struct Shared {
     scheduler: Mutex<Scheduler>,
     inflow: Mutex<Inflow>,
+    arbiter: Mutex<Arbiter>,
     /// Bytes received that are not yet counted in `inflow`.
     received_bytes: AtomicUsize,
 }
@@ -68,11 +74,14 @@ struct Shared {
 pub struct Flow {
     link: Link,
     id: FlowId,
+    membership: Membership,
     /// Held by the worker whose frame is next, so that only one worker polls the scheduler.
     next_in_line: Mutex<()>,
     is_session_closed: AtomicBool,
     /// The demand that the destination was last told, and when.
-    told: Mutex<Option<(Demand, Instant)>>,
+    told_demand: Mutex<Option<(Demand, Instant)>>,
+    /// The same of the claim.
+    told_claim: Mutex<Option<(Claim, Instant)>>,
     /// Bytes of answers to page faults that are not yet counted in the scheduler. A fault must not
     /// wait for its lock.
     urgent_bytes: AtomicUsize,
@@ -83,6 +92,9 @@ pub struct Flow {
 /// Marks a guest as in postcopy on this host, until it is dropped. Sources are then told to pace.
 pub struct ArrivalGuard(Link, Instant);
 
+/// Makes a migration known to the link's arbiter, until it is dropped.
+pub struct Membership(Link, MigrationId);
+
 impl Link {
     /// `cap` is the operator's bandwidth limit for the host, in bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
@@ -90,22 +102,39 @@ impl Link {
         Self(Arc::new(Shared {
             scheduler: Scheduler::new(cap, now).into(),
             inflow: Inflow::new(now).into(),
+            arbiter: Mutex::default(),
             received_bytes: 0.into(),
         }))
     }
 
     /// Registers a migration to the host `to`. `cap` is its own bandwidth limit, which ends at the
     /// switchover.
-    pub fn flow(&self, to: IpAddr, cap: Option<u64>) -> Flow {
+    pub fn flow(&self, migration: MigrationId, to: IpAddr, cap: Option<u64>) -> Flow {
         Flow {
             link: self.clone(),
             id: self.0.scheduler.lock().open(to, cap, Instant::now()),
             next_in_line: Mutex::default(),
             is_session_closed: false.into(),
-            told: Mutex::default(),
+            membership: self.join(migration),
+            told_demand: Mutex::default(),
+            told_claim: Mutex::default(),
             urgent_bytes: 0.into(),
             frame_bytes: 0.into(),
         }
+    }
+
+    pub fn join(&self, migration: MigrationId) -> Membership {
+        self.0.arbiter.lock().join(migration);
+        Membership(self.clone(), migration)
+    }
+
+    pub fn on_claim(&self, migration: MigrationId, claim: Claim) {
+        self.0.arbiter.lock().on_claim(migration, claim);
+    }
+
+    /// Answers a migration's claim. Call it for each of its pings.
+    pub fn grant(&self, migration: MigrationId) -> Option<Grant> {
+        self.0.arbiter.lock().on_ping(migration, Instant::now())
     }
 
     pub fn arrival(&self) -> ArrivalGuard {
@@ -212,6 +241,21 @@ impl Flow {
         self.with(|scheduler, now| scheduler.set_urgent(self.id, is_urgent, now));
     }
 
+    /// Asks to have the links of both hosts to itself, until [`Self::end_handover`].
+    pub fn reserve(&self) {
+        self.with(|scheduler, _| scheduler.reserve(self.id));
+    }
+
+    /// Whether the other migrations have stopped for this one.
+    pub fn is_cleared(&self) -> bool {
+        self.with(|scheduler, now| scheduler.is_cleared(self.id, now))
+    }
+
+    /// The queueing delay that the latest ping met.
+    pub fn queue(&self) -> Duration {
+        self.with(|scheduler, _| scheduler.queue(self.id))
+    }
+
     /// Ends precopy, and makes the flow urgent. If the postcopy `is_brief`, it is not paced at
     /// first.
     pub fn begin_handover(&self, is_brief: bool) {
@@ -247,13 +291,26 @@ impl Flow {
     /// The demand to send to the destination before the next ping, if one is due.
     pub fn poll_demand(&self) -> Option<Demand> {
         let (demand, now) = self.with(|scheduler, now| (scheduler.demand(self.id, now), now));
-        let mut told = self.told.lock();
-        let is_due = told.is_none_or(|(earlier, at)| earlier != demand || now > at + RETELL);
-        is_due.then(|| told.insert((demand, now)).0)
+        retell(&mut self.told_demand.lock(), demand, now)
     }
 
-    pub fn on_pong(&self, rtt: Duration, advice: Advice) {
-        self.with(|scheduler, now| scheduler.on_pong(self.id, rtt, advice, now));
+    /// The same for the claim, which this also tells to this host's arbiter.
+    pub fn poll_claim(&self) -> Option<Claim> {
+        let (claim, now) = self.with(|scheduler, now| (scheduler.claim(self.id, now), now));
+        let mut told = self.told_claim.lock();
+        if told.is_none() && claim == Claim::default() {
+            return None;
+        }
+        retell(&mut told, claim, now).inspect(|&it| self.link.on_claim(self.membership.1, it))
+    }
+
+    /// Unless the destination `has_arbiter`, this host's decides alone.
+    pub fn on_pong(&self, rtt: Duration, advice: Advice, grant: Option<Grant>, has_arbiter: bool) {
+        let local = self.link.grant(self.membership.1);
+        self.with(|scheduler, now| {
+            scheduler.on_pong(self.id, rtt, advice, now);
+            scheduler.on_grants(self.id, [local, if has_arbiter { grant } else { local }], now);
+        });
     }
 
     pub fn on_socket_queues(&self, queues: SocketQueues) {
@@ -331,6 +388,22 @@ impl Flow {
         let outcome = act(&mut scheduler, now);
         self.frame_bytes.store(scheduler.path_of(self.id).frame_bytes(), Relaxed);
         outcome
+    }
+}
+
+/// Gives `value` if the destination is due to be told it, and notes that it was.
+fn retell<T: Copy + PartialEq>(
+    told: &mut Option<(T, Instant)>,
+    value: T,
+    now: Instant,
+) -> Option<T> {
+    let is_due = told.is_none_or(|(earlier, at)| earlier != value || now > at + RETELL);
+    is_due.then(|| told.insert((value, now)).0)
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.0.0.arbiter.lock().leave(self.1);
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! | a migration that | holds back |
 //! | --- | --- |
+//! | has a [reservation](super::reservation) | all that leave or reach either of its hosts |
 //! | is about to pause its guest | all; in a long pause it only paces them |
 //! | is in postcopy | all if its path is fast, or else those on its path |
 //! | is converging | all if its path is fast or crowded, or else those on its path |
@@ -18,11 +19,12 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use decant_protocol::message::{Advice, Demand};
+use decant_protocol::message::{Advice, Claim, Demand, Grant};
 
 use super::BRIEF;
 use super::pacer::Pacer;
 use super::path::{Path, SocketQueues};
+use super::reservation::Reservation;
 use super::trial::Bottleneck;
 
 /// The burst that an operator's bandwidth limit allows, as time at that rate.
@@ -56,6 +58,10 @@ const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
 /// The guest may be paused once a ping meets no more queueing delay than this, or a quarter of the
 /// RTT.
 const HANDOVER_QUEUE: Duration = Duration::from_millis(1);
+
+/// A stopped flow's sockets count as empty if they hold no more than this, which may be pings, or no
+/// more than its path carries in `HANDOVER_QUEUE`.
+const EMPTY_SOCKETS_BYTES: f64 = 16_384.0;
 
 /// A queued migration starts when those ahead of it have had no backlog for this long.
 const IDLE_LINK: Duration = Duration::from_millis(50);
@@ -97,6 +103,7 @@ struct Flow {
     link_reserved_until: Instant,
     /// When the link was found clear for its pause.
     cleared_at: Option<Instant>,
+    reservation: Reservation,
     /// The migration's own bandwidth limit, in bytes a second.
     cap: Option<f64>,
     pacer: Pacer,
@@ -132,6 +139,11 @@ impl Flow {
 
     fn end_hold(&mut self, now: Instant) {
         self.held += self.held_since.take().map_or(Duration::ZERO, |since| now - since);
+    }
+
+    /// Whether it stands still for another migration's reservation.
+    fn is_stopped(&self, now: Instant) -> bool {
+        !self.is_urgent && self.reservation.must_stop(now)
     }
 
     fn is_in_long_postcopy(&self, now: Instant) -> bool {
@@ -180,6 +192,7 @@ impl Scheduler {
             path_reserved_until: now,
             link_reserved_until: now,
             cleared_at: None,
+            reservation: Reservation::default(),
             cap: cap.map(|cap| cap.max(1) as f64),
             pacer: Pacer::new(CAP_BURST, now),
             are_sockets_full: false,
@@ -248,6 +261,10 @@ impl Scheduler {
         self.update_pacing(id, now);
     }
 
+    pub fn reserve(&mut self, id: FlowId) {
+        self.flow(id).reservation.request();
+    }
+
     /// Reserves the flow's path, on which its last frames of precopy are still to arrive. A hot
     /// guest reserves the link too, since it would dirty many pages while other flows' frames
     /// drained.
@@ -255,6 +272,7 @@ impl Scheduler {
         let until = self.handover_step(id, now);
         let keeps_link = self.flows[&id].is_converging && self.needs_link(&self.flows[&id]);
         let flow = self.flow(id);
+        flow.reservation.on_switchover(now);
         flow.path_reserved_until = until;
         flow.link_reserved_until = if keeps_link { until } else { now };
         flow.brief_until = if is_brief { now + BRIEF_HANDOVER } else { now };
@@ -270,7 +288,8 @@ impl Scheduler {
         let is_other = |it: &Flow| it.id != id && !it.is_urgent && it.queues.unacknowledged > 0;
         let path = self.path_of(id);
         let (min_rtt, (rtt, pong_at)) = (path.estimator.min_rtt(), path.estimator.latest_rtt());
-        let is_clear = path.is_only_source() && !self.flows.values().any(is_other)
+        let is_clear = self.is_cleared(id, now)
+            || path.is_only_source() && !self.flows.values().any(is_other)
             || pong_at >= since + rtt && rtt - min_rtt <= HANDOVER_QUEUE.max(min_rtt / 4)
             || now >= self.handover_step(id, since);
         self.flow(id).cleared_at = is_clear.then_some(now);
@@ -282,6 +301,7 @@ impl Scheduler {
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until, flow.last_frame) = (now, now, now);
         flow.brief_until = flow.brief_until.min(now + BRIEF);
+        flow.reservation.release();
     }
 
     pub fn set_sockets_full(&mut self, id: FlowId, are_full: bool, now: Instant) {
@@ -365,6 +385,14 @@ impl Scheduler {
         self.path(id).on_rtt(rtt, now);
     }
 
+    /// Takes what the arbiters of the flow's two hosts have answered to its latest ping.
+    pub fn on_grants(&mut self, id: FlowId, grants: [Option<Grant>; 2], now: Instant) {
+        let estimator = &self.path_of(id).estimator;
+        let (min_rtt, (rtt, _)) = (estimator.min_rtt(), estimator.latest_rtt());
+        let queue = rtt.saturating_sub(min_rtt + HANDOVER_QUEUE.max(min_rtt / 4));
+        self.flow(id).reservation.on_pong(grants, queue, now);
+    }
+
     pub fn on_disconnected(&mut self, id: FlowId, now: Instant) {
         let to = self.flows[&id].to;
         self.set_sockets_full(id, false, now);
@@ -446,9 +474,28 @@ impl Scheduler {
             .fold(now, Ord::max)
     }
 
-    /// Whether another migration is keeping a frame of `id` off the link.
+    /// Whether another migration is keeping a frame of `id` off the link, or has the reservation that
+    /// it waits for.
     pub fn is_held(&self, id: FlowId, now: Instant) -> bool {
-        self.flows[&id].waiting > 0 && self.is_held_back(&self.flows[&id], now)
+        let flow = &self.flows[&id];
+        flow.waiting > 0 && self.is_held_back(flow, now)
+            || flow.reservation.is_pending() && flow.is_stopped(now)
+    }
+
+    pub fn is_cleared(&self, id: FlowId, now: Instant) -> bool {
+        self.flows[&id].reservation.is_cleared(now)
+    }
+
+    /// The queueing delay that the latest ping of `id` met, less what any pause tolerates.
+    pub fn queue(&self, id: FlowId) -> Duration {
+        self.flows[&id].reservation.queue()
+    }
+
+    /// What to tell the arbiters of the flow's two hosts.
+    pub fn claim(&self, id: FlowId, now: Instant) -> Claim {
+        let (flow, rate) = (&self.flows[&id], self.path_of(id).estimator.rate());
+        let empty = EMPTY_SOCKETS_BYTES.max(rate * HANDOVER_QUEUE.as_secs_f64());
+        flow.reservation.claim(!flow.is_urgent && flow.queues.unacknowledged as f64 <= empty, now)
     }
 
     /// Whether `id` has been held back since the last call.
@@ -482,7 +529,8 @@ impl Scheduler {
 
     pub fn ping_interval(&self, id: FlowId) -> Duration {
         let (flow, path) = (&self.flows[&id], self.path_of(id));
-        match flow.is_urgent || path.needs_short_queues() && !flow.is_queued {
+        let is_hurried = flow.is_urgent || flow.reservation.is_pending();
+        match is_hurried || path.needs_short_queues() && !flow.is_queued {
             true => (path.estimator.smoothed_rtt() / 2).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL),
             false if flow.is_queued => QUEUED_PING_INTERVAL,
             false => MAX_PING_INTERVAL,
@@ -493,6 +541,8 @@ impl Scheduler {
     pub fn demand(&self, id: FlowId, now: Instant) -> Demand {
         let of_flow = |flow: &Flow| match () {
             () if now < flow.path_reserved_until => Demand::Handover,
+            // For sources and destinations that know no reservations.
+            () if flow.reservation.is_granted() => Demand::Handover,
             () if flow.is_in_long_postcopy(now) => Demand::ShortQueues,
             () if flow.is_urgent && flow.is_sending(LONG_LINGER, now) => Demand::Handover,
             () if flow.is_queued || !flow.is_sending(IDLE_LINK, now) => Demand::Idle,
@@ -646,11 +696,12 @@ impl Scheduler {
             now < until && self.rate_beside_pause(it, now).is_none()
         };
         let is_in_the_way = |it: &Flow| {
-            (!it.is_queued && self.is_busy(it, Duration::ZERO, now))
+            (!it.is_queued && !it.is_stopped(now) && self.is_busy(it, Duration::ZERO, now))
                 && (it.to == own.to || self.paths[&it.to].is_delivering(now))
         };
         !own.is_urgent
-            && (self.paths[&own.to].must_yield(now)
+            && (own.is_stopped(now)
+                || self.paths[&own.to].must_yield(now)
                 || self.flows.values().any(has_reserved)
                 || self.rivals_ahead(own, now).any(is_in_the_way))
     }

@@ -56,7 +56,7 @@ impl Dialer {
         let first = micros(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let address = this.address().expect("a source has its destination's address");
         Self {
-            flow: host.link.flow(address.ip(), this.attempt().parameters.bandwidth),
+            flow: host.link.flow(this.id(), address.ip(), this.attempt().parameters.bandwidth),
             deltas: Encoder::new(this.pages()),
             relayed: Streams::default(),
             this,

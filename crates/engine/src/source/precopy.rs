@@ -45,6 +45,10 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// takes longer is retransmitted.
 const MAX_ACK_WAIT: Duration = Duration::from_secs(3);
 
+/// While the link is being cleared a round goes at least this often, so that the guest stays converged.
+const MAX_LINK_WAIT: Duration = Duration::from_millis(250);
+const LINK_POLL: Duration = Duration::from_micros(500);
+
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
@@ -205,7 +209,8 @@ pub fn run(
     // attempt needs.
     let held = outbox.hold();
     let reason = reason.and_then(|reason| held.map(|()| reason))?;
-    flow.begin_handover(precopy.policy.is_brief());
+    // Pacing would lengthen a pause that was forecast on the cleared link.
+    flow.begin_handover(precopy.policy.is_brief() || flow.is_cleared());
     // Do not pause the guest until the batches in flight are acknowledged, which shows that the
     // link works.
     while !outbox.await_acks(Duration::ZERO) {}
@@ -259,7 +264,7 @@ impl Precopy<'_> {
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
                 self.sampler.update(began, |page, into| self.outbox.reader.copy(page, into));
-                if let Some(reason) = self.check_convergence(progress.is_drained)? {
+                if let Some(reason) = self.check_convergence(progress.is_drained, None)? {
                     return Ok(reason);
                 }
                 if let Some(deltas) = self.deltas.filter(|_| progress.sent > FIRST_GAP) {
@@ -273,8 +278,12 @@ impl Precopy<'_> {
     }
 
     /// Peeks at the dirty log and asks the policy. Returns the reason to switch over, or else plans
-    /// what to send next.
-    fn check_convergence(&mut self, round_over: bool) -> Result<Option<String>, Error> {
+    /// what to send next. `link_wait` is how long it has just waited for the link, if it has.
+    fn check_convergence(
+        &mut self,
+        round_over: bool,
+        link_wait: Option<Duration>,
+    ) -> Result<Option<String>, Error> {
         // With postcopy forbidden the downtime must be forecast exactly, so first wait for the
         // acknowledgements, though the link idles.
         let parameters = self.this.parameters();
@@ -286,6 +295,7 @@ impl Precopy<'_> {
         if round_over && is_promised && !straggling {
             self.machine.await_empty_sockets(self.flow.min_rtt(), &mut self.stuck_sockets);
         }
+        let (is_link_cleared, queue) = (self.flow.is_cleared(), self.flow.queue());
         let (elapsed, round) = (self.began.elapsed(), self.round);
         let DirtySnapshot { stale, suspects, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;
@@ -339,6 +349,9 @@ impl Precopy<'_> {
             yielded: self.flow.has_yielded(),
             held: self.flow.time_held(),
             straggling,
+            queue,
+            is_link_cleared,
+            link_wait,
         };
         let decision = match self.this.is_supervised() {
             true => self.policy.decide_within(parameters, stats),
@@ -360,14 +373,22 @@ impl Precopy<'_> {
                 return Ok(Some("the guest was suspended".into()));
             }
             Decision::SwitchOver(reason) => return Ok(Some(reason)),
-            Decision::GiveUp { downtime, .. } if straggling && downtime <= goal => {
-                return Err(Error::Straggling(round.0));
+            Decision::AwaitLink(max_queue) => {
+                let link_wait = self.await_link(max_queue);
+                return self.check_convergence(round_over, Some(link_wait));
+            }
+            Decision::GiveUp { downtime, .. } if is_promised && downtime <= goal => {
+                let error = if straggling { Error::Straggling } else { Error::LinkBusy };
+                return Err(error(round.0));
             }
             Decision::GiveUp { downtime, fixed } => {
                 return Err(Error::NotConverging { rounds: round.0, downtime, fixed });
             }
             Decision::Continue if round_over => {
                 self.rest();
+                if self.policy.wants_link() {
+                    self.flow.reserve();
+                }
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 self.end_round();
                 self.round = round.next();
@@ -391,6 +412,22 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
+    }
+
+    /// Reserves the link, and waits for it to be cleared down to `max_queue`. Gives the time that it waited.
+    fn await_link(&mut self, max_queue: Duration) -> Duration {
+        let began = Instant::now();
+        // A reservation takes two pings, after the one that is under way.
+        let patience = MAX_LINK_WAIT + 3 * self.flow.min_rtt();
+        self.flow.reserve();
+        while !(self.flow.is_cleared() && self.flow.queue() <= max_queue
+            || began.elapsed() >= patience && !self.flow.is_held()
+            || self.outbox.is_closed()
+            || self.this.is_postcopy_requested())
+        {
+            std::thread::sleep(LINK_POLL);
+        }
+        began.elapsed()
     }
 
     /// Tells the policy what the first round has cost the guest and the agent.

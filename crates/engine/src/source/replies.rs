@@ -8,7 +8,7 @@ use std::time::Instant;
 use decant_core::source::{Input, PageEvent};
 use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::ToSource;
+use decant_protocol::message::{RESERVATIONS, ToSource};
 use decant_protocol::pages::Builder;
 use decant_protocol::{Page, Round, StreamId};
 
@@ -73,7 +73,7 @@ impl Replies {
     }
 
     fn handle(&mut self, message: ToSource) -> Result<(), Error> {
-        let Workers { machine, dialer, outbox, .. } = &*self.workers;
+        let Workers { machine, dialer, outbox, features, .. } = &*self.workers;
         let event = match message {
             // A fault does not wait for the lock.
             ToSource::Fetch(page) => Some(PageEvent::Fetch(page)),
@@ -100,7 +100,9 @@ impl Replies {
                     self.has_action = true;
                 }
             }
-            Some(PageEvent::Rtt(rtt, advice)) => dialer.flow.on_pong(rtt, advice),
+            Some(PageEvent::Rtt(rtt, advice, grant)) => {
+                dialer.flow.on_pong(rtt, advice, grant, features.contains(RESERVATIONS))
+            }
             None => {}
         }
         Ok(())

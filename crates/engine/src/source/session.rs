@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, TryRecvError};
 use decant_core::Cause;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::ToDestination;
+use decant_protocol::message::{RESERVATIONS, ToDestination};
 use decant_protocol::{PageSet, StreamId};
 use decant_threads::{Queue, Reserved, spawn_scoped};
 
@@ -156,12 +156,19 @@ impl Session {
     }
 
     pub fn send(&mut self, id: StreamId, message: &ToDestination) {
-        let Workers { machine, dialer, .. } = &*self.workers;
+        let Workers { machine, dialer, features, .. } = &*self.workers;
         let Some(sender) = ({ machine.lock().sender(id) }) else { return };
         match message {
             ToDestination::Ping => {
                 if let Some(demand) = dialer.flow.poll_demand() {
                     sender.tell(&ToDestination::Demand(demand));
+                }
+                // On a stalled stream a claim could arrive after a later one.
+                if id == self.control
+                    && let Some(claim) = dialer.flow.poll_claim()
+                    && features.contains(RESERVATIONS)
+                {
+                    sender.tell(&ToDestination::Claim(claim));
                 }
             }
             ToDestination::MoveControl if std::mem::replace(&mut self.control, id) != id => {

@@ -32,6 +32,7 @@ mod ram_file;
 mod records;
 mod regions;
 mod relay;
+mod reservations;
 mod revocation;
 mod threads;
 mod tracking;

@@ -61,6 +61,25 @@ impl Draw {
         scenario
     }
 
+    /// Slow hosts that all send to each other, with postcopy forbidden. Many guests converge at once.
+    fn crossing_scenario(&mut self) -> Scenario {
+        let (count, gbit) = (self.0.random_range(2..6), self.log(0.02..0.4));
+        let mut host = || Host {
+            rtt: self.log(50e-6..0.01),
+            jitter: self.sometimes(0.5, 100e-6..0.002),
+            buffer: self.log(0.005..0.15),
+            ..Host::new(gbit)
+        };
+        let hosts = Vec::from_iter((0..count).map(|_| host()));
+        let moves = (0..6).map(|index| {
+            let from = self.0.random_range(0..count);
+            let to = (from + self.0.random_range(1..count)) % count;
+            let handover_at = if index < 4 { 0.2 + self.sometimes(0.5, 0.001..1.0) } else { NEVER };
+            Move { from, handover_at, pause: 0.05, forbids_postcopy: true, ..Move::to(to) }
+        });
+        Scenario { hosts, moves: moves.collect(), duration: 3.0 + 0.4 / gbit, is_plain_tcp: false }
+    }
+
     /// Each kind of trouble comes with this chance.
     fn host(&mut self, gbit: f64, chance: f64) -> Host {
         let is_cut = chance > 0.2 && self.chance(0.05);
@@ -150,12 +169,16 @@ fn starves(scenario: &Scenario, [ours, plain]: [&[Outcome]; 2], index: usize) ->
     })
 }
 
-/// In how many of 100 fleets a move starves.
-fn percent_starved(draw: fn(&mut Draw) -> Scenario) -> f64 {
-    let seeds = std::env::var("DECANT_SEEDS").map_or(SEEDS, |seeds| {
+fn seeds_or(default: Range<u64>) -> Range<u64> {
+    std::env::var("DECANT_SEEDS").map_or(default, |seeds| {
         let (from, to) = seeds.split_once("..").expect("DECANT_SEEDS is a range, such as 17..18");
         from.parse().unwrap()..to.parse().unwrap()
-    });
+    })
+}
+
+/// In how many of 100 fleets a move starves.
+fn percent_starved(draw: fn(&mut Draw) -> Scenario) -> f64 {
+    let seeds = seeds_or(SEEDS);
     let count = seeds.end - seeds.start;
     let starved = Vec::from_iter(seeds.filter(|&seed| {
         let scenario = draw(&mut Draw(SeedableRng::seed_from_u64(seed)));
@@ -179,6 +202,25 @@ fn moves_rarely_starve() {
 #[test]
 fn moves_seldom_starve_on_harsh_networks() {
     assert!(percent_starved(Draw::harsh_scenario) <= 5.0);
+}
+
+#[test]
+fn moves_with_postcopy_forbidden_all_pause_and_each_has_both_its_links_to_itself() {
+    for seed in seeds_or(0..30) {
+        let scenario = Draw(SeedableRng::seed_from_u64(seed)).crossing_scenario();
+        let moves = Vec::from_iter(scenario.moves.iter().zip(scenario.run()).enumerate());
+        for (index, (plan, outcome)) in moves.iter().filter(|it| it.1.0.handover_at < NEVER) {
+            let (at, queue) = outcome.pause.unwrap_or_else(|| panic!("seed {seed}: no pause"));
+            assert!(queue < 0.01, "seed {seed}: a queue of {queue} s");
+            let meets =
+                |it: &Move| [it.from, it.to].iter().any(|it| [plan.from, plan.to].contains(it));
+            for (_, (_, other)) in moves.iter().filter(|it| it.0 != *index && meets(it.1.0)) {
+                let is_apart = other.pause.is_none_or(|it| (it.0 - at).abs() >= plan.pause);
+                let is_silent = other.gbit(at + 2.0 * BIN..at + plan.pause - BIN) == 0.0;
+                assert!(is_apart && is_silent, "seed {seed}: another move is in the pause");
+            }
+        }
+    }
 }
 
 /// The cap stands for a scheduler that never measures again. Plain TCP ignores it.

@@ -51,25 +51,6 @@ fn only_the_time_for_which_a_frame_waits_for_another_move_counts_as_held() {
     assert_eq!([older, newer].map(|id| scheduler.time_held(id).as_millis()), [0, 300]);
 }
 
-/// What another source's sockets hold keeps a slow link's queue full for a second. The forecast of the
-/// downtime counts only the RTT with no queue.
-#[test]
-#[should_panic(expected = "the guest is paused behind a queue")]
-fn known_issue_c18_no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
-    let start = Instant::now();
-    let mut scheduler = Scheduler::new(None, start);
-    let id = scheduler.open([192, 0, 2, 1].into(), None, start);
-    let share = Some(FairShare { rate: 1_250_000, is_full: true });
-    let (advice, queue) = (Advice { share, ..Advice::default() }, Duration::from_millis(130));
-    scheduler.on_pong(id, Duration::from_micros(100), advice, start);
-    for now in (1..8).map(|pong| start + pong * queue) {
-        scheduler.on_pong(id, queue, advice, now);
-        let is_forecast = scheduler.path_of(id).estimator.min_rtt() >= queue;
-        let is_paused = scheduler.clear_link(id, start, now);
-        assert!(is_forecast || !is_paused, "the guest is paused behind a queue");
-    }
-}
-
 /// A path with a queue, on which `bytes` were acknowledged once a second. Also gives the time.
 fn measured_path(bytes: usize) -> (Path, Instant) {
     let mut now = Instant::now();
@@ -116,7 +97,7 @@ fn pings_that_a_stalled_host_answered_late_do_not_close_a_path() {
 
 #[test]
 fn a_worker_that_waits_for_its_turn_is_let_go_when_its_session_closes() {
-    let flow = Link::new(Some(1)).flow(IpAddr::from([192, 0, 2, 1]), None);
+    let flow = Link::new(Some(1)).flow(MigrationId(1), IpAddr::from([192, 0, 2, 1]), None);
     flow.await_turn(1 << 20);
     std::thread::scope(|scope| {
         let worker = scope.spawn(|| flow.await_turn(1));

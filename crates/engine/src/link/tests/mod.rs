@@ -6,6 +6,7 @@ mod limits;
 mod model;
 mod order;
 mod pacing;
+mod reservations;
 mod sharing;
 
 use std::ops::Range;

@@ -107,6 +107,8 @@ pub struct Move {
     /// From the drained link to the commit.
     pub pause: f64,
     pub is_brief: bool,
+    /// From `handover_at` it waits for a reservation, and it sends nothing after its pause.
+    pub forbids_postcopy: bool,
     /// How many of its vCPUs fault all the time in postcopy. Each waits for its answer.
     pub vcpus: usize,
     /// It is someone else's TCP, which no scheduler or destination knows of.
@@ -128,6 +130,7 @@ impl Move {
             handover_at: NEVER,
             pause: 0.003,
             is_brief: false,
+            forbids_postcopy: false,
             vcpus: 0,
             is_foreign: false,
         }
@@ -177,6 +180,7 @@ impl Queue {
 struct Node {
     scheduler: Scheduler,
     inflow: Inflow,
+    arbiter: Arbiter,
     received: usize,
     outbound: Queue,
     inbound: Queue,
@@ -204,6 +208,7 @@ impl Frames {
 
 #[derive(Default)]
 struct Run {
+    migration: u64,
     flow: Option<FlowId>,
     unsent: Frames,
     in_qdisc: Frames,
@@ -222,8 +227,15 @@ struct Run {
     outcome: Outcome,
 }
 
+impl Run {
+    fn unacknowledged(&self) -> usize {
+        self.unsent.bytes + self.in_qdisc.bytes + self.in_flight.bytes
+    }
+}
+
 #[derive(Default)]
 struct Ping {
+    claim: Claim,
     sent_at: f64,
     pong_at: Option<f64>,
 }
@@ -242,6 +254,7 @@ impl Scenario {
         let node = |host: &Host| Node {
             scheduler: Scheduler::new(host.cap.map(|it| (it * GBIT) as u64), epoch),
             inflow: Inflow::new(epoch),
+            arbiter: Arbiter::default(),
             received: 0,
             outbound: Queue::default(),
             inbound: Queue::default(),
@@ -249,7 +262,9 @@ impl Scenario {
         let (nodes, random) =
             (self.hosts.iter().map(node).collect(), SeedableRng::seed_from_u64(0));
         let mut world = World { scenario: self, nodes, random, time: 0.0, now: epoch };
-        let mut runs = Vec::from_iter(self.moves.iter().map(|_| Run::default()));
+        let mut runs = Vec::from_iter(
+            (0..self.moves.len() as u64).map(|migration| Run { migration, ..Run::default() }),
+        );
         runs.iter_mut().for_each(|it| it.outcome.delivered = vec![0.0; self.bins() + 1]);
         for tick in 0..(self.duration / TICK) as u32 {
             world.time = f64::from(tick) * TICK;
@@ -272,7 +287,13 @@ impl World<'_> {
     fn step(&mut self, plan: &Move, run: &mut Run) {
         let (scheduler, now) = (&mut self.nodes[plan.from].scheduler, self.now);
         if !plan.life.contains(&self.time) {
-            return run.flow.take().into_iter().for_each(|id| scheduler.close(id, now));
+            if let Some(id) = run.flow.take() {
+                scheduler.close(id, now);
+                for host in [plan.from, plan.to] {
+                    self.nodes[host].arbiter.leave(MigrationId(run.migration));
+                }
+            }
+            return;
         }
         if plan.is_foreign {
             while run.unsent.bytes < 1 << 20 {
@@ -307,8 +328,8 @@ impl World<'_> {
             scheduler.set_converging(id, true);
         }
         scheduler.set_remaining(id, ((plan.life.end - self.time) * rate) as u64);
-        let unacknowledged = run.unsent.bytes + run.in_qdisc.bytes + run.in_flight.bytes;
-        let queues = SocketQueues { qdisc: run.in_qdisc.bytes, unacknowledged };
+        let queues =
+            SocketQueues { qdisc: run.in_qdisc.bytes, unacknowledged: run.unacknowledged() };
         scheduler.on_socket_queues(id, queues, now);
         let reported = scheduler.rate(id).map(|it| it / GBIT);
         run.outcome.slack = scheduler.slack(id, 0, now);
@@ -322,16 +343,25 @@ impl World<'_> {
         }
         let queue = self.queue(plan);
         let (scheduler, now) = (&mut self.nodes[plan.from].scheduler, self.now);
+        let is_delivered = run.unacknowledged() == 0;
+        if plan.forbids_postcopy && !run.has_begun_handover {
+            if is_delivered && run.waiting.is_none() {
+                scheduler.reserve(id);
+            }
+            if !(scheduler.is_cleared(id, now) && scheduler.queue(id).is_zero()) {
+                return true;
+            }
+        }
         if !std::mem::replace(&mut run.has_begun_handover, true) {
-            scheduler.begin_handover(id, plan.is_brief, now);
+            scheduler.begin_handover(id, plan.is_brief || plan.forbids_postcopy, now);
         }
         match &mut run.outcome.pause {
             Some((at, _)) if self.time > *at + plan.pause => {
                 run.clearing_since.take().inspect(|_| scheduler.end_handover(id, now));
-                return false;
+                return plan.forbids_postcopy;
             }
             Some((_, longest)) => *longest = queue.max(*longest),
-            None if run.unsent.bytes + run.in_qdisc.bytes + run.in_flight.bytes > 0 => {}
+            None if !is_delivered => {}
             None if scheduler.clear_link(id, *run.clearing_since.get_or_insert(now), now) => {
                 run.outcome.pause = Some((self.time, queue));
             }
@@ -420,10 +450,13 @@ impl World<'_> {
     fn ping(&mut self, id: FlowId, plan: &Move, run: &mut Run) {
         let (time, now, to) = (self.time, self.now, &self.scenario.hosts[plan.to]);
         let elapsed = Duration::from_secs_f64(time - run.ping.sent_at);
+        let migration = MigrationId(run.migration);
         match run.ping.pong_at {
             None if elapsed >= self.nodes[plan.from].scheduler.ping_interval(id) || time == 0.0 => {
                 let pong_at = Some(time + self.round_trip(plan));
-                run.ping = Ping { sent_at: time, pong_at };
+                let claim = self.nodes[plan.from].scheduler.claim(id, now);
+                self.nodes[plan.from].arbiter.on_claim(migration, claim);
+                run.ping = Ping { claim, sent_at: time, pong_at };
             }
             Some(at) if time >= at && to.gbit.at(time) > 0.0 => {
                 let demand = self.nodes[plan.from].scheduler.demand(id, now);
@@ -432,6 +465,13 @@ impl World<'_> {
                 let mut advice = inflow.on_ping(&plan.from.to_string(), demand, now);
                 advice.needs_short_queues |= to.has_arrivals.at(time);
                 self.nodes[plan.from].scheduler.on_pong(id, elapsed, advice, now);
+                let grants = [plan.from, plan.to].map(|host| {
+                    let arbiter = &mut self.nodes[host].arbiter;
+                    arbiter.join(migration);
+                    arbiter.on_claim(migration, run.ping.claim);
+                    arbiter.on_ping(migration, now)
+                });
+                self.nodes[plan.from].scheduler.on_grants(id, grants, now);
                 run.ping.pong_at = None;
             }
             _ => {}

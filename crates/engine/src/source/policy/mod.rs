@@ -69,6 +69,12 @@ pub struct PrecopyStats {
     pub held: Duration,
     /// A stream has stalled with pages in flight, so the downtime cannot be forecast.
     pub straggling: bool,
+    /// The queueing delay that the latest ping met.
+    pub queue: Duration,
+    /// All other migrations have stopped for this one.
+    pub is_link_cleared: bool,
+    /// How long [`Decision::AwaitLink`] took, if the end of this round has had that answer already.
+    pub link_wait: Option<Duration>,
 }
 
 /// Pages that were read, and the bytes that they came to on the wire.
@@ -90,6 +96,9 @@ pub struct Writes {
 pub enum Decision {
     Continue,
     SwitchOver(String),
+    /// The downtime would meet its goal on a cleared link with at most this queueing delay. Reserve the
+    /// link, wait a while for that, and ask again.
+    AwaitLink(Duration),
     /// Precopy will not converge. `downtime` is the shortest forecast downtime, and `fixed` the part
     /// of it that no round can shorten.
     GiveUp {
@@ -156,7 +165,8 @@ impl Policy {
         let decision = self.decide(stats);
         let is_within_limits =
             self.postcopy == Postcopy::Never || self.forecast.rest <= max_brownout;
-        if matches!(decision, Decision::SwitchOver(_)) && is_within_limits {
+        if matches!(decision, Decision::SwitchOver(_) | Decision::AwaitLink(_)) && is_within_limits
+        {
             return decision;
         }
         self.reason = None;
@@ -176,6 +186,11 @@ impl Policy {
     /// Whether the guest's writes take so much of the link that it needs all of it to converge.
     pub fn is_hot(&self) -> bool {
         self.meter.rates.transfer > 0.0 && self.forecast.load > HOT_LOAD
+    }
+
+    /// Whether the link should be reserved already, since the last rounds need it too.
+    pub fn wants_link(&self) -> bool {
+        self.never.wants_link
     }
 
     /// The auto-converge throttle: the percentage of time for which the vCPUs should be stopped.

@@ -1,6 +1,9 @@
 //! The switchover decision when postcopy is forbidden: rounds go on until the forecast downtime is
 //! within its limit, as in QEMU's precopy. This also steers auto-converge.
 //!
+//! The forecast holds only on a link that no other migration uses. So once it would meet the limit, or
+//! only others' queues keep it from that, the link is reserved. The rounds go on until it does on the cleared link.
+//!
 //! A round's *waste* is how many pages were dirtied for each that it sent. Near 1, rounds have
 //! stopped shrinking, and the guest is throttled: after each round its speed is scaled so that the
 //! next round's waste would be [`TARGET_WASTE`], if its writes follow its speed. They follow it
@@ -25,6 +28,12 @@ const LAST_SCAN_PEEKS: u32 = 2;
 /// Sending in the pause takes this many times as long: the link starts from idle, and the pages are
 /// scattered.
 const SENDING_MARGIN: f64 = 1.5;
+
+/// The pause meets a queue that is left on the link twice: with its last pages, and with its commit.
+const QUEUE_CROSSINGS: u32 = 2;
+
+/// A forecast that misses the limit by no more than this can meet it within one reservation.
+const NEAR_MISS: Duration = Duration::from_secs(1);
 
 /// For about this long before it pauses, the guest runs unthrottled.
 const RUN_UP: Duration = Duration::from_millis(1);
@@ -60,10 +69,13 @@ const FRUITLESS_ROUNDS: u32 = 8;
 /// they have had the link for this long and have not shortened the downtime.
 const PATIENCE: Duration = Duration::from_secs(600);
 
+#[derive(Clone, Copy)]
 pub struct Never {
     pub max_downtime: Duration,
     /// Whether that limit covers the last scan.
     pub counts_scans: bool,
+    /// The latest round was short, and a queue that is not its own kept it from getting shorter.
+    pub wants_link: bool,
     /// The share of the time for which the guest runs; `min_speed` is the lower limit on it.
     speed: f64,
     min_speed: f64,
@@ -79,6 +91,8 @@ pub struct Never {
     /// The shortest forecast, and the shortest after a round with no stragglers.
     shortest: Duration,
     shortest_settled: Duration,
+    /// The shortest since the last round that waited much for the link, and so set the guest back.
+    shortest_since_wait: Duration,
     fruitless: u32,
     /// Since the forecast last fell: the rounds that say little, and for how long they had the link.
     unjudged: (u32, Duration),
@@ -87,7 +101,7 @@ pub struct Never {
 /// What a round measured.
 struct RoundRates {
     time: Duration,
-    /// The part of that in which other moves had the link.
+    /// The part of that in which other moves had the link, or it waited to reserve that.
     held: Duration,
     /// Pages a second that were sent; `dirty` is those that were dirtied.
     sent: f64,
@@ -100,13 +114,14 @@ impl RoundRates {
     fn between(base: &PrecopyStats, now: &PrecopyStats) -> Self {
         let (time, sent) = (now.elapsed - base.elapsed, now.sent - base.sent);
         let bytes = (now.first + now.resent).bytes - (base.first + base.resent).bytes;
-        let rate = |count: u64| count as f64 / time.as_secs_f64().max(1e-6);
+        let wait = now.link_wait.unwrap_or_default();
+        let rate = |count: u64, time: Duration| count as f64 / time.as_secs_f64().max(1e-6);
         Self {
             time,
-            held: now.held - base.held,
-            sent: rate(sent),
-            dirty: rate((sent + now.missing).saturating_sub(base.missing)),
-            wire: rate(bytes) / PAGE_BYTES as f64,
+            held: now.held - base.held + wait,
+            sent: rate(sent, time.saturating_sub(wait)),
+            dirty: rate((sent + now.missing).saturating_sub(base.missing), time),
+            wire: rate(bytes, time.saturating_sub(wait)) / PAGE_BYTES as f64,
         }
     }
 
@@ -120,6 +135,7 @@ impl Never {
         Self {
             max_downtime: Duration::from_millis(parameters.max_downtime_ms),
             counts_scans: true,
+            wants_link: false,
             speed: 1.0,
             min_speed: 1.0 - f64::from(parameters.max_throttle_percent) / 100.0,
             link_rate: 0.0,
@@ -129,6 +145,7 @@ impl Never {
             rounds: 0,
             shortest: Duration::MAX,
             shortest_settled: Duration::MAX,
+            shortest_since_wait: Duration::MAX,
             fruitless: 0,
             unjudged: (0, Duration::ZERO),
         }
@@ -146,18 +163,19 @@ impl Never {
         if !now.round_over {
             return Decision::Continue;
         }
+        let before = *self;
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
         self.rounds += 1;
         let long_round = LONG_ROUND_PAUSES * self.max_downtime;
-        let is_measured = !now.straggling || round.time >= long_round + OUTLASTS_STRAGGLERS;
-        if self.rounds == 1
-            || round.time >= long_round && (is_measured || round.wire < self.link_rate)
+        let sending = round.time.saturating_sub(now.link_wait.unwrap_or_default());
+        let is_measured = !now.straggling || sending >= long_round + OUTLASTS_STRAGGLERS;
+        if self.rounds == 1 || sending >= long_round && (is_measured || round.wire < self.link_rate)
         {
             self.link_rate = round.wire;
             self.peak_link_rate = self.peak_link_rate.max(round.wire);
         }
         let is_quick = round.wire > self.peak_link_rate;
-        let pages = MIN_ROUND_PAGES.max(round.wire * round.time.as_secs_f64());
+        let pages = MIN_ROUND_PAGES.max(round.wire * sending.as_secs_f64());
         self.quick_pages = if is_quick { self.quick_pages + pages } else { 0.0 };
         let is_burst = is_quick && self.quick_pages < BURST_PAGES;
         let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
@@ -165,15 +183,30 @@ impl Never {
         let fixed = HANDOVER + scans + now.rtt * 3 / 2;
         let downtime = fixed + self.sending_time(&round, now, is_burst);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
+        let room = self.max_downtime.checked_sub(downtime).filter(|_| !now.straggling);
+        let max_queue = room.map(|it| it / QUEUE_CROSSINGS);
         // No downtime meets a limit of zero, so zero means: switch over when no page is dirty.
-        let fits =
-            downtime <= self.max_downtime || (self.max_downtime.is_zero() && now.missing == 0);
+        let fits = now.is_link_cleared && max_queue.is_some_and(|max| now.queue <= max)
+            || (self.max_downtime.is_zero() && now.missing == 0);
         if fits && !now.straggling {
             return Decision::SwitchOver(format!(
                 "the forecast downtime of {downtime:.1?} met the goal"
             ));
         }
+        if let Some(max_queue) = max_queue.filter(|_| now.link_wait.is_none()) {
+            // The round is judged once, after the wait.
+            *self = before;
+            return Decision::AwaitLink(max_queue);
+        }
 
+        let has_waited = 4 * round.held > round.time;
+        let is_recovering = downtime.mul_f64(1.05) < self.shortest_since_wait;
+        self.shortest_since_wait =
+            if has_waited { downtime } else { self.shortest_since_wait.min(downtime) };
+        self.wants_link = !is_recovering
+            && fixed < self.max_downtime
+            && downtime <= self.max_downtime + NEAR_MISS
+            && QUEUE_CROSSINGS * now.queue > self.max_downtime / 2;
         let has_gained = downtime.mul_f64(1.05) < self.shortest;
         self.shortest = self.shortest.min(downtime);
         if !now.straggling {
@@ -181,12 +214,12 @@ impl Never {
         }
         let speed = self.speed;
         // A round that waited much for another move, or for a stalled stream, says little about the guest.
-        // Nor does one whose rate may be a burst's.
-        let is_fair = is_measured && !is_burst && 4 * round.held <= round.time;
+        // Nor does one whose rate may be a burst's, or one after which only the link was not ready.
+        let is_fair = is_measured && !is_burst && !has_waited && room.is_none();
         if is_fair && fixed < self.max_downtime {
             self.steer(round.waste());
         }
-        let is_fruitless = is_fair && self.speed >= speed;
+        let is_fruitless = is_fair && !is_recovering && self.speed >= speed;
         self.fruitless = if has_gained { 0 } else { self.fruitless + u32::from(is_fruitless) };
         let (rounds, time) = self.unjudged;
         self.unjudged = match (has_gained, is_fair) {
@@ -278,11 +311,16 @@ mod tests {
         }
     }
 
+    /// The end of a round.
+    fn on_cleared_link() -> PrecopyStats {
+        PrecopyStats { round_over: true, is_link_cleared: true, ..PrecopyStats::default() }
+    }
+
     fn run(model: Model, parameters: Parameters) -> Outcome {
         let Model { hot, scan, rtt, .. } = model;
         let (mut missing, mut worst, mut peak_percent) = (4.0 * hot, 1.0_f64, 0);
         let mut policy = Never::new(parameters, missing as u64);
-        let mut now = PrecopyStats { scan, rtt, round_over: true, ..PrecopyStats::default() };
+        let mut now = PrecopyStats { scan, rtt, ..on_cleared_link() };
         for round in 1.. {
             let (link, yielded) = (model.link)(round);
             let speed = 1.0 - f64::from(policy.throttle_percent()) / 100.0;
@@ -385,7 +423,7 @@ mod tests {
     fn decide_after(rounds: impl IntoIterator<Item = (u64, u64, u64, bool)>) -> Decision {
         let parameters = Parameters { max_throttle_percent: 0, ..Parameters::default() };
         let mut policy = Never::new(parameters, 6000);
-        let mut now = PrecopyStats { round_over: true, ..PrecopyStats::default() };
+        let mut now = on_cleared_link();
         let mut decisions = rounds.into_iter().map(|(ms, sent, missing, straggling)| {
             now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
             (now.elapsed, now.sent) = (now.elapsed + Duration::from_millis(ms), now.sent + sent);
@@ -458,6 +496,74 @@ mod tests {
     #[test]
     fn short_rounds_that_wait_for_a_stalled_stream_are_not_held_against_the_guest() {
         assert_eq!(decide_after([(300, 600, 600, true); 100]), Decision::Continue);
+    }
+
+    /// Ends a round of 10 ms that leaves 10 pages, which fit the goal with 30 ms to spare. Gives the decision
+    /// before and after a wait of 250 ms, which leaves the link as it was.
+    fn end_round(policy: &mut Never, cleared_queue_ms: Option<u64>) -> [Decision; 2] {
+        let (mut now, wait) = (policy.base, Duration::from_millis(250));
+        now.resent = now.resent + Traffic { pages: 10, bytes: 10 * PAGE_BYTES as u64 };
+        (now.elapsed, now.sent) = (now.elapsed + Duration::from_millis(10), now.sent + 10);
+        (now.missing, now.round_over, now.link_wait) = (10, true, None);
+        now.is_link_cleared = cleared_queue_ms.is_some();
+        now.queue = Duration::from_millis(cleared_queue_ms.unwrap_or(0));
+        let later = PrecopyStats { elapsed: now.elapsed + wait, link_wait: Some(wait), ..now };
+        [now, later].map(|it| policy.decide(&it))
+    }
+
+    #[test]
+    fn no_guest_is_paused_behind_a_queue_that_its_forecast_leaves_out() {
+        for queue_ms in [None, Some(130), Some(16)] {
+            let decisions = end_round(&mut Never::new(Parameters::default(), 10), queue_ms);
+            assert!(
+                matches!(decisions, [Decision::AwaitLink(_), Decision::Continue]),
+                "{decisions:?}"
+            );
+        }
+        let [decision, _] = end_round(&mut Never::new(Parameters::default(), 10), Some(14));
+        assert!(matches!(decision, Decision::SwitchOver(_)), "{decision:?}");
+    }
+
+    #[test]
+    fn the_link_is_reserved_for_short_rounds_that_others_queues_keep_from_shrinking() {
+        let wants_link = |(pages, queue_ms): (u64, u64)| {
+            let mut policy = Never::new(Parameters::default(), pages);
+            let queue = Duration::from_millis(queue_ms);
+            let mut now =
+                PrecopyStats { missing: pages, queue, round_over: true, ..PrecopyStats::default() };
+            [(); 2].map(|()| {
+                now.resent = now.resent + Traffic { pages, bytes: pages * PAGE_BYTES as u64 };
+                (now.elapsed, now.sent) =
+                    (now.elapsed + Duration::from_millis(5 * pages), now.sent + pages);
+                assert_eq!(policy.decide(&now), Decision::Continue);
+                policy.wants_link
+            })
+        };
+        let expected = [[false, true], [false; 2], [false; 2]];
+        assert_eq!([(60, 130), (60, 0), (600, 130)].map(wants_link), expected);
+    }
+
+    #[test]
+    fn a_guest_that_waits_only_for_the_link_is_not_throttled_and_has_all_its_rounds() {
+        let mut policy = Never::new(Parameters::default(), 10);
+        for _ in 1..Round::LAST.0 {
+            assert_eq!(end_round(&mut policy, Some(130))[1], Decision::Continue);
+        }
+        assert_eq!(policy.throttle_percent(), 0);
+        assert!(matches!(end_round(&mut { policy }, Some(0))[0], Decision::SwitchOver(_)));
+        let [_, Decision::GiveUp { downtime, .. }] = end_round(&mut policy, Some(130)) else {
+            panic!("it has no more rounds")
+        };
+        assert!(downtime <= policy.max_downtime, "the guest is blamed, with {downtime:?}");
+    }
+
+    #[test]
+    fn a_guest_that_another_moves_reservation_has_set_back_is_not_given_up_while_it_catches_up() {
+        let link = |round| if round == 25 { (10e3, true) } else { (560e3, false) };
+        let parameters =
+            Parameters { max_throttle_percent: 0, max_downtime_ms: 35, ..Parameters::default() };
+        let outcome = run(Model { link, ..HOT }, parameters);
+        assert!(outcome.keeps_to(35.0) && outcome.rounds > 25 + FRUITLESS_ROUNDS, "{outcome:?}");
     }
 
     #[test]

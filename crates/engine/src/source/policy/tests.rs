@@ -210,8 +210,14 @@ fn x11_a_supervised_move_of_an_idle_guest_is_not_held_to_its_scans() {
     for postcopy in [Postcopy::Never, Postcopy::Auto] {
         let limits = Parameters { postcopy, max_downtime_ms: 50, ..goal(50) };
         let (elapsed, scan) = (Duration::from_secs(1), Duration::from_millis(200));
-        let stats =
-            PrecopyStats { elapsed, scan, round: 1, round_over: true, ..PrecopyStats::default() };
+        let stats = PrecopyStats {
+            elapsed,
+            scan,
+            round: 1,
+            round_over: true,
+            is_link_cleared: true,
+            ..PrecopyStats::default()
+        };
         let decision = Policy::new(limits, 0).decide_within(limits, stats);
         assert!(matches!(decision, Decision::SwitchOver(_)), "{decision:?}");
     }
