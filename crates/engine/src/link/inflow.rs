@@ -24,6 +24,10 @@ const FULL: f64 = 0.9;
 /// The peak rate is forgotten after this long with no ping.
 const MEMORY: Duration = Duration::from_secs(60);
 
+/// It is also forgotten when a source is starved though the link has not been full for this long: the link
+/// has slowed, or the peak was a burst's.
+const MAX_SHORTFALL: Duration = Duration::from_millis(250);
+
 #[derive(Debug)]
 pub struct Inflow {
     /// Each source's latest demand and its expiry, by host name.
@@ -33,13 +37,22 @@ pub struct Inflow {
     /// Bytes a second from all sources, as a moving average; `peak_rate` is its highest value.
     rate: f64,
     peak_rate: f64,
+    /// The time for which the link has not been full, less the time for which it has.
+    shortfall: Duration,
     measured_at: Instant,
 }
 
 impl Inflow {
     pub fn new(now: Instant) -> Self {
         let (sources, arrivals) = Default::default();
-        Self { sources, arrivals, rate: 0.0, peak_rate: 0.0, measured_at: now }
+        Self {
+            sources,
+            arrivals,
+            rate: 0.0,
+            peak_rate: 0.0,
+            shortfall: Duration::ZERO,
+            measured_at: now,
+        }
     }
 
     pub fn begin_arrival(&mut self, now: Instant) {
@@ -64,6 +77,25 @@ impl Inflow {
         self.rate = (self.rate * SMOOTHING.as_secs_f64() + bytes as f64)
             / (SMOOTHING + elapsed).as_secs_f64();
         self.peak_rate = if elapsed < MEMORY { self.peak_rate.max(self.rate) } else { 0.0 };
+        self.forget_stale_peak(elapsed);
+    }
+
+    /// Not while a guest waits for pages, since the peak keeps its source's rate from collapsing.
+    fn forget_stale_peak(&mut self, elapsed: Duration) {
+        let is_starved = self.arrivals.is_empty()
+            && self.sources.values().any(|&(demand, _)| demand == Demand::ShortQueues);
+        self.shortfall = match is_starved {
+            true if self.is_full() => self.shortfall.saturating_sub(elapsed),
+            true if elapsed < LEASE => self.shortfall + elapsed,
+            _ => Duration::ZERO,
+        };
+        if self.shortfall >= MAX_SHORTFALL {
+            (self.peak_rate, self.shortfall) = (self.rate, Duration::ZERO);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.rate >= FULL * self.peak_rate
     }
 
     pub fn on_ping(&mut self, source: &str, demand: Demand, now: Instant) -> Advice {
@@ -75,7 +107,7 @@ impl Inflow {
             must_yield: others().any(|it| it == Demand::Handover),
             share: (!self.sources.is_empty()).then(|| FairShare {
                 rate: floor(self.peak_rate) / (self.sources.len() as u64 + 1),
-                is_full: self.rate >= FULL * self.peak_rate,
+                is_full: self.is_full(),
             }),
         };
         if demand != Demand::Idle {

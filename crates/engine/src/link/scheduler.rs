@@ -59,7 +59,7 @@ const BRIEF_HANDOVER: Duration = Duration::from_secs(1);
 /// RTT.
 const HANDOVER_QUEUE: Duration = Duration::from_millis(1);
 
-/// A stopped flow's sockets count as empty if they hold no more than this, which may be pings, or no
+/// A flow's sockets count as empty if they hold no more than this, which may be pings, or no
 /// more than its path carries in `HANDOVER_QUEUE`.
 const EMPTY_SOCKETS_BYTES: f64 = 16_384.0;
 
@@ -112,8 +112,9 @@ struct Flow {
     waiting: usize,
     last_backlog: Instant,
     last_frame: Instant,
-    /// The bytes queued in the flow's sockets, as last read.
+    /// The bytes queued in the flow's sockets, as last read, and when that was.
     queues: SocketQueues,
+    read_at: Instant,
     remaining_bytes: u64,
     /// The flow has been held back since the last [`Scheduler::take_yielded`].
     has_yielded: bool,
@@ -200,6 +201,7 @@ impl Scheduler {
             last_backlog: now,
             last_frame: now,
             queues: SocketQueues::default(),
+            read_at: now,
             remaining_bytes: u64::MAX,
             has_yielded: false,
             held: Duration::ZERO,
@@ -411,7 +413,7 @@ impl Scheduler {
         let is_crowded = self.path_of(id).is_crowded().map(|it| it && is_worth_link);
         let is_queue = self.path_of(id).is_queue(queues.qdisc);
         let flow = self.flow(id);
-        flow.queues = queues;
+        (flow.queues, flow.read_at) = (queues, now);
         // A queue in the qdisc counts as a backlog: only as many workers run as are needed, so the
         // link can be full though the sockets have room.
         if is_queue && now < flow.last_frame + BACKLOG_LINGER {
@@ -493,9 +495,10 @@ impl Scheduler {
 
     /// What to tell the arbiters of the flow's two hosts.
     pub fn claim(&self, id: FlowId, now: Instant) -> Claim {
-        let (flow, rate) = (&self.flows[&id], self.path_of(id).estimator.rate());
-        let empty = EMPTY_SOCKETS_BYTES.max(rate * HANDOVER_QUEUE.as_secs_f64());
-        flow.reservation.claim(!flow.is_urgent && flow.queues.unacknowledged as f64 <= empty, now)
+        let flow = &self.flows[&id];
+        let is_up_to_date = flow.is_queued || flow.read_at > flow.last_frame;
+        flow.reservation
+            .claim(!flow.is_urgent && is_up_to_date && self.has_empty_sockets(flow), now)
     }
 
     /// Whether `id` has been held back since the last call.
@@ -545,7 +548,9 @@ impl Scheduler {
             () if flow.reservation.is_granted() => Demand::Handover,
             () if flow.is_in_long_postcopy(now) => Demand::ShortQueues,
             () if flow.is_urgent && flow.is_sending(LONG_LINGER, now) => Demand::Handover,
-            () if flow.is_queued || !flow.is_sending(IDLE_LINK, now) => Demand::Idle,
+            () if flow.is_queued => Demand::Idle,
+            // On a slow link the sockets go on sending long after their last frame was written.
+            () if !flow.is_sending(IDLE_LINK, now) && self.has_empty_sockets(flow) => Demand::Idle,
             () if self.path_of(id).is_starved(now) => Demand::ShortQueues,
             () => Demand::Bulk,
         };
@@ -566,6 +571,11 @@ impl Scheduler {
 
     fn on_path(&self, to: IpAddr) -> impl Iterator<Item = &Flow> {
         self.flows.values().filter(move |flow| flow.to == to)
+    }
+
+    fn has_empty_sockets(&self, flow: &Flow) -> bool {
+        let unnoticed = self.paths[&flow.to].estimator.rate() * HANDOVER_QUEUE.as_secs_f64();
+        flow.queues.unacknowledged as f64 <= EMPTY_SOCKETS_BYTES.max(unnoticed)
     }
 
     fn handover_step(&self, id: FlowId, now: Instant) -> Instant {

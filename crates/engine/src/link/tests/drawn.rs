@@ -206,12 +206,17 @@ fn moves_seldom_starve_on_harsh_networks() {
 
 #[test]
 fn moves_with_postcopy_forbidden_all_pause_and_each_has_both_its_links_to_itself() {
-    for seed in seeds_or(0..30) {
+    let seeds = seeds_or(0..30);
+    for seed in seeds.clone() {
         let scenario = Draw(SeedableRng::seed_from_u64(seed)).crossing_scenario();
-        let moves = Vec::from_iter(scenario.moves.iter().zip(scenario.run()).enumerate());
+        let outcomes = scenario.run();
+        if seeds.end - seeds.start == 1 {
+            show(&scenario, &outcomes, &scenario.plain_tcp());
+        }
+        let moves = Vec::from_iter(scenario.moves.iter().zip(outcomes).enumerate());
         for (index, (plan, outcome)) in moves.iter().filter(|it| it.1.0.handover_at < NEVER) {
             let (at, queue) = outcome.pause.unwrap_or_else(|| panic!("seed {seed}: no pause"));
-            assert!(queue < 0.01, "seed {seed}: a queue of {queue} s");
+            assert!(queue < 0.01, "seed {seed}: move {index} met a queue of {queue} s at {at} s");
             let meets =
                 |it: &Move| [it.from, it.to].iter().any(|it| [plan.from, plan.to].contains(it));
             for (_, (_, other)) in moves.iter().filter(|it| it.0 != *index && meets(it.1.0)) {

@@ -156,6 +156,33 @@ fn a_destination_forgets_a_silent_source_and_reports_only_long_postcopies() {
     assert!(!inflow.has_arrivals(at(1200)));
 }
 
+#[test]
+fn a_shapers_burst_does_not_pass_for_a_slow_links_rate_while_a_source_starves() {
+    let start = Instant::now();
+    let mut inflow = Inflow::new(start);
+    let shares = Vec::from_iter((1..300).map(|step| {
+        let now = start + Duration::from_millis(10 * step);
+        inflow.on_received(if step == 100 { 400_000 } else { 25_000 }, now);
+        ["a", "b"].map(|source| inflow.on_ping(source, Demand::ShortQueues, now))[1]
+            .share
+            .unwrap()
+            .rate
+    }));
+    assert!((1_240_000..1_400_000).contains(shares.last().unwrap()), "{shares:?}");
+}
+
+#[test]
+fn a_source_counts_at_its_destination_for_as_long_as_its_sockets_send() {
+    let start = Instant::now();
+    let (mut scheduler, now) = (Scheduler::new(None, start), start + Duration::from_secs(1));
+    let id = scheduler.open([192, 0, 2, 1].into(), None, start);
+    let demands = [1 << 20, 0].map(|unacknowledged| {
+        scheduler.on_socket_queues(id, SocketQueues { qdisc: 0, unacknowledged }, now);
+        scheduler.demand(id, now)
+    });
+    assert_eq!(demands, [Demand::Bulk, Demand::Idle]);
+}
+
 /// The source's cores are the limit, but for short spells in which the destination's are. The path is
 /// tried again and again, and each trial that agrees with the last doubles a `Duration`.
 #[test]

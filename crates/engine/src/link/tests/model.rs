@@ -224,6 +224,8 @@ struct Run {
     answered_at: f64,
     has_begun_handover: bool,
     clearing_since: Option<Instant>,
+    /// When its destination began to count it as an arrival.
+    arrived_at: Option<Instant>,
     outcome: Outcome,
 }
 
@@ -289,6 +291,9 @@ impl World<'_> {
         if !plan.life.contains(&self.time) {
             if let Some(id) = run.flow.take() {
                 scheduler.close(id, now);
+                run.arrived_at
+                    .into_iter()
+                    .for_each(|at| self.nodes[plan.to].inflow.end_arrival(at));
                 for host in [plan.from, plan.to] {
                     self.nodes[host].arbiter.leave(MigrationId(run.migration));
                 }
@@ -364,6 +369,9 @@ impl World<'_> {
             None if !is_delivered => {}
             None if scheduler.clear_link(id, *run.clearing_since.get_or_insert(now), now) => {
                 run.outcome.pause = Some((self.time, queue));
+                if !plan.forbids_postcopy {
+                    self.nodes[plan.to].inflow.begin_arrival(*run.arrived_at.insert(now));
+                }
             }
             None => {}
         }

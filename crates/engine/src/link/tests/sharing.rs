@@ -79,3 +79,15 @@ fn a_source_with_one_stream_is_not_starved_by_one_with_sixteen() {
     }
     assert_below(scenario.plain_tcp()[0].gbit(1.0..10.0), 0.25 * 0.3);
 }
+
+#[test]
+fn a_source_with_one_stream_is_not_starved_after_the_destinations_link_has_slowed() {
+    let moves = vec![Move { streams: 1.0, ..Move::to(2) }, Move { from: 1, ..Move::to(2) }];
+    let mut scenario = fleet(&[3.0; 3], 12.0, moves);
+    (scenario.hosts[2].buffer, scenario.hosts[2].gbit) = (0.05, Steps::new(3.0).then(1.0, 0.1));
+    let [ours, theirs] = run(&scenario);
+    for second in 4..10 {
+        assert_above(ours.gbit(f64::from(second)..f64::from(second + 3)), 0.5 * 0.05);
+    }
+    assert_above(ours.gbit(4.0..12.0) + theirs.gbit(4.0..12.0), 0.9 * 0.1);
+}
