@@ -203,7 +203,10 @@ impl Never {
         let is_recovering = downtime.mul_f64(1.05) < self.shortest_since_wait;
         self.shortest_since_wait =
             if has_waited { downtime } else { self.shortest_since_wait.min(downtime) };
+        // A round that only filled the sockets is short, however much is left in them.
+        let is_small = pages <= self.peak_link_rate * NEAR_MISS.as_secs_f64();
         self.wants_link = !is_recovering
+            && is_small
             && fixed < self.max_downtime
             && downtime <= self.max_downtime + NEAR_MISS
             && QUEUE_CROSSINGS * now.queue > self.max_downtime / 2;
@@ -541,6 +544,18 @@ mod tests {
         };
         let expected = [[false, true], [false; 2], [false; 2]];
         assert_eq!([(60, 130), (60, 0), (600, 130)].map(wants_link), expected);
+    }
+
+    #[test]
+    fn the_link_is_not_reserved_after_rounds_that_only_filled_the_sockets() {
+        let mut policy = Never::new(Parameters::default(), 6000);
+        let mut now = PrecopyStats { queue: Duration::from_millis(130), ..on_cleared_link() };
+        for (ms, sent, missing, straggling) in [FILLED[0], FILLED[1], FILLED[1]] {
+            now.resent = now.resent + Traffic { pages: sent, bytes: sent * PAGE_BYTES as u64 };
+            (now.elapsed, now.sent) = (now.elapsed + Duration::from_millis(ms), now.sent + sent);
+            policy.decide(&PrecopyStats { missing, straggling, ..now });
+            assert!(!policy.wants_link);
+        }
     }
 
     #[test]
