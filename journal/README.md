@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Silence pauses a postcopy](silence-pauses-a-postcopy.md): only evidence ends one, and who keeps the time.
 - [Standby threads](standby-threads.md): a committed move reconnects while its destination can start no thread.
 - [Giving up by the clock](giving-up-by-the-clock.md): a precopy on a shared link, and a forecast of others' queues that did not help.
+- [Reserving the link](reserving-the-link.md) for a pause with postcopy forbidden; [a destination's stale peak](stale-peak.md), which starved a source.
 - [Silence closes no connection](silence-closes-no-connection.md): a batch of zero pages proves nothing, so only a full session closes one.
 - [One state machine for each side](one-core.md), and five bugs that its simulator found.
 - [VMMs outlive the agent](vmms-outlive-the-agent.md).
@@ -134,7 +135,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C15](bug-c15-fetched-page-comes-last.md). A guest waited for its page until the whole postcopy had ended.
 - [C16](bug-c16-slow-urgent-connection-never-trusted.md). A slow urgent connection stayed on probation, and was never used.
 - [C17](bug-c17-slow-streams-in-the-pause.md). With postcopy forbidden, streams that turned slow in the pause drew it out.
-- [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end. *Open.*
+- [C18](bug-c18-no-postcopy-on-a-slow-shared-link.md). With postcopy forbidden, moves that shared a very slow link did not end, or paused for too long.
 - [C19](bug-c19-postcopy-waits-for-full-sockets.md). Postcopy waited for all that the sockets of slow streams held.
 - [C20](bug-c20-backoff-joins-two-outages.md). Before Linux 6.15, TCP's backoff can join two outages.
 - [C21](bug-c21-silences-add-up.md). Two short silences added up across an absence of the destination's agent.

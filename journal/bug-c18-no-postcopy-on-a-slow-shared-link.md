@@ -18,11 +18,11 @@ The message for a move that got no page through for 10 s now names a full link t
 
 **Test.** The `c18_` tests in `engine/src/source/policy/never.rs`, `only_the_time_for_which_…` in `engine/src/link/tests/limits.rs`, and the one in `engine/src/error.rs`.
 
-**Still open.** The pause. The forecast leaves out the queue that other sources' sockets keep full, the wait of up to 0.25 s for it to drain, and the device state: `known_issue_c18_…` shows the first.
+**The pause** was fixed later, by [reserving the link](reserving-the-link.md). The forecast left out the queue that other sources' sockets keep full, and the wait of up to 0.25 s for it to drain. Most of the excess below was neither: it was the test guest's own burst of writes.
 With guests of 8 MiB, 19 of 25 pauses were over their goal, by up to 0.8 s, on a machine with a load of 150. Withdrawing a forecast after a long wait for the link was tried. It made the worst pauses shorter in one run and not in the next,
 and most still missed their goal, so it is not in use.
 
-A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, up to 200: `known_issue_c18_a_move_that_cannot_converge_…`. On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
+A move that cannot converge still takes some 10 to 90 rounds to give up, and more while it waits for others, until [the clock ends it](giving-up-by-the-clock.md). On this link that is minutes, so that run of `calm` still ends with moves under way, in their third to ninth round.
 With `--sizes 8` every move ended and the fleet came to rest, which it did not before.
 It also demands 3 MB/s of a link of 2.5. Batches that time out there are sent twice ([C1](bug-c1-slow-link-livelock.md)), and a move can fail because its dials or the controller's calls do not get through.
 

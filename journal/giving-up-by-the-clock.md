@@ -14,7 +14,7 @@ In the outsider's `calm` (seed 77120, 20 Mbit/s, guests of 8 MiB, `--never 1`, a
 | without it | 4 of 5 | 76 to 670 ms | yes |
 | with it | 7 of 7 | 31 to 384 ms | no |
 
-So moves waited longer, and still missed. One ping between two bursts says little of the queue a moment later. It was taken out again, and the pause stays a known issue.
+So moves waited longer, and still missed. One ping between two bursts says little of the queue a moment later. It was taken out again.
 A fix has to empty the other sources' sockets before the last round, and not after it.
 
 ## Two more tries at the pause, and why they failed
@@ -36,3 +36,5 @@ By the code, the first cannot work: a source yields for at most 300 ms, so the w
 - One pause began with a ping of 0.5 ms and two pages to send, and still took 434 ms. No ping in it took 50 ms. A socket in TCP's backoff would do that, and so would the machine's load. The trace cannot tell which.
 
 So the sharing of a link has to be right at such rates before any forecast can be. Measure that on a quiet machine.
+
+That conclusion was half wrong. [Reserving the link](reserving-the-link.md) fixed the pause without it, and found that this script's guest missed the goal on an empty link too.
