@@ -59,7 +59,9 @@ In the outsider's `calm` at 20 Mbit/s (seed 77120, guests of 8 MiB, `--never 1`,
 
 That judge demands 3 MB/s of a link of 2.5, so it calls every such run stalled. The last had no other finding.
 
-**The link's model** found one more fault, in a fresh seed of the drawn fleets: a move said that its sockets were empty by a reading from before its last frame.
+**The link's model** passed its 30 drawn fleets at once, and fresh seeds then found two faults that the figures above still have.
+A move that had stopped for one reservation, and been told to go on, passed for stopped in the next: in 2% of the fleets. And a move that had committed with no pages left was waited for, each time for a second.
+In 2 of 1,000 fleets a pause still meets a frame or two of a move whose own host is busy with a third. Such a trickle leaves the link idle, so it is waited for only for a second. We first blamed a stale reading of the sockets, which was a real gap but not the cause.
 
 **The cost.** The link idles during such a pause. In `never` with no faults, at 400 Mbit/s, 70 s completed 103, 90 and 89 moves before, and 103, 87 and 91 after. It was not timed on a fast link, or with domains, whose pauses are longer.
 With postcopy allowed no move claims anything, and no new message is sent.

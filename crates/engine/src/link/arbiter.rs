@@ -35,7 +35,7 @@ struct Member {
     pinged_at: Option<Instant>,
     /// The answer to its last ping.
     grant: Option<Grant>,
-    /// It had been told to stop before that ping, so its claim says whether it has.
+    /// It was told to stop before that ping and again after it, so its claim says whether it has.
     knows_to_stop: bool,
     /// It has been waiting for another migration to take the free link since this time.
     defers_since: Option<Instant>,
@@ -79,7 +79,8 @@ impl Arbiter {
         self.members.get_mut(&id)?.pinged_at = Some(now);
         let grant = self.decide(id, now);
         let member = self.members.get_mut(&id)?;
-        member.knows_to_stop = std::mem::replace(&mut member.grant, grant) == Some(Grant::Stop);
+        let earlier = std::mem::replace(&mut member.grant, grant);
+        member.knows_to_stop = [earlier, grant] == [Some(Grant::Stop); 2];
         let defers = grant.is_none() && member.is_claimant(now) || grant == Some(Grant::Offered);
         member.defers_since = defers.then(|| member.defers_since.unwrap_or(now));
         grant

@@ -95,6 +95,7 @@ struct Flow {
     is_suspended: bool,
     /// The flow's guest waits for pages, or is about to.
     is_urgent: bool,
+    is_past_handover: bool,
     /// Until this time the flow's postcopy counts as brief, and is not paced.
     brief_until: Instant,
     /// For its switchover the flow has its path to itself until this time, and the whole link until
@@ -189,6 +190,7 @@ impl Scheduler {
             was_crowded: false,
             is_suspended: false,
             is_urgent: false,
+            is_past_handover: false,
             brief_until: now,
             path_reserved_until: now,
             link_reserved_until: now,
@@ -303,6 +305,7 @@ impl Scheduler {
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until, flow.last_frame) = (now, now, now);
         flow.brief_until = flow.brief_until.min(now + BRIEF);
+        flow.is_past_handover = true;
         flow.reservation.release();
     }
 
@@ -496,9 +499,11 @@ impl Scheduler {
     /// What to tell the arbiters of the flow's two hosts.
     pub fn claim(&self, id: FlowId, now: Instant) -> Claim {
         let flow = &self.flows[&id];
+        // A migration with no pages left stays urgent while libvirt finishes it.
+        let has_sent_all = flow.is_past_handover && !flow.is_sending(IDLE_LINK, now);
+        let can_stop = !flow.is_urgent || has_sent_all;
         let is_up_to_date = flow.is_queued || flow.read_at > flow.last_frame;
-        flow.reservation
-            .claim(!flow.is_urgent && is_up_to_date && self.has_empty_sockets(flow), now)
+        flow.reservation.claim(can_stop && is_up_to_date && self.has_empty_sockets(flow), now)
     }
 
     /// Whether `id` has been held back since the last call.

@@ -204,28 +204,31 @@ fn moves_seldom_starve_on_harsh_networks() {
     assert!(percent_starved(Draw::harsh_scenario) <= 5.0);
 }
 
-#[test]
-fn moves_with_postcopy_forbidden_all_pause_and_each_has_both_its_links_to_itself() {
-    let seeds = seeds_or(0..30);
-    for seed in seeds.clone() {
-        let scenario = Draw(SeedableRng::seed_from_u64(seed)).crossing_scenario();
-        let outcomes = scenario.run();
-        if seeds.end - seeds.start == 1 {
-            show(&scenario, &outcomes, &scenario.plain_tcp());
-        }
-        let moves = Vec::from_iter(scenario.moves.iter().zip(outcomes).enumerate());
-        for (index, (plan, outcome)) in moves.iter().filter(|it| it.1.0.handover_at < NEVER) {
-            let (at, queue) = outcome.pause.unwrap_or_else(|| panic!("seed {seed}: no pause"));
-            assert!(queue < 0.01, "seed {seed}: move {index} met a queue of {queue} s at {at} s");
-            let meets =
-                |it: &Move| [it.from, it.to].iter().any(|it| [plan.from, plan.to].contains(it));
-            for (_, (_, other)) in moves.iter().filter(|it| it.0 != *index && meets(it.1.0)) {
-                let is_apart = other.pause.is_none_or(|it| (it.0 - at).abs() >= plan.pause);
-                let is_silent = other.gbit(at + 2.0 * BIN..at + plan.pause - BIN) == 0.0;
-                assert!(is_apart && is_silent, "seed {seed}: another move is in the pause");
-            }
+/// Every guest must get its pause, and no two at once on a link. Says whether any met another's traffic.
+fn disturbs_a_pause(seed: u64) -> bool {
+    let scenario = Draw(SeedableRng::seed_from_u64(seed)).crossing_scenario();
+    let moves = Vec::from_iter(scenario.moves.iter().zip(scenario.run()).enumerate());
+    let mut is_disturbed = false;
+    for (index, (plan, outcome)) in moves.iter().filter(|it| it.1.0.handover_at < NEVER) {
+        let (at, queue) = outcome.pause.unwrap_or_else(|| panic!("seed {seed}: no pause"));
+        is_disturbed |= queue >= 0.01;
+        let meets = |it: &Move| [it.from, it.to].iter().any(|it| [plan.from, plan.to].contains(it));
+        for (_, (_, other)) in moves.iter().filter(|it| it.0 != *index && meets(it.1.0)) {
+            let is_apart = other.pause.is_none_or(|it| (it.0 - at).abs() >= plan.pause);
+            assert!(is_apart, "seed {seed}: two pauses share a link");
+            is_disturbed |= other.gbit(at + 2.0 * BIN..at + plan.pause - BIN) > 0.0;
         }
     }
+    is_disturbed
+}
+
+/// In about 0.2% of these fleets, a stopped move's last frames trickle in for longer than they are waited for.
+#[test]
+fn moves_with_postcopy_forbidden_all_pause_in_turn_and_rarely_meet_a_frame_of_another() {
+    let seeds = seeds_or(0..30);
+    let count = seeds.end - seeds.start;
+    let disturbed = Vec::from_iter(seeds.filter(|&seed| disturbs_a_pause(seed)));
+    assert!(100 * disturbed.len() as u64 <= count, "{disturbed:?} of {count} fleets");
 }
 
 /// The cap stands for a scheduler that never measures again. Plain TCP ignores it.

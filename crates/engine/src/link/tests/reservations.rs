@@ -27,6 +27,14 @@ fn a_pause_waits_until_other_sources_sockets_are_empty_and_they_go_on_after_it()
 }
 
 #[test]
+fn a_move_that_has_sent_its_last_page_is_not_waited_for() {
+    let mut scenario = slow_fan_in();
+    scenario.moves[1] = Move { from: 1, handover_at: 5.0, ..scenario.moves[0].clone() };
+    scenario.moves.pop();
+    assert_below(scenario.run()[1].pause.unwrap().0, 5.8);
+}
+
+#[test]
 fn a_guest_in_postcopy_is_not_stopped_for_a_reservation() {
     let mut scenario = slow_fan_in();
     scenario.moves[1].handover_at = 0.0;
@@ -87,6 +95,22 @@ fn a_source_that_never_takes_its_offer_does_not_keep_the_next_from_one() {
 fn a_source_whose_pings_a_full_queue_drops_still_counts_as_sending() {
     let answers = answers(4, |ms| [(ms == 0).then_some(Claim::Sending), Some(Claim::Reserved)]);
     assert_eq!(first_ms(&answers, Some(Grant::Clear)), 3000);
+}
+
+#[test]
+fn a_source_that_stopped_for_one_reservation_does_not_pass_for_stopped_in_the_next() {
+    let (mut arbiter, now) = (Arbiter::default(), Instant::now());
+    let mut ping = |id, claim| {
+        arbiter.join(MigrationId(id));
+        arbiter.on_claim(MigrationId(id), claim);
+        arbiter.on_ping(MigrationId(id), now)
+    };
+    ping(0, Claim::Reserved);
+    assert_eq!([Claim::Sending, Claim::Stopped].map(|it| ping(1, it)), [Some(Grant::Stop); 2]);
+    assert_eq!(ping(0, Claim::Reserved), Some(Grant::Clear));
+    ping(0, Claim::Sending);
+    assert_eq!(ping(1, Claim::Stopped), None);
+    assert_eq!(ping(0, Claim::Reserved), Some(Grant::Clearing));
 }
 
 #[test]
