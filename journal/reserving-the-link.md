@@ -65,3 +65,5 @@ In 2 of 1,000 fleets a pause still meets a frame or two of a move whose own host
 
 **The cost.** The link idles during such a pause. In `never` with no faults, at 400 Mbit/s, 70 s completed 103, 90 and 89 moves before, and 103, 87 and 91 after. It was not timed on a fast link, or with domains, whose pauses are longer.
 With postcopy allowed no move claims anything, and no new message is sent.
+
+Just before those two fixes, 1 of 18 more pauses missed the goal, at 126 ms. After them none of 18 did, at a load of 44: the longest took 91 ms.
