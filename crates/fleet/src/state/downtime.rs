@@ -1,7 +1,22 @@
-//! A migration's downtime when its source did not measure it: the source's agent restarted during
-//! the handover, or has not heard that the guest runs.
+//! A migration's downtime when its source could not measure it: the source's agent restarted during
+//! the handover, or heard late or never that the guest runs.
 
 use decant_api::{Migration, Milestone};
+
+/// A measurement that is this much too long has timed a silence of the network. Less may be drift.
+const LATE_US: u64 = 1_000_000;
+
+/// Whether a source's measurement goes on long after the guest surely ran again.
+pub(super) fn is_late(measured_us: u64, most_us: u64) -> bool {
+    measured_us.saturating_sub(most_us) > LATE_US
+}
+
+/// The longest that the pause can have been, however the hosts' clocks differ: the destination
+/// starts before the source.
+pub(super) fn most_us(source: &Migration, destination: &Migration) -> Option<u64> {
+    let until = |view, milestone| Some(at(view, milestone)? - at(view, Milestone::Started)?);
+    u64::try_from(until(destination, Milestone::Resumed)? - until(source, Milestone::Paused)?).ok()
+}
 
 /// From the pause on the source to the resume on the destination, by the two hosts' timelines.
 ///
@@ -9,11 +24,12 @@ use decant_api::{Migration, Milestone};
 /// destination starts before the source, and commits after it. Then the least skew that restores
 /// the order is assumed.
 pub(super) fn estimate_us(source: &Migration, destination: &Migration) -> Option<u64> {
-    let at = |view: &Migration, milestone| {
-        view.timeline.iter().find(|it| it.milestone == milestone).map(|it| i128::from(it.at_us))
-    };
     let gap = |milestone| Some(at(destination, milestone)? - at(source, milestone)?);
     let skew = gap(Milestone::Started).unwrap_or(0).max(0);
     let skew = gap(Milestone::Committed).map_or(skew, |most| skew.min(most));
     u64::try_from(at(destination, Milestone::Resumed)? - skew - at(source, Milestone::Paused)?).ok()
+}
+
+fn at(view: &Migration, milestone: Milestone) -> Option<i128> {
+    view.timeline.iter().find(|it| it.milestone == milestone).map(|it| it.at_us.into())
 }

@@ -193,11 +193,20 @@ impl MoveRecord {
         }
     }
 
-    /// The downtime: the source's measurement if there is one.
+    /// The downtime: the source's measurement, unless there is none or it [is late](downtime::is_late).
     pub fn downtime_us(&self) -> Option<u64> {
-        let measured = self.source.as_ref().and_then(|view| view.stats.downtime_us);
-        let estimate = || downtime::estimate_us(self.source.as_ref()?, self.destination.as_ref()?);
-        measured.or_else(|| self.settled.as_ref()?.downtime_us).or_else(estimate)
+        let views = self.source.as_ref().zip(self.destination.as_ref());
+        let estimate = || views.and_then(|(from, to)| downtime::estimate_us(from, to));
+        let stored = self.settled.as_ref().and_then(|outcome| outcome.downtime_us);
+        let Some(measured) = self.source.as_ref().and_then(|view| view.stats.downtime_us) else {
+            return stored.or_else(estimate);
+        };
+        // Once the destination has forgotten the move, only the store knows better.
+        let most = views.map_or(stored, |(from, to)| downtime::most_us(from, to));
+        match most.filter(|&most| downtime::is_late(measured, most)) {
+            Some(most) => estimate().or(Some(most)),
+            None => Some(measured),
+        }
     }
 
     /// The VM's final outcome, if the move has failed.

@@ -206,6 +206,40 @@ fn a_downtime_that_the_source_did_not_measure_comes_from_the_timelines() {
 }
 
 #[test]
+fn a_cut_that_keeps_the_source_from_hearing_of_the_resume_is_no_downtime() {
+    for (measured_ms, skew_ms, expected_ms) in
+        [(42_000, 0, 30), (42_000, 3_600_000, 40), (900, 0, 900)]
+    {
+        let (mut script, attempt) = Script::draining();
+        let [source, destination] = unmeasured(&attempt, skew_ms);
+        let mut source = Migration { phase: Phase::Completed, failure: None, ..source.unwrap() };
+        source.stats.downtime_us = Some(measured_ms * 1000);
+        script.says("b", Some((Running, 2)), destination);
+        script.says("a", None, Some(source.clone()));
+        assert_eq!(downtime_ms(&script, &attempt), Some(expected_ms));
+
+        let mut script = script.with_a_new_controller();
+        script.reboots("b");
+        script.says("a", None, Some(source));
+        assert_eq!(downtime_ms(&script, &attempt), Some(expected_ms));
+    }
+}
+
+#[test]
+fn a_cut_that_holds_up_the_commit_is_downtime_whatever_the_clocks_say() {
+    for skew_ms in [0, 3_600_000, -3_600_000] {
+        let (mut script, attempt) = Script::draining();
+        let [source, mut destination] = unmeasured(&attempt, skew_ms).map(Option::unwrap);
+        let mut source = Migration { phase: Phase::Completed, failure: None, ..source };
+        source.stats.downtime_us = Some(42_031_000);
+        destination.timeline[1..].iter_mut().for_each(|mark| mark.at_us += 42_000_000);
+        script.says("b", Some((Running, 2)), Some(destination));
+        script.says("a", None, Some(source));
+        assert_eq!(downtime_ms(&script, &attempt), Some(42_031));
+    }
+}
+
+#[test]
 fn an_outcome_is_still_told_once_its_hosts_have_rebooted_and_the_controller_has_restarted() {
     let (mut script, attempt) = Script::draining();
     script.says("b", None, failed(&attempt, VmOutcome::Stayed));
