@@ -1,34 +1,25 @@
 //! WideLZ's operations in AVX2, as on Haswell, Zen and later.
 //!
-//! AVX2 cannot split or merge bytes by a mask, so that is done eight bytes at a time, with a shuffle
-//! from a table.
+//! AVX2 cannot split or merge bytes by a mask. A split takes eight bytes at a time, with shuffles from a
+//! table. A merge works out its shuffles by counting the mask's bits.
 
 use std::arch::x86_64::*;
 
-use decant_protocol::compression::widelz::{Simd, Vector};
+use decant_protocol::compression::widelz::{LANES, Simd, Vector};
 use zerocopy::transmute;
 
 instruction_set!(Avx2: "avx2", "bmi1", "bmi2", "lzcnt", "popcnt");
 
-/// The shuffles for each mask of eight bits.
-#[repr(align(16))]
-struct Shuffles {
-    /// Gives the bytes for the set bits, and then those for the clear ones.
-    split: [[[u8; 8]; 2]; 256],
-    /// For a register that holds eight bytes for the set bits, and then eight for the clear ones.
-    merge: [[u8; 8]; 256],
-}
-
-static SHUFFLES: Shuffles = {
-    let (mut all, mut mask) = (Shuffles { split: [[[0; _]; _]; _], merge: [[0; _]; _] }, 0);
+/// For each mask of eight bits, the shuffle that gives the bytes of its clear bits, and that of its set ones.
+/// One more follows the last, since a shuffle reads 16 bytes.
+static SHUFFLES: [[u8; 8 * 257]; 2] = {
+    let (mut all, mut mask) = ([[0; _]; _], 0);
     while mask < 256 {
-        let (mut lane, mut ones) = (0u8, 0u8);
+        let (mut lane, mut counts) = (0u8, [0; 2]);
         while lane < 8 {
-            let is_set = mask >> lane & 1 == 1;
-            all.split[mask][0][ones as usize] = lane;
-            all.split[mask][1][(lane - ones) as usize] = lane;
-            all.merge[mask][lane as usize] = if is_set { ones } else { 8 + lane - ones };
-            (lane, ones) = (lane + 1, ones + is_set as u8);
+            let bit = mask >> lane & 1;
+            all[bit][8 * mask + counts[bit]] = lane;
+            (lane, counts[bit]) = (lane + 1, counts[bit] + 1);
         }
         mask += 1;
     }
@@ -41,8 +32,14 @@ fn halves(bytes: &Vector) -> [__m256i; 2] {
 }
 
 #[inline(always)]
-fn word(bytes: &[u8], at: usize) -> i64 {
-    i64::from_le_bytes(bytes[at..at + 8].try_into().expect("the range has that length"))
+fn quarter(bytes: &[u8], at: usize) -> __m128i {
+    let bytes: [u8; 16] = bytes[at..at + 16].try_into().expect("the range has that length");
+    transmute!(bytes)
+}
+
+#[inline(always)]
+fn ones_below(mask: u64, lane: usize) -> usize {
+    (mask & !(u64::MAX << lane)).count_ones() as usize
 }
 
 impl Avx2 {
@@ -54,11 +51,19 @@ impl Avx2 {
         u64::from(low.cast_unsigned()) | u64::from(high.cast_unsigned()) << 32
     }
 
+    /// -1 in each byte whose bit is set in that `half` of `mask`, and 0 in the others.
     #[inline(always)]
-    fn shuffle(self, low: i64, high: i64, order: [[u8; 8]; 2]) -> [[u8; 8]; 2] {
+    fn spread(self, mask: u64, half: usize) -> __m256i {
+        const EACH: i64 = 0x0101_0101_0101_0101;
+        let first = [0, 4 * EACH][half];
         // SAFETY: `self` proves that the CPU has the instructions.
-        let shuffled = unsafe { _mm_shuffle_epi8(_mm_set_epi64x(high, low), transmute!(order)) };
-        transmute!(shuffled)
+        unsafe {
+            let own_byte =
+                _mm256_setr_epi64x(first, first + EACH, first + 2 * EACH, first + 3 * EACH);
+            let own_bit = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64.cast_signed());
+            let bytes = _mm256_shuffle_epi8(_mm256_set1_epi64x(mask.cast_signed()), own_byte);
+            _mm256_cmpeq_epi8(_mm256_and_si256(bytes, own_bit), own_bit)
+        }
     }
 
     /// A shuffle looks up 16 entries, and gives zero for a negative index. So each row is looked up by
@@ -96,6 +101,20 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn short(self, numbers: &[u32; LANES]) -> u64 {
+        let (parts, mut mask): ([__m256i; 8], _) = (transmute!(*numbers), 0);
+        for part in parts.into_iter().rev() {
+            // SAFETY: `self` proves that the CPU has the instructions.
+            let eight = unsafe {
+                let fits = _mm256_cmpeq_epi32(_mm256_srli_epi32(part, 16), _mm256_setzero_si256());
+                _mm256_movemask_ps(_mm256_castsi256_ps(fits))
+            };
+            mask = mask << 8 | u64::from(eight.cast_unsigned());
+        }
+        mask
+    }
+
+    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         let [low, high] = halves(bytes);
         // SAFETY: `self` proves that the CPU has the instructions.
@@ -107,20 +126,24 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn push_plane(self, bytes: &Vector, plane: u64) -> Vector {
-        const EACH: i64 = 0x0101_0101_0101_0101;
         let mut pushed = halves(bytes);
-        for (half, first) in pushed.iter_mut().zip([0, 4 * EACH]) {
+        for (index, half) in pushed.iter_mut().enumerate() {
+            let is_set = self.spread(plane, index);
             // SAFETY: `self` proves that the CPU has the instructions.
-            unsafe {
-                let own_byte =
-                    _mm256_setr_epi64x(first, first + EACH, first + 2 * EACH, first + 3 * EACH);
-                let own_bit = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64.cast_signed());
-                let spread = _mm256_shuffle_epi8(_mm256_set1_epi64x(plane.cast_signed()), own_byte);
-                let is_set = _mm256_cmpeq_epi8(_mm256_and_si256(spread, own_bit), own_bit);
-                *half = _mm256_sub_epi8(_mm256_add_epi8(*half, *half), is_set);
-            }
+            *half = unsafe { _mm256_sub_epi8(_mm256_add_epi8(*half, *half), is_set) };
         }
         transmute!(pushed)
+    }
+
+    #[inline(always)]
+    fn low_bits(self, bytes: &Vector, bits: u8) -> Vector {
+        let [low, high] = halves(bytes);
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let kept = unsafe {
+            let mask = _mm256_set1_epi8(!(-1 << bits));
+            [_mm256_and_si256(low, mask), _mm256_and_si256(high, mask)]
+        };
+        transmute!(kept)
     }
 
     #[inline(always)]
@@ -131,27 +154,49 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
+    fn split(self, bytes: &Vector, mask: &[u8; 8], ones: &mut Vector, zeros: &mut Vector) {
         let mut count = 0;
-        for (index, mask) in mask.to_le_bytes().into_iter().map(usize::from).enumerate() {
-            let [set, clear] = self.shuffle(word(bytes, 8 * index), 0, SHUFFLES.split[mask]);
-            ones[count..][..8].copy_from_slice(&set);
-            zeros[8 * index - count..][..8].copy_from_slice(&clear);
-            count += mask.count_ones() as usize;
+        for (index, (&mask, &word)) in mask.iter().zip(bytes.as_chunks().0).enumerate() {
+            let rooms = [&mut zeros[8 * index - count..], &mut ones[count..]];
+            for (room, shuffles) in rooms.into_iter().zip(&SHUFFLES) {
+                let order = quarter(shuffles, 8 * usize::from(mask));
+                // SAFETY: `self` proves that the CPU has the instructions.
+                let picked = unsafe {
+                    let word = _mm_cvtsi64_si128(i64::from_le_bytes(word));
+                    _mm_cvtsi128_si64(_mm_shuffle_epi8(word, order))
+                };
+                room[..8].copy_from_slice(&picked.to_le_bytes());
+            }
+            count += usize::from(mask).count_ones() as usize;
         }
     }
 
     #[inline(always)]
     fn merge(self, mask: u64, ones: &Vector, zeros: &Vector, merged: &mut Vector) {
-        let mut count = 0;
-        for (index, merged) in merged.as_chunks_mut().0.iter_mut().enumerate() {
-            let mask = usize::from(mask.to_le_bytes()[index]);
-            *merged = self.shuffle(
-                word(ones, count),
-                word(zeros, 8 * index - count),
-                [SHUFFLES.merge[mask], [0; 8]],
-            )[0];
-            count += mask.count_ones() as usize;
+        let mut both = halves(&[0; _]);
+        for (index, half) in both.iter_mut().enumerate() {
+            let (low, high, is_set) = (32 * index, 32 * index + 16, self.spread(mask, index));
+            let (low_ones, high_ones) = (ones_below(mask, low), ones_below(mask, high));
+            // SAFETY: `self` proves that the CPU has the instructions.
+            unsafe {
+                let ones = _mm256_setr_m128i(quarter(ones, low_ones), quarter(ones, high_ones));
+                let zeros = _mm256_setr_m128i(
+                    quarter(zeros, low - low_ones),
+                    quarter(zeros, high - high_ones),
+                );
+                // In each byte, minus the number of bits that are set in its quarter, up to its own.
+                let mut sums = _mm256_add_epi8(is_set, _mm256_bslli_epi128(is_set, 1));
+                sums = _mm256_add_epi8(sums, _mm256_bslli_epi128(sums, 2));
+                sums = _mm256_add_epi8(sums, _mm256_bslli_epi128(sums, 4));
+                sums = _mm256_add_epi8(sums, _mm256_bslli_epi128(sums, 8));
+                let places = _mm256_broadcastsi128_si256(_mm_setr_epi8(
+                    0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15,
+                ));
+                let ones = _mm256_shuffle_epi8(ones, _mm256_sub_epi8(is_set, sums));
+                let zeros = _mm256_shuffle_epi8(zeros, _mm256_add_epi8(places, sums));
+                *half = _mm256_blendv_epi8(zeros, ones, is_set);
+            }
         }
+        *merged = transmute!(both);
     }
 }

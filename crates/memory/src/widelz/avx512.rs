@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use decant_protocol::compression::widelz::{Simd, Vector};
+use decant_protocol::compression::widelz::{LANES, Simd, Vector};
 use zerocopy::transmute;
 
 instruction_set!(Avx512: "avx512f", "avx512bw", "avx512vl", "avx512vbmi", "avx512vbmi2", "bmi1", "bmi2", "lzcnt", "popcnt");
@@ -27,6 +27,17 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn short(self, numbers: &[u32; LANES]) -> u64 {
+        let (parts, mut mask): ([__m512i; 4], _) = (transmute!(*numbers), 0);
+        for part in parts.into_iter().rev() {
+            // SAFETY: `self` proves that the CPU has the instructions.
+            let sixteen = unsafe { _mm512_testn_epi32_mask(part, _mm512_set1_epi32(-1 << 16)) };
+            mask = mask << 16 | u64::from(sixteen);
+        }
+        mask
+    }
+
+    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         // SAFETY: `self` proves that the CPU has the instructions.
         unsafe { _mm512_test_epi8_mask(load(bytes), _mm512_set1_epi8(1 << bit)) }
@@ -43,6 +54,13 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn low_bits(self, bytes: &Vector, bits: u8) -> Vector {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        let kept = unsafe { _mm512_and_si512(load(bytes), _mm512_set1_epi8(!(-1 << bits))) };
+        transmute!(kept)
+    }
+
+    #[inline(always)]
     fn look_up(self, places: &Vector, table: &Vector, _: u8) -> Vector {
         // SAFETY: `self` proves that the CPU has the instructions.
         let entries = unsafe { _mm512_permutexvar_epi8(load(places), load(table)) };
@@ -50,8 +68,8 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
-        let bytes = load(bytes);
+    fn split(self, bytes: &Vector, mask: &[u8; 8], ones: &mut Vector, zeros: &mut Vector) {
+        let (bytes, mask) = (load(bytes), u64::from_le_bytes(*mask));
         // SAFETY: `self` proves that the CPU has the instructions.
         let both = unsafe {
             [

@@ -6,7 +6,7 @@
 
 use super::classes::{Histogram, MAX_CLASS_BITS};
 use super::cursors::{Input, Output};
-use super::simd::{LANES, Simd, Vector, array, array_mut, vector_of};
+use super::simd::{LANES, Simd, Vector, array, array_mut};
 
 /// A stream is coded in parts of this many bytes, each with its own classes.
 pub const PART_BYTES: usize = 64 << 10;
@@ -109,15 +109,17 @@ fn encode_class<const BITS: u8>(
     out.put(&[BITS]);
     out.put(&values[..1 << BITS]);
     let (masks, mut count) = (out.bits(len), 0);
-    for (index, (word, vector)) in masks.iter_mut().zip(bytes.as_chunks::<LANES>().0).enumerate() {
-        let places = vector_of(|lane| vector[lane] & !(u8::MAX << BITS));
-        let mask = simd.equal(&simd.look_up(&places, &values, BITS), vector);
+    for (mask, vector) in masks.iter_mut().zip(bytes.as_chunks().0) {
+        let places = simd.low_bits(vector, BITS);
+        *mask = simd.equal(&simd.look_up(&places, &values, BITS), vector).to_le_bytes();
+    }
+    for (index, (mask, vector)) in masks.iter().zip(bytes.as_chunks().0).enumerate() {
         let rest = array_mut(others, (index * LANES - count) % PART_BYTES);
         // Members that have no planes are not kept, and the compiler drops the work for them.
         let taken =
             if BITS == 0 { &mut [0; LANES] } else { array_mut(members, count % PART_BYTES) };
         simd.split(vector, mask, taken, rest);
-        (*word, count) = (mask.to_le_bytes(), count + mask.count_ones() as usize);
+        count += u64::from_le_bytes(*mask).count_ones() as usize;
     }
     // The last vector runs on past the part, into what an earlier one has left.
     if let Some(last) = masks.get_mut(len / LANES) {

@@ -4,17 +4,17 @@
 //! is. This looks up one word in each *stride* of bytes, so no lookup waits for another. Memory is full
 //! of aligned structures, and a string that is common soon turns up at every alignment. A second pass
 //! grows each hit in both directions, and a third writes the sequences. Neither of the first two
-//! branches on whether it found anything: a miss is written too, and then overwritten.
+//! branches on whether it found anything.
 
 use std::hint::{cold_path, select_unpredictable};
 
 use zerocopy::FromZeros;
 
-use super::block::{BLOCK_BYTES, Block, MAX_LITERALS, MAX_SEQUENCES, copy_literals};
+use super::block::{BLOCK_BYTES, Block, MAX_LITERALS, MAX_SEQUENCES, SEQUENCE_ROOM, copy_literals};
 use super::simd::{LANES, Simd, array, array_mut};
 
 /// Each pass handles this many lookups at a time, so that the next finds their bytes in the cache.
-const LOOKUPS: usize = 512;
+const LOOKUPS: usize = 256;
 
 const TABLE_BITS: usize = 12;
 
@@ -37,16 +37,17 @@ pub struct Search {
     /// For each hash, the last place that had it, plus other bits of the hash. So the difference between
     /// two entries is a distance if their words are the same, and almost always too large if not.
     table: [u32; 1 << TABLE_BITS],
+    /// Of every lookup, hit or miss. If a store's address depended on the last lookup, so would the next load
+    /// from the table on a Zen 3 (journal/widelz.md).
+    distances: [u32; LOOKUPS],
     found: [Match; LOOKUPS],
 }
 
-/// Counted from the start of the pass. Until it is measured, it starts at its vector.
 #[derive(Clone, Copy, FromZeros)]
-#[repr(align(8))]
 struct Match {
-    start: u16,
-    end: u16,
+    start: u32,
     distance: u16,
+    length: u8,
 }
 
 impl Search {
@@ -70,8 +71,10 @@ impl Search {
             Stride::Of16 => self.write_matches::<16>(simd, body, block, &mut written),
             Stride::Of32 => self.write_matches::<32>(simd, body, block, &mut written),
         }
-        written.add_match(body, block, body.len(), 0, written.distance);
-        (written.literals, written.sequences)
+        let rest = Match { start: body.len() as u32, distance: written.distance, length: 0 };
+        let Written { literals, sequences, .. } =
+            written.with_matches::<true>(body, block, &[rest]);
+        (literals, sequences)
     }
 
     fn write_matches<const STRIDE: usize>(
@@ -83,86 +86,104 @@ impl Search {
     ) {
         let last = body.len().saturating_sub(LANES);
         for base in (written.end..last).step_by(LOOKUPS * STRIDE) {
-            let (lookups, covered) =
-                (LOOKUPS.min((last - base) / STRIDE), written.end.saturating_sub(base));
-            let hits = simd.enter(
+            let end = last.min(base + LOOKUPS * STRIDE);
+            simd.enter(
                 #[inline(always)]
-                || self.look_up::<STRIDE>(body, base, lookups),
+                || self.look_up::<STRIDE>(&body[base + PROBE..end + PROBE], base),
             );
             let matches = simd.enter(
                 #[inline(always)]
-                || measure(simd, body, base, covered, &mut self.found, hits),
+                || {
+                    self.measure::<STRIDE>(
+                        simd,
+                        body,
+                        base as u32,
+                        (end - base) / LANES * LANES / STRIDE,
+                        written.end,
+                    )
+                },
             );
+            let (matches, is_near) = (&self.found[..matches], end + SEQUENCE_ROOM > body.len());
             *written = simd.enter(
                 #[inline(always)]
-                || written.with_matches(body, block, base, &self.found[..matches]),
+                || match is_near {
+                    true => written.with_matches::<true>(body, block, matches),
+                    false => written.with_matches::<false>(body, block, matches),
+                },
             );
         }
     }
 
-    /// Finds the words that have occurred before, and counts them.
+    /// Notes how far back each word has occurred before. The first one's vector is at `base`.
     #[inline(always)]
-    fn look_up<const STRIDE: usize>(&mut self, body: &[u8], base: usize, lookups: usize) -> usize {
+    fn look_up<const STRIDE: usize>(&mut self, words: &[u8], base: usize) {
         const MULTIPLIER: u64 = 0x9e37_79b1_85eb_ca87 << (64 - 8 * MIN_MATCH);
-        let mut count = 0;
-        for first in (0..lookups * STRIDE / LANES).map(|it| it * LANES) {
-            let words: &[u8; LANES + 8] = array(body, base + first + PROBE);
+        // An entry is the 32 bits below those that give its slot.
+        const SHIFT: usize = 32 - TABLE_BITS;
+        let mut vector = (base as u64) << SHIFT;
+        let distances = self.distances.chunks_exact_mut(LANES / STRIDE);
+        for (words, distances) in words.as_chunks::<LANES>().0.iter().zip(distances) {
             let mut entries = [(0, 0); LANES / 8];
-            for (index, learnt) in entries[..LANES / STRIDE].iter_mut().enumerate() {
-                let place = first + index * STRIDE;
+            for (index, (distance, learnt)) in distances.iter_mut().zip(&mut entries).enumerate() {
                 let hash =
                     u64::from_le_bytes(*array(words, index * STRIDE)).wrapping_mul(MULTIPLIER);
-                let (slot, entry) = (
-                    (hash >> (64 - TABLE_BITS)) as usize,
-                    ((hash >> 20) as u32).wrapping_add((base + place) as u32),
-                );
-                let (hit, distance) =
-                    (&mut self.found[count % LOOKUPS], entry.wrapping_sub(self.table[slot]));
-                (hit.start, hit.distance, *learnt) = (place as u16, distance as u16, (slot, entry));
-                count += usize::from(distance <= u16::MAX.into());
+                let place = vector + ((index * STRIDE) << SHIFT) as u64;
+                let entry = (hash.wrapping_add(place) >> SHIFT) as u32;
+                let slot = (hash >> (64 - TABLE_BITS)) as usize;
+                (*distance, *learnt) = (entry.wrapping_sub(self.table[slot]), (slot, entry));
             }
             // The table learns a vector's words only now, and keeps the first of equal ones. A run then
             // matches a whole vector back, and one sequence covers it.
             for &(slot, entry) in entries[..LANES / STRIDE].iter().rev() {
                 self.table[slot] = entry;
             }
+            vector += (LANES as u64) << SHIFT;
+        }
+    }
+
+    /// Grows each hit into a match, and keeps those that add to the ones before. Counts them.
+    #[inline(always)]
+    fn measure<const STRIDE: usize>(
+        &mut self,
+        simd: impl Simd,
+        body: &[u8],
+        base: u32,
+        lookups: usize,
+        mut covered: usize,
+    ) -> usize {
+        // A body's length has 32 bits. Saying so spares the loop a check for overflow.
+        let (mut count, len) = (0, body.len().min(u32::MAX as usize));
+        let Some(last) = len.checked_sub(LANES) else { return 0 };
+        self.distances[lookups..].fill(u32::MAX);
+        for (group, distances) in self.distances.as_chunks::<LANES>().0.iter().enumerate() {
+            let (first, mut hits) = (base as usize + group * LANES * STRIDE, simd.short(distances));
+            while hits != 0 {
+                let index = hits.trailing_zeros() as usize;
+                hits &= hits - 1;
+                let (at, distance) = (first + index * STRIDE, distances[index] as usize);
+                let earlier = at.wrapping_sub(distance);
+                if at > last || earlier > last {
+                    cold_path();
+                    continue;
+                }
+                let differ = !simd.equal(array(body, at), array(body, earlier));
+                let start = at + 32 - u32::from(differ as u16).leading_zeros() as usize;
+                let end = (at + (differ >> PROBE << PROBE).trailing_zeros() as usize)
+                    .min(start + distance);
+                let start = start.max(covered);
+                self.found[count % LOOKUPS] = Match {
+                    start: start as u32,
+                    distance: distance as u16,
+                    length: end.wrapping_sub(start) as u8,
+                };
+                // If the last match reaches past this word, the next hit will cover more.
+                let is_usable = start + MIN_MATCH <= end.min(at + PROBE + 2 + MIN_MATCH);
+                count += usize::from(is_usable);
+                covered = select_unpredictable(is_usable, end, covered);
+            }
         }
         count
     }
-}
-
-/// Grows each hit into a match, and keeps those that add to the ones before. Counts them.
-#[inline(always)]
-fn measure(
-    simd: impl Simd,
-    body: &[u8],
-    base: usize,
-    mut covered: usize,
-    found: &mut [Match; LOOKUPS],
-    hits: usize,
-) -> usize {
-    let (mut count, Some(last)) = (0, body.len().checked_sub(LANES)) else { return 0 };
-    for index in 0..hits.min(LOOKUPS) {
-        let (place, distance) =
-            (usize::from(found[index].start), usize::from(found[index].distance));
-        let at = base + place;
-        let earlier = at.wrapping_sub(distance);
-        if at > last || earlier > last {
-            cold_path();
-            continue;
-        }
-        let same = simd.equal(array(body, at), array(body, earlier));
-        let start = place + PROBE - (same as u16).leading_ones() as usize;
-        let end = (place + PROBE + (same >> PROBE).trailing_ones() as usize).min(start + distance);
-        let start = start.max(covered);
-        found[count % LOOKUPS] =
-            Match { start: start as u16, end: end as u16, distance: distance as u16 };
-        // If the last match reaches past this word, the next hit will cover more.
-        let is_usable = (end >= start + MIN_MATCH) & (place + PROBE + 2 >= covered);
-        count += usize::from(is_usable);
-        covered = select_unpredictable(is_usable, end, covered);
-    }
-    count
 }
 
 /// What a block holds so far.
@@ -177,59 +198,47 @@ struct Written {
 }
 
 impl Written {
+    /// Whole vectors of literals are copied, unless the body's end `IS_NEAR`.
     #[inline(always)]
-    fn with_matches(
+    fn with_matches<const IS_NEAR: bool>(
         mut self,
         body: &[u8],
         block: &mut Block,
-        base: usize,
         matches: &[Match],
     ) -> Self {
-        for &Match { start, end, distance } in matches {
-            self.add_match(body, block, base + usize::from(start), (end - start).into(), distance);
+        for &Match { start, distance, length } in matches {
+            let mut count = start as usize - self.end;
+            while count > MAX_LITERALS {
+                cold_path();
+                self.add_sequence::<IS_NEAR>(body, block, MAX_LITERALS, 0, self.distance);
+                count -= MAX_LITERALS;
+            }
+            self.add_sequence::<IS_NEAR>(body, block, count, length, distance);
         }
         self
     }
 
     #[inline(always)]
-    fn add_match(
-        &mut self,
-        body: &[u8],
-        block: &mut Block,
-        start: usize,
-        length: usize,
-        distance: u16,
-    ) {
-        while start - self.end > MAX_LITERALS {
-            cold_path();
-            self.add_sequence(body, block, MAX_LITERALS, 0, self.distance);
-        }
-        self.add_sequence(body, block, start - self.end, length, distance);
-    }
-
-    #[inline(always)]
-    fn add_sequence(
+    fn add_sequence<const IS_NEAR: bool>(
         &mut self,
         body: &[u8],
         block: &mut Block,
         count: usize,
-        length: usize,
+        length: u8,
         distance: u16,
     ) {
-        let (from, to) =
-            (&body[self.end..], array_mut(&mut block.literals, self.literals % BLOCK_BYTES));
-        if let Some(from) = from.first_chunk() {
-            copy_literals(from, count, to);
+        let to = array_mut(&mut block.literals, self.literals % BLOCK_BYTES);
+        if IS_NEAR {
+            to[..count].copy_from_slice(&body[self.end..][..count]);
         } else {
-            cold_path();
-            to[..count].copy_from_slice(&from[..count]);
+            copy_literals(array(body, self.end), count, to);
         }
         let [low, high] =
             select_unpredictable(distance == self.distance, 0, distance).to_le_bytes();
-        for (field, byte) in block.fields.iter_mut().zip([count as u8, length as u8, low, high]) {
+        for (field, byte) in block.fields.iter_mut().zip([count as u8, length, low, high]) {
             field[self.sequences % MAX_SEQUENCES] = byte;
         }
-        let (end, literals) = (self.end + count + length, self.literals + count);
+        let (end, literals) = (self.end + count + usize::from(length), self.literals + count);
         *self = Self { end, literals, sequences: self.sequences + 1, distance };
     }
 }

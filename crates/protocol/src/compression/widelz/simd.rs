@@ -22,18 +22,24 @@ pub trait Simd: Copy + Sync {
     /// The mask of the bytes that are the same in both.
     fn equal(self, one: &Vector, other: &Vector) -> u64;
 
+    /// The mask of the numbers that fit in 16 bits.
+    fn short(self, numbers: &[u32; LANES]) -> u64;
+
     /// The mask of the bytes that have bit number `bit` set.
     fn plane(self, bytes: &Vector, bit: u8) -> u64;
 
     /// Doubles each byte, and adds its bit of `plane`.
     fn push_plane(self, bytes: &Vector, plane: u64) -> Vector;
 
+    /// The lowest `bits` of each byte.
+    fn low_bits(self, bytes: &Vector, bits: u8) -> Vector;
+
     /// The byte of `table` at each place. Every place must be less than `1 << bits`.
     fn look_up(self, places: &Vector, table: &Vector, bits: u8) -> Vector;
 
     /// Writes the bytes whose bit of `mask` is set to the start of `ones`, and the others to the start of
     /// `zeros`. Anything may follow them.
-    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector);
+    fn split(self, bytes: &Vector, mask: &[u8; 8], ones: &mut Vector, zeros: &mut Vector);
 
     /// Takes the next byte of `ones` for each set bit of `mask`, and of `zeros` for each clear one.
     fn merge(self, mask: u64, ones: &Vector, zeros: &Vector, merged: &mut Vector);
@@ -64,6 +70,11 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn short(self, numbers: &[u32; LANES]) -> u64 {
+        self.equal(&vector_of(|lane| u8::from(numbers[lane] >> 16 != 0)), &[0; LANES])
+    }
+
+    #[inline(always)]
     fn plane(self, bytes: &Vector, bit: u8) -> u64 {
         !self.equal(&vector_of(|lane| bytes[lane] & 1 << bit), &[0; LANES])
     }
@@ -80,13 +91,18 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn low_bits(self, bytes: &Vector, bits: u8) -> Vector {
+        vector_of(|lane| bytes[lane] & !(u8::MAX << bits))
+    }
+
+    #[inline(always)]
     fn look_up(self, places: &Vector, table: &Vector, _: u8) -> Vector {
         vector_of(|lane| table[usize::from(places[lane]) % LANES])
     }
 
     #[inline(always)]
-    fn split(self, bytes: &Vector, mask: u64, ones: &mut Vector, zeros: &mut Vector) {
-        let mut count = 0;
+    fn split(self, bytes: &Vector, mask: &[u8; 8], ones: &mut Vector, zeros: &mut Vector) {
+        let (mask, mut count) = (u64::from_le_bytes(*mask), 0);
         for (lane, &byte) in bytes.iter().enumerate() {
             (ones[count % LANES], zeros[(lane - count) % LANES]) = (byte, byte);
             count += usize::from(mask >> lane & 1 == 1);
@@ -107,7 +123,7 @@ impl Simd for Portable {
 
 /// Like `array::from_fn`, but sure to be inlined, so that the compiler can vectorise it.
 #[inline(always)]
-pub(super) fn vector_of(byte: impl Fn(usize) -> u8) -> Vector {
+fn vector_of(byte: impl Fn(usize) -> u8) -> Vector {
     let mut vector = [0; LANES];
     for (lane, place) in vector.iter_mut().enumerate() {
         *place = byte(lane);
