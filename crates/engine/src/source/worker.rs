@@ -22,10 +22,9 @@ use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, LARGE_FRAMES, MAX_DATA_PAGES, MAX_LARGE_DATA_PAGES};
 use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::buffer_pool::{BufferPool, Buffers};
-use super::codec_choice::{CodecChoice, Queues};
+use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
@@ -45,7 +44,6 @@ pub fn count(this: &Move) -> usize {
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
-const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
 const LARGE_FRAME_BYTES: usize = MAX_LARGE_DATA_PAGES as usize * PAGE_BYTES;
 
 /// Below this many bytes a second, hashing every page takes under a tenth of a core.
@@ -71,8 +69,6 @@ pub struct Workers {
     count: AtomicUsize,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
-    /// Whether the last frame was given to a codec.
-    is_compressing: AtomicBool,
     buffer_pool: Arc<BufferPool>,
     /// How many workers have a frame in hand. Each looks for another task afterwards.
     senders: AtomicUsize,
@@ -99,7 +95,6 @@ impl Workers {
             count: count.into(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
-            is_compressing: false.into(),
             buffer_pool: BufferPool::shared(),
             senders: 0.into(),
             waiting_frames: 0.into(),
@@ -131,7 +126,7 @@ impl Workers {
 
     /// A socket has drained. The workers that are compressing would find it too late to keep the link busy.
     pub fn wake_if_compressing(&self) {
-        if self.is_compressing.load(Relaxed) {
+        if self.is_compressing() {
             self.wake_another();
         }
     }
@@ -226,7 +221,7 @@ impl Workers {
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
         let may_be_large =
-            frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !self.is_compressing.load(Relaxed);
+            frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !self.is_compressing();
         if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream, may_be_large) {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
@@ -255,9 +250,7 @@ impl Workers {
         }
         let plain = builder.finish();
         // On any other connection, the answer to a fault could wait for a frame to be decompressed.
-        let is_candidate = lease.is_bulk && looks_compressible(plain);
-        let codec = is_candidate.then(|| self.choose_codec(backpressure, plain.len())).flatten();
-        self.is_compressing.store(codec.is_some(), Relaxed);
+        let codec = lease.is_bulk.then(|| self.choose_codec(backpressure, plain)).flatten();
         let codec = codec.filter(|_| batch.data_pages() <= MAX_DATA_PAGES);
         let compressed =
             codec.and_then(|it| Some((it.codec().kind(), self.compress(it, plain, compressor)?)));
@@ -275,15 +268,20 @@ impl Workers {
             return self.outbox().retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
-        let began = is_candidate.then(thread_cpu_time);
         // A failed write closes the connection, which the session's poller then sees.
         this.count_sent(lease.sender.frame(header, body).unwrap_or(0));
-        if let Some(cpu_time) = began.map(|began| thread_cpu_time() - began) {
-            self.codec_choice.lock().on_written(bytes, cpu_time);
-        }
     }
 
-    fn choose_codec(&self, sockets: Backpressure, bytes: usize) -> Option<Level> {
+    fn is_compressing(&self) -> bool {
+        self.codec_choice.lock().is_compressing()
+    }
+
+    fn choose_codec(&self, sockets: Backpressure, plain: &[u8]) -> Option<Level> {
+        if !looks_compressible(plain) {
+            self.codec_choice.lock().on_raw_frame();
+            return None;
+        }
+        let bytes = plain.len();
         let link = self.dialer.flow.slack(sockets.full * self.frame_bytes());
         let destination = *self.destination_queue.lock();
         let mut choice = self.codec_choice.lock();
@@ -304,11 +302,8 @@ impl Workers {
         plain: &[u8],
         compressor: &'b mut Compressor,
     ) -> Option<&'b mut Buffer> {
-        let began = thread_cpu_time();
         let body = compressor.compress(level, plain);
         let saved_bytes = body.as_ref().map_or(0, |body| plain.len() - body.len());
-        let cpu_time = thread_cpu_time() - began;
-        self.codec_choice.lock().on_compressed(level, saved_bytes, cpu_time);
         self.dialer.this.count_compressed(saved_bytes);
         body
     }
@@ -383,9 +378,4 @@ impl Workers {
             self.dialer.flow.set_sockets_full(are_full);
         }
     }
-}
-
-/// Unlike the wall clock, this stands still while the worker is preempted.
-fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }

@@ -52,7 +52,7 @@ fn a_compressed_frame_that_is_stuck_goes_again() {
     every_codec_survives(|_| Fate::Stall);
 }
 
-/// Whatever the link does, one frame in 64 is compressed, and the last deltas fill more than that.
+/// Whatever the link does, a session's first frames that can be compressed are, and only the last deltas can be.
 #[test]
 fn deltas_are_compressed_after_the_pause_and_noise_never_is() {
     const PAGES: u32 = 96 * MAX_DATA_PAGES;
