@@ -83,8 +83,7 @@ impl Incoming {
                 priority::raise();
                 connection.eager()
             }
-            Lane::Control => { if crate::x::x!("NICE") > 0 { priority::raise(); } connection.without_read_timeout() }
- _ => { crate::x::nice(); connection.without_read_timeout() }
+            _ => connection.without_read_timeout(),
         };
         let greeting = (self.lane == Lane::Control).then(|| self.greet(&sender, &mut receiver));
         self.machine.with(|destination| destination.on_greeted(self.id, greeting.as_ref()));

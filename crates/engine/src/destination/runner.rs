@@ -161,9 +161,8 @@ impl Runner {
                 self.arrival.iter().for_each(|arrival| arrival.on_paused());
                 let progress = self.arrival.as_ref().map(|it| it.load.clone()).unwrap_or_default();
                 *progress.lock() = Load::Pending;
- let vm = self.this.attempt().vm.name.to_string();
                 let load = self.answering(move |guest| {
-                    crate::x::step(&vm, "load", guest.vmm.attachment().pid, || guest.vmm.load(&state))?;
+                    guest.vmm.load(&state)?;
                     let stands = progress.lock().succeeds();
                     Ok(if stands { Input::Loaded } else { Input::Failed(Cause::GuestExited) })
                 });
@@ -178,7 +177,7 @@ impl Runner {
                 self.relay.iter().for_each(|relay| relay.close());
                 let this = self.this.clone();
                 let resume =
-                    self.answering(move |guest| crate::x::step(&this.attempt().vm.name, "resume", guest.vmm.attachment().pid, || this.resume(guest)).map(|()| Input::Resumed));
+                    self.answering(move |guest| this.resume(guest).map(|()| Input::Resumed));
                 match self.resume_thread.take() {
                     Some(thread) => drop(thread.run(resume)),
                     None => self.queue.run("resume", resume),

@@ -15,7 +15,6 @@ mod comparer;
 #[cfg(test)]
 mod comparer_tests;
 mod connections;
-mod cores;
 mod deltas;
 mod dialer;
 mod dirty_log;

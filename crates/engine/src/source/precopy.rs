@@ -26,7 +26,6 @@ use super::rounds::Planned;
 use super::sampler::Sampler;
 use super::throttle::Throttle;
 use super::worker;
-use crate::x::x;
 use crate::cpus::process_cpu_time;
 use crate::link::Flow;
 use crate::net::WeakSender;
@@ -111,7 +110,7 @@ pub struct Precopy<'a> {
     /// As precopy began. `None` if no chunk may be compared.
     usage: Option<Usage>,
     /// How many the agent may use.
-    cores: usize, xc: bool,
+    cores: usize,
 }
 
 /// The VMM's page faults and the agent's CPU time, at one moment.
@@ -144,7 +143,7 @@ impl ChunkEstimate {
     /// dirty pages. That also keeps them in one order, round after round.
     fn suspect(&mut self, mean: u32) {
         self.heat = (mean + 1).ilog2() + self.heat / CHUNK_PAGES * CHUNK_PAGES;
-        self.planned.pages = mean.max(COMPARISON_COST_PAGES * if x!("F") & 4 > 0 { 3 } else { 1 });
+        self.planned.pages = mean.max(COMPARISON_COST_PAGES);
     }
 }
 
@@ -170,8 +169,7 @@ pub fn run(
         chunks.map(|chunk| Planned { chunk, pages: chunk.len() - holes.count(chunk) }).collect();
     // With postcopy forced, no round follows in which to go over to pages. With it forbidden, one write
     // to a chunk that is protected whole would put its comparison in the pause, beyond the forecast.
-    let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto && crate::x::x!("NOCMP") == 0;
- crate::x::t(&this.attempt().vm.name, "start".into());
+    let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto;
     if may_compare {
         // The other workers send.
         outbox.allow_comparing(key, narrow(worker::count(this) * 3 / 4));
@@ -199,7 +197,7 @@ pub fn run(
         scan: Duration::MAX,
         began,
         round_began: (began, 0),
-        pages_until_peek: 0, xc: false,
+        pages_until_peek: 0,
         usage: may_compare.then(|| Usage::read(outbox.dirty_log())).flatten(),
         cores: std::thread::available_parallelism().map_or(1, usize::from),
     };
@@ -224,7 +222,6 @@ pub fn run(
         machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
     }
     flow.await_drained_link();
- crate::x::t(&this.attempt().vm.name, format!("reason {reason}"));
     Ok(reason)
 }
 
@@ -259,7 +256,6 @@ impl Precopy<'_> {
                 return Ok("an operator asked for postcopy".into());
             }
             self.count_costs(progress.sent);
- if self.xc && x!("CONV") > 0 { super::cores::CORES.converge(self.this.id()); }
             let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
             if is_due {
                 due = progress.sent
@@ -277,7 +273,6 @@ impl Precopy<'_> {
                 }
                 // Peeks made only to report progress may take at most 2% of the time.
                 due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
- if x!("F") & 1 > 0 && self.policy.tracking.is_finishing() { due_at = Instant::now() + TICK.max(3 * began.elapsed()); }
             }
         }
     }
@@ -316,10 +311,6 @@ impl Precopy<'_> {
         for suspect in &suspects.chunks {
             chunks[suspect.chunk()].suspect(narrow(suspects.dirty / suspects.chunks.len() as u64));
         }
-        if x!("F") & 2 > 0 && self.policy.tracking.is_finishing() {
- chunks.iter_mut().for_each(|it| it.heat += 1);
- for it in &suspects.chunks { let it = &mut chunks[it.chunk()]; it.heat = it.heat / CHUNK_PAGES * CHUNK_PAGES; }
- }
         let comparer = self.outbox.comparer();
         let comparing = comparer.map(|it| it.time_for(suspects.pages)).unwrap_or_default();
         // Peek less often after the first round: rounds of deltas are CPU-bound, and peeks take
@@ -367,10 +358,8 @@ impl Precopy<'_> {
             false => self.policy.decide(stats),
         };
         self.advise();
- crate::x::t(&self.this.attempt().vm.name, format!("peek r{} sent {} miss {} unsent {} susp {} sd {} cmp {} scan {} over {} lb {} y {} {}", round.0, sent / 1000, missing / 1000, unsent / 1000, suspects.pages / 1000, suspects.dirty / 1000, stats.comparison.as_millis(), scan.as_millis(), u8::from(round_over), u8::from(stats.link_bound), u8::from(stats.yielded), self.policy.xs()));
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
- self.xc = true;
         }
         self.this.stats(|stats| {
             stats.remaining_bytes = missing * PAGE_BYTES as u64;
@@ -503,7 +492,6 @@ impl Precopy<'_> {
         let (began, before) = std::mem::replace(&mut self.round_began, (Instant::now(), sent));
         let round =
             decant_api::Round { pages: sent - before, duration_us: micros(began.elapsed()) };
-crate::x::t(&self.this.attempt().vm.name, format!("round {}/{}{}", round.pages / 1000, round.duration_us / 1000, if self.policy.tracking.is_finishing() { "f" } else { "" }));
         self.this.stats(|stats| stats.rounds.push(round));
     }
 }

@@ -76,7 +76,7 @@ pub struct Runner {
     guard: Option<Guard>,
     last_heartbeat: Instant,
     /// Whether this agent has paused the guest, and has yet to commit. No later commit may be refused.
-    is_before_commit: bool, xp: Option<super::cores::Claim<'static>>,
+    is_before_commit: bool,
     throttle: Arc<Throttle>,
     publisher: Publisher,
     session: Option<Session>,
@@ -118,7 +118,7 @@ impl Runner {
             outbox: outbox.map(Arc::new),
             guard,
             last_heartbeat: Instant::now(),
-            is_before_commit: false, xp: None,
+            is_before_commit: false,
             session: None,
             stopping: Vec::new(),
             precopy: None,
@@ -213,8 +213,7 @@ impl Runner {
             let Some(action) = locked.source.poll_action(Instant::now()) else {
                 let (status, is_finished) = (locked.source.status(), locked.source.is_finished());
                 drop(locked);
- if status.phase.is_over() || status.postcopy.is_some() { self.xp = None; }
- self.publisher.publish(status, self.outbox.as_deref());
+                self.publisher.publish(status, self.outbox.as_deref());
                 return is_finished;
             };
             drop(locked);
@@ -448,16 +447,12 @@ impl Runner {
 
     fn pause_guest(&mut self) {
         self.is_before_commit = true;
- let vm = self.dialer.this.attempt().vm.name.to_string();
- self.xp = Some(super::cores::CORES.claim(self.dialer.this.id(), Duration::from_millis(250)));
         let (guest, throttle) = (self.guest(), self.throttle.clone());
         let (outbox, epoch) = (self.outbox.clone(), self.dialer.this.attempt().epoch);
         let pause = self.reporting(move |report: &dyn Fn(Event)| {
-            let pid = guest.vmm.attachment().pid;
- if crate::x::x!("NICE") + crate::x::x!("PW") > 0 { priority::raise(); }
- let paused = crate::x::step(&vm, "pause", pid, || guest.vmm.pause());
+            let paused = guest.vmm.pause();
             throttle.end();
-            let save = || Ok(crate::x::step(&vm, "save", pid, || guest.vmm.save())?);
+            let save = || Ok(guest.vmm.save()?);
             let state = paused.map_err(Error::from).and_then(|()| match outbox {
                 Some(outbox) => outbox.reader.freeze(epoch, save),
                 None => save(),

@@ -138,7 +138,6 @@ impl Session {
         let workers = self.workers.clone();
         let (job, work) = Job::new(move || {
             priority::reset();
- crate::x::nice();
             earlier.into_iter().for_each(Job::wait);
             workers.dialer.flow.on_session_opened();
             workers.outbox().retransmit(|_| true);

@@ -37,8 +37,6 @@ impl Publisher {
             self.update(outbox);
         }
         if let Some(brownout) = status.postcopy {
- let this = &self.dialer.this; let (s, c) = this.stats(|s| (s.sent_bytes, s.compared_bytes));
- crate::x::t(&this.attempt().vm.name, format!("end {} {} {:.2} {:.1}", status.downtime.unwrap_or_default().as_millis(), brownout.as_millis(), s as f64 / 1e9, c as f64 / 1e9));
             self.check_brownout_goal(brownout);
         }
         self.dialer.this.publish(&status);

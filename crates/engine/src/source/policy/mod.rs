@@ -133,10 +133,6 @@ impl Policy {
         }
     }
 
-    pub fn xs(&self) -> String {
- format!("fin {} fair {} tr {:.0} di {:.0} {:.2?}", u8::from(self.tracking.is_finishing()), u8::from(self.meter.rates.fair), self.meter.rates.transfer / 1e3, self.meter.rates.dirty / 1e3, self.forecast)
- }
-
     pub fn decide(&mut self, stats: PrecopyStats) -> Decision {
         self.meter.update(&stats);
         self.forecast = Forecast::new(&self.meter, &stats);
@@ -147,7 +143,6 @@ impl Policy {
                 let is_held_up = self.tracking.holds_up(&stats, rest);
                 if self.tracking.is_finishing() && !stats.cold_left {
                     self.forecast.expect_full_pace();
- self.forecast.rest = rest.mul_f64(1.0 + crate::x::x!("A") as f64 / 10.0);
                 }
                 self.brownout.decide(&self.forecast, &self.meter, &stats).filter(|_| !is_held_up)
             }

@@ -89,7 +89,7 @@ impl Tracking {
     /// Starts the finish once a round's comparison would outlast its sending, which takes `rest`.
     /// Returns whether a switchover must wait for it, since the last comparison falls in postcopy.
     pub fn holds_up(&mut self, stats: &PrecopyStats, rest: Duration) -> bool {
-        if stats.comparison.mul_f64(1.0 + crate::x::x!("K") as f64 / 10.0) <= rest {
+        if stats.comparison <= rest {
             return false;
         }
         let began = *self.finish.get_or_insert(stats.round);
