@@ -15,6 +15,7 @@ mod comparer;
 #[cfg(test)]
 mod comparer_tests;
 mod connections;
+mod cores;
 mod deltas;
 mod dialer;
 mod dirty_log;

@@ -11,8 +11,8 @@
 //! bring a stronger [codec](super::codec_choice).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use decant_protocol::backlog::Batch;
@@ -26,20 +26,18 @@ use parking_lot::Mutex;
 use super::buffer_pool::{BufferPool, Buffers};
 use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
+use super::cores::{CORES, Core};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
 use crate::{Error, Move};
 use decant_core::timeout::TICK;
-
-static CORES: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 /// A move with fewer streams than this still has use for as many workers, which also scan.
 const SCANNING_WORKERS: usize = 8;
 
 /// How many workers a move has: one for each stream, as far as there are cores. Each can fill about 15 Gbit/s.
 pub fn count(this: &Move) -> usize {
-    (*CORES).clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
+    CORES.count().clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
 }
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
@@ -171,6 +169,7 @@ impl Workers {
 
     /// Does the next task, and says whether there was one that could be done.
     fn work(&self, buffers: &mut Option<Buffers>) -> bool {
+        let core = CORES.take(self.dialer.this.id(), self.outbox().is_paused());
         let frame_bytes = self.frame_bytes();
         let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
         match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
@@ -179,14 +178,14 @@ impl Workers {
             Some(Task::AwaitDisks(ticket)) => {
                 self.set_sockets_full(false);
                 // The runner ends a move whose disks fail.
-                return self.outbox().dirty_log().disks.wait(ticket, TICK).is_ok();
+                return core.idle(|| self.outbox().dirty_log().disks.wait(ticket, TICK)).is_ok();
             }
             Some(Task::Send { .. }) if buffers.is_none() && self.has_its_share_of_buffers() => {
                 return false;
             }
             Some(Task::Send { is_retransmission }) => {
                 let buffers = buffers.get_or_insert_with(|| self.buffer_pool.take());
-                return self.lease_and_send(is_retransmission, frame_bytes, buffers);
+                return self.lease_and_send(&core, is_retransmission, frame_bytes, buffers);
             }
             None => {
                 self.set_sockets_full(false);
@@ -207,6 +206,7 @@ impl Workers {
     /// slow stream gets few.
     fn lease_and_send(
         &self,
+        core: &Core,
         is_retransmission: bool,
         frame_bytes: usize,
         buffers: &mut Buffers,
@@ -228,7 +228,7 @@ impl Workers {
             }
             lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
             self.senders.fetch_add(1, Relaxed);
-            self.send(&lease, backpressure, id, &batch, buffers);
+            self.send(core, &lease, backpressure, id, &batch, buffers);
             self.senders.fetch_sub(1, Relaxed);
         }
         let has_room = lease.sender.has_room();
@@ -238,6 +238,7 @@ impl Workers {
 
     fn send(
         &self,
+        core: &Core,
         lease: &Lease,
         backpressure: Backpressure,
         id: BatchId,
@@ -261,7 +262,7 @@ impl Workers {
         // control connection, where pings would queue behind the frame.
         if batch.data_pages() > 0 && !lease.is_control {
             self.waiting_frames.fetch_add(1, Relaxed);
-            flow.await_turn(bytes);
+            core.idle(|| flow.await_turn(bytes));
             self.waiting_frames.fetch_sub(1, Relaxed);
         }
         if !self.machine.lock().source.on_sent(lease.stream, id, bytes, Instant::now()) {
