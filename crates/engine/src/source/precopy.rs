@@ -53,7 +53,7 @@ const LINK_POLL: Duration = Duration::from_micros(500);
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
 /// Comparing a chunk takes about as long as sending this many pages.
-const COMPARISON_COST_PAGES: u32 = 128;
+const COMPARISON_COST_PAGES: u32 = 384;
 
 /// At ten bytes each, so many fit in a small frame.
 const MAX_ALLOCATE_SPANS: usize = 100_000;
@@ -140,11 +140,18 @@ struct ChunkEstimate {
 
 impl ChunkEstimate {
     /// A peek samples too few pages to tell suspects apart, so each is taken to have their `mean` of
-    /// dirty pages. That also keeps them in one order, round after round.
-    fn suspect(&mut self, mean: u32) {
-        self.heat = (mean + 1).ilog2() + self.heat / CHUNK_PAGES * CHUNK_PAGES;
+    /// dirty pages. That also keeps them in one order, round after round. In the finish they go first,
+    /// since the switchover waits for the last of them, while the guest faults on the others.
+    fn suspect(&mut self, mean: u32, is_finishing: bool) {
+        let nursery = self.heat / CHUNK_PAGES * CHUNK_PAGES;
+        self.heat = nursery + if is_finishing { 0 } else { heat_of(mean) };
         self.planned.pages = mean.max(COMPARISON_COST_PAGES);
     }
+}
+
+/// It is at least 1.
+fn heat_of(dirty: u32) -> u32 {
+    (dirty + 1).ilog2() + 1
 }
 
 /// Runs precopy to its end, and returns the reason for the switchover.
@@ -271,8 +278,13 @@ impl Precopy<'_> {
                     let pages = self.sampler.partly_changed_pages();
                     deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
                 }
-                // Peeks made only to report progress may take at most 2% of the time.
-                due_at = Instant::now() + LONGEST_WAIT.max(50 * began.elapsed());
+                let wait = match self.policy.tracking.is_finishing() {
+                    // The finish sends few pages, and each moment by which it overruns costs the guest work.
+                    true => TICK.max(3 * began.elapsed()),
+                    // Peeks made only to report progress may take at most 2% of the time.
+                    false => LONGEST_WAIT.max(50 * began.elapsed()),
+                };
+                due_at = Instant::now() + wait;
             }
         }
     }
@@ -309,7 +321,8 @@ impl Precopy<'_> {
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty = chunks.iter().map(|it| u64::from(it.dirty)).sum::<u64>() + suspects.dirty;
         for suspect in &suspects.chunks {
-            chunks[suspect.chunk()].suspect(narrow(suspects.dirty / suspects.chunks.len() as u64));
+            let mean = narrow(suspects.dirty / suspects.chunks.len() as u64);
+            chunks[suspect.chunk()].suspect(mean, self.policy.tracking.is_finishing());
         }
         let comparer = self.outbox.comparer();
         let comparing = comparer.map(|it| it.time_for(suspects.pages)).unwrap_or_default();
@@ -482,8 +495,7 @@ impl Precopy<'_> {
             true => pages,
             false => narrow(floor((f64::from(pages) * self.sampler.dirty_share(chunk)).ceil())),
         };
-        let heat =
-            (dirty + 1).ilog2() + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
+        let heat = heat_of(dirty) + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
         ChunkEstimate { planned: Planned { chunk, pages }, dirty, heat }
     }
 
@@ -517,4 +529,26 @@ fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<
     chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
     chunks.sort_by_key(|it| it.heat);
     chunks.into_iter().map(|it| it.planned).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_the_finish_suspects_go_before_chunks_that_have_gone_over_to_pages() {
+        let order = |is_finishing| {
+            let all = Span::new(0, 2 * CHUNK_PAGES);
+            let cold = |chunk| ChunkEstimate {
+                planned: Planned { chunk, pages: 1 },
+                dirty: 0,
+                heat: heat_of(0),
+            };
+            let mut chunks = Vec::from_iter(all.split(CHUNK_PAGES).map(cold));
+            chunks[1].suspect(100, is_finishing);
+            let plan = coldest_first(chunks, &PageSet::empty(all.end));
+            Vec::from_iter(plan.iter().map(|it| it.chunk.chunk()))
+        };
+        assert_eq!([false, true].map(order), [[0, 1], [1, 0]]);
+    }
 }
