@@ -86,6 +86,36 @@ The last row's change does nothing at the start, so its counts there show how fa
 The large losses came with starved CPUs. At a load of 65 on 32 cores, and half the RAM, five runs lost 0.11 to 0.27 s. Two more lost 0.8 and 2.1 s: precopy took twice as long, and ended
 before the finish had begun, so postcopy lasted 0.7 and 1.5 s. None of the seven had over 20 chunks by page after 0.5 s. Eight workers were not run at that load, so sixteen may yet bear it worse.
 
+## Where the added time goes
+
+On an idle Zen 3, with a trace of each round. Ratios are to the wire limit, and every run is shown.
+
+| | compared | by page throughout |
+| --- | --- | --- |
+| `host`: ratio; GB that its hot guest sent | 1.107; 10.02 | 1.093; 9.86 |
+| `database-with-checkpoints`: ratio; lost work, s | 1.291, 1.310; 0.085, 0.154 | 1.183; 1.15 |
+
+So comparing is over half of what `host` has lost since 39a7c91, and most of what the database has. The database's 7 GiB are hashed nearly three times, and no such round takes under 0.13 s, however little it sends.
+
+**Pages that go again are the price of a short brownout.** Hot chunks go last already. The hot guest's resends are 1.4 of the 1.7 GB that `host` sends beyond its memory.
+To send them only once is [the early switchover](switchover.md), which costs that guest 0.3 s of work.
+
+**The finish overran,** in three ways. The policy was asked only after each 32nd of memory sent, and the database's last round went 139 ms without that. Chunks that had just gone over to pages looked coldest, and were scanned again
+ahead of the last suspects. And a chunk's comparison was planned as 128 pages sent, where it takes about 450, so scans were long, and a round waits for its last.
+Now the finish has a peek at each tick and takes suspects first, and a comparison counts as 384 pages. The three were timed only together:
+
+| | before | after |
+| --- | --- | --- |
+| Hot KVM guest: time; lost work, s | 3.46; 0.091 | 3.42; 0.081 |
+| The same, on a busy Xeon | 3.65; 0.137 | 3.42; 0.057 |
+| Hot domain | 3.85; 0.108* | 3.83; 0.097 |
+| Database: ratio; lost work, s | 1.264; 0.12* | 1.261; 0.104 |
+| The same, on a busy Xeon | 1.191; 0.031 | 1.208; 0.032 |
+
+These are single runs, but for the earlier medians at *. **The gain is within the scatter,** and the database's 0.1 s is not shown to be met.
+Its loss goes with its postcopy: 43 to 64 ms, where the policy aims at 33. The forecast for rounds of deltas jumps between 10 and 65 ms, by whether the link happens to be full at the peek. That is the next thing to mend.
+On the Xeon, starting the finish at two comparisons gave 1.217 and 0.013 s, and halving the sending left to postcopy 1.246 and 0.034. Neither was kept on one run, and the first had cost the hot guest more above.
+
 ## The rules, and what catches their breach
 
 `protocol/tests/digests.rs` runs the real backlog, digests and page versions through every order of two rounds, and random walks through four. It finds a stale page without any one of these rules.
