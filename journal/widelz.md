@@ -55,6 +55,28 @@ Each by itself, at a stride of 16 unless it says otherwise.
 | Classes for each 16 KiB, not 64 | -0.005, or +0.009 with the same number of samples in all | |
 | Five hashes of a value in place of its low bits | -0.007 at best | A tenth more time. |
 
+## A cheaper search
+
+The times above are from before this. Each change leaves the sizes as they were. Figures are times over the old coder's, in AVX2, on the same frames in turn, and add up from row to row.
+
+| change | Xeon | |
+| --- | --- | --- |
+| An operation for a byte's low bits | 0.96 | The compiler had passed each vector through the stack. In one process that took Low from 0.5 to 0.86, probably since the slot crossed a page. |
+| Absolute places in a match, and the body's end tested once a pass | 0.96 | Least alone gained, 4%. The compiler undid most of what we had counted on. |
+| Lookups store at fixed places, and a mask of hits drives the next pass | 0.90 | 26 instructions for 64 bytes, in place of 48. |
+| A split that reads its mask from memory | 0.91 | No gain. |
+| A merge that counts the mask's bits, with no table | Decoding 0.96 | |
+
+On the Zen 3, with eight copies at once, Least fell from 0.40 CPU-s a GiB to 0.24, Low from 0.49 to 0.44, and Medium from 0.80 to 0.68. Decoding the last two takes 0.91 of its time.
+Least gained far more than its instructions explain. We think that each load from the table had waited for the last hit's store, whose address depended on the load before. In AVX-512 the encoder takes 0.86 to 0.89.
+
+| left | |
+| --- | --- |
+| Blocks of 128 or 64 KiB, for the Zen 3's small second cache | Up to 4% slower there. |
+| A bit of the mask for each two bytes, which halves the split | Only sized: Low 0.592 against 0.581, Medium 0.494 against 0.470. The link is as short as the cores, so it would not pay. For four bytes, 0.623 and 0.524. |
+
+130,000 slices of the corpus came back whole in every variant, and through the old decoder. libFuzzer was not run again.
+
 ## Tests
 
 Property tests compare every variant that the CPU has, on good and damaged bodies and with dirty buffers. libFuzzer did the same on 290,000 inputs in 15 minutes, with no finding.
