@@ -109,7 +109,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The findings against a9b7608](second-findings.md), and the test of each.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
-- [Four thousand real agents](four-thousand-agents.md): a zone on 24 machines, and the two wrong answers that stand-ins had not shown.
+- [Four thousand real agents](four-thousand-agents.md): a zone on 24 machines, and the three wrong answers that stand-ins had not shown.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.
 - [What can make a daemon panic](panic-audit.md), and why an agent grows.
 - [One table of routes, and the field's words outside the engine](routes-and-names.md).

@@ -11,3 +11,42 @@ Sixty hosts on one machine gave the size. With five tiny guests, a host costs 0.
 Twenty machines of 8 cores leave as much again for the moves and for slower processors. Three more run the controllers and etcd, and one records.
 
 A second question needs only thirteen small machines: **does the rewritten handover keep its promises for busy guests, when kernels and clocks are really separate?**
+
+## The answer
+
+Pages and copies held, and three answers were wrong. [The results](../docs/results-multi-host.md) have the second night and the soak. All three runs took 107 core-hours.
+None was repeated on the final code, so the third fix below has run only in its tests.
+
+| night | commit | busy cores of a machine's 8 | patched | moves | VMs whose pages were all right | takeovers, to the first order | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | ce84e85 | 6.0 | 3,760 | 20,965 | all 17,060 that lived | 8.6, 9.8 s | Failed, by the lab's fault |
+| 2 | 72f43dc | 3.5 | 3,762 | 21,277 | all 17,078 that lived | 10.8, 11.6 s | No violation |
+
+The first failed as "never became idle": a host of the last wave that never returned had not yet been silent for long enough to count as dead. Checked again with a list of VMs taken afterwards,
+it had no other violation. The lab now waits for such a host.
+
+## What was wrong
+
+The checker found none of these. Reading its record did.
+
+1. **Ten dead VMs were `running` again.** Their host had come back empty, but that was known only from its report, and the next leader never heard it. The loss is now stored, at one write for each VM.
+2. **Sixty moves had no end, in the events or the report.** The clue was that exactly 1,000 unsent orders were called cancelled. That is the length of the history, and the leader had died with over 2,000.
+   A new leader's history is now longer by what it inherits unsettled. Never dropping an untold move would have left no bound. In the second night, the report had all 24,377 moves that were ever listed.
+3. **The longest downtime was 42 s, for a guest that was paused for 0.4 s.** A source counts until it hears of the resume, and this one was cut off just after its commit. Always using both hosts' timelines would make every figure
+   depend on their clocks. But the destination starts first, so they bound the pause whatever the skew. A measurement over a second past that bound now gives way. The agent's own log and metric still have the long figure.
+
+## Wrong guesses
+
+- We sized the machines from one machine's costs, and the guests' wake-ups cost far more there: 5.1 cores at rest, for 3.2 expected. Agents stood still for many seconds, and two hosts missed their patch timeout.
+  The same steps in a tenth of the wake-ups took 2.4.
+- We expected that to end the false alarms. But a machine that comes back empty has its 200 hosts patched together, and then got 889 moves in 17 s. Over 800 threads waited on memory maps' locks, and a sampler of them missed
+  more than a minute. We take that for the price of 200 hosts on 8 cores, and did not find who held the locks.
+
+## What is left
+
+- A takeover is 4 to 7 s until another leads, and 4 to 6 s more until its first order.
+- 381 moves stayed in doubt, 38 of them with neither host on a machine that lost its power. We did not trace those 38; an unsent order is settled only if neither host has rebooted since, even for its patch.
+- The lab's operator destroys held copies, so we did not try `vm resolve` on the VMs that were paused in a handover to a dead machine. `vm destroy` answered that the VM may be on a silent host, and did not say that it had killed the held copy.
+- A VM that is `unknown` names each of 200 silent hosts, in 2 KB.
+- One source gave its cause as "silent for 0ns", for a move that had completed.
+- Booting 20,000 VMs ran at about 100 a second.
