@@ -150,3 +150,44 @@ One domain was lost in the run with power cuts, which its judge excused.
 Not run at this commit: the outsider's `all`, `flows`, `mixed`, `never` and `storm`, the pages' and the upgrade's soaks, the domains' on Debian 12, and `make paging`. The outsider's self-test has no case for its checks of the report, but three of those fired on M33.
 
 M34 was found by someone who [followed the runbook by hand](answers-of-a-night.md). The outsider allows a downtime to be a tenth short, and checks no counts, so it cannot see that.
+
+## The long runs, and a fresh tester, from ce84e85 on
+
+The checker wrote none of the product's code. **The load was 40 to 127 on 32 cores.** The first column names the product's commit.
+
+| commit | run | seed | result |
+| --- | --- | --- | --- |
+| ce84e850 | Outsider, `all`: 413 moves, 73 faults | 566340 | held |
+| ce84e850 | `make long-cut` | | held: five faults of 300 s only paused their moves. A dead source's guest was killed after 606 s, and a rebooted one's after 2. |
+| ce84e850 | `make openstack`: 22 moves, a drain and a rollout | | held |
+| ce84e850 | `make confined`, all nine cases; the last ones at 8ae5efb3 | | held, with QEMU's stream under AppArmor there and back |
+| ce84e850 | `make libvirt-soak`: 60 moves, every kind, the drain, and 300 moves under 387 faults. The machine had no hugetlbfs. | 140391 | held |
+| ce84e850 | Its 27 ignored tests | | **One lost a VM: L41.** Two timed out. |
+| ce84e850 | `make vhost-net` | | Three of four. One timed out. |
+| ce84e850 | Pages, `BALLOON=3 COMPARED=1`: 115 guests, 1.5 million pages freed | 25316 | held |
+| ce84e850 | Outsider, `fast`, which is new: 37 of 2,145 sampled frames were of 1 MiB | 956828 | held |
+| 07dc81e2 | Proxy, `busy kvm`, which is new: 66 moves, 21 with compared chunks, 2 million pages read from the disk | 806521 | held |
+| cc6a4d24 | `make try-package` | | held |
+| 72f43dc1 | Outsider: `hosts`, `drains`, `races-faults`, `rollouts`, `mornings`, `disks`, for 84 s each | 222599, 710993, 182012, 136297, 433950, 478647 | held |
+
+**The checker found these.** Someone else fixed each, and the checker then tried it again.
+
+| how | what | then |
+| --- | --- | --- |
+| Plain use, with one agent down | [M35](answers-of-a-night.md): `host uncordon` started a second copy of a domain that a drain had shut down. | The first fix held for a cut, a frozen libvirtd and a new leader. It still made a second copy if the agent was back before its libvirtd, or the domain had another name. The second fix held. |
+| By reading, then plain use | A guest that was unpinned while it shut down was moved, and stayed off. | Fixed. Two rollouts with `--unmovable shut-down` then held, while daemons were killed. |
+| Plain use | M36: `rebalance back` exited with 0 and left a domain that `virsh` had moved on. It also moved a namesake. | Fixed. |
+| `make libvirt-soak` | [L41](bug-l41-root-owns-the-disk-after-prepare.md): under QEMU 11.1 a whole guest was lost when its source's QEMU died after the commit. | It had failed twice in ten runs, and now passed 21 of 21. [L46](bug-l46-given-back-to-a-dead-source.md) is what is left. |
+
+The fix of M34 held for both carriers, with either agent killed in postcopy, both hosts rebooted and four leaders: every count that changed was marked as lacking, and the report's downtime was the list's.
+
+**The three timeouts** were all in the emulated machine, and no guest came to harm. With vhost-net a handover passed its limit of 10 s, at a load of 45 to 77. On hugetlbfs libvirtd did not answer in time,
+and on two NUMA nodes the first connection was not made within 10 s, both at a load of up to 127.
+
+**A KVM guest was reset under the throttle,** in three of four runs in the emulated machine, with KSM on. We suspected the throttle's `ptrace`, since two migrations by stock libvirt did no harm.
+But the same guest was also reset with no decant running, when a script stopped and continued its QEMU 15,000 times and cleared its soft-dirty bits. KVM's trace then showed a triple fault at an address of the *host's* kernel.
+So we blame QEMU's emulation of SVM. It never happened under the outer machine's KVM. Those moves compared no chunk, so **compared chunks have still met neither KSM nor vhost-net under a check that says so.**
+
+**What `busy kvm` can see.** It caught `ComparedBeforeProtected` in 59 s. It missed `ComparedBeforeDisks` in 120 s, probably since a real disk is too quick; the pages' soak has a slow one for that.
+
+**No promise was reworded.** M2, L16, K37 and a revoked certificate's committed move may be limits by necessity or by choice, but none has a control under stock libvirt, so each still breaks its promise. So does a raw disk that arrives in full.
