@@ -133,3 +133,19 @@ The first reader then read the last changes.
 | `monitoring::morning` awaits a line that now has a count | As strict. It takes any count from 1 to 3, so only the simulated test checks the count itself. |
 | That new test of the count lets each leader's writes be saved, after a draft that dropped them had failed | It replaces none. So no test counts a rebalance's moves across lost writes. The outsider's `mornings` does kill leaders, and finds every move in the report. |
 | The pages' soak gains `BALLOON=3` | Modes 1 and 2 assert what they did. 3 excuses only a discard of a page that may not have come, and still catches W6. |
+
+## After ce84e85
+
+Someone who wrote none of these changes checked them.
+
+| change | verdict |
+| --- | --- |
+| M34's test, which was expected to fail, became three that pass | Sound. It had wanted an unknown count left out; they want it marked. That was also tried from outside. |
+| `pauses-on-a-shared-link.py` has guests that make no burst of writes before their pause | **An easier workload,** with the same goal. No forecast can foresee that burst, and it alone takes the link longer than the goal. The new script still tells the builds apart: 2 of 9 pauses were too long before the fix, and 0 of 9 after. With the burst, all 9 still are, at 180 to 420 ms, so promise 41 stays broken. |
+| C18's test in the link's model went | Its replacements were not read. The script above stands for them. |
+| The soak on separate machines polls less often above 1,000 hosts, and waits for silent hosts before it demands rest | As strict up to 1,000 hosts. Above that, only a longer silence counts as a fault. The wait is bounded. |
+| A record need no longer be written back with `fences` | Sound: only a release before 39a7c91 read that key. A record that has it must still load. |
+| `unattended::` expects other words, and checks autostart | Stricter. |
+| The choice of codec lost its rule of CPU costs, and one modelled case may now cost 1.02 of raw, not 0.85 | Weaker, by its author's account, but a policy of speed and no promise. |
+
+Three new or changed tests of whole hosts were run eight times at a load of over 100, to look for races. All passed.
