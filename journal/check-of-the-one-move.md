@@ -191,3 +191,33 @@ So we blame QEMU's emulation of SVM. It never happened under the outer machine's
 **What `busy kvm` can see.** It caught `ComparedBeforeProtected` in 59 s. It missed `ComparedBeforeDisks` in 120 s, probably since a real disk is too quick; the pages' soak has a slow one for that.
 
 **No promise was reworded.** M2, L16, K37 and a revoked certificate's committed move may be limits by necessity or by choice, but none has a control under stock libvirt, so each still breaks its promise. So does a raw disk that arrives in full.
+
+## At e1e1d70
+
+The outsider's `never`, `fast`, `mixed`, `calm`, `narrow` and `flows` (650393, 669452, 212075, 643044, 215504, 851250) and three upgrades (16256) held.
+
+**The domains' soak on Debian 12 failed (51165): libvirtd 9.0 crashed,** on a destination, 0.2 s after a move was cancelled just after Prepare. By the disassembly, it read a null list while it removed the event callbacks
+of a client that had gone. So it seems to be a race inside libvirt. No guest or answer came to harm. It was not reproduced, and no control was run.
+
+## At e4556f7
+
+The repeat on the frozen code, with `dev` builds and fresh seeds. Every run held. Part of it ran beside `make test`, and **the load was 45 to 165,** so it says nothing of times.
+The runs of `make soak` and `make page-soak` had seven tenths of their usual length.
+
+| check | seeds | seconds each | moves | faults |
+| --- | --- | --- | --- | --- |
+| Outsider: `all`; `never`, `busy` | 69706; 647303, 653589 | 240; 120 | 3,122 with the next two rows | 837 |
+| `fast`, `mixed`, `narrow`, `short`, `flows`, `crawl`, `silences`, `hosts`, `drains` | 284832, 995219, 77519, 480686, 173218, 428211, 924199, 21807, 313652 | 90 | | |
+| `storm`, `trickle`, `races`, `races-faults`, `rollouts`, `mornings`, `calm`, `disks` | 612345, 6827, 480723, 825848, 589976, 303037, 893597, 480680 | 90 | | |
+| Domains, with power cuts: Debian 12, 13, testing. Debian 13 with long faults and other storage. | 676690, 715497, 410452; 807241 | 240 | 512 | 111 |
+| Proxy: the engine, QEMU's stream, `busy`, `busy kvm` | 432773, 683234, 594788, 100169 | 140 | | |
+| Pages: plain; `COMPARED`; `BALLOON=3` | 4411, 18253, 28229; 20876, 23433, 28474; 25008 | 210; 140; 84 | | |
+| `make soak`: plain; compressible | 916365, 529787, 645439, 717865, 789580, 553917; 216527, 816938, 131999, 926476, 823084, 673219 | 105 | | |
+| Six upgrades from 39a7c91 | 20006 | | | |
+| Chaos, 300 runs | 363744 | | 974 | 817 |
+| `make paging`, as the load fell | | | | |
+
+Three domains were lost in the runs with power cuts, which their judge excused. Only 7 of `fast`'s 4,399 sampled frames were of 1 MiB, since the machine was so busy.
+
+**A test of `kills::` had a race,** which `make test` met at this commit, and the checker once more in 11 runs. It sends `SIGKILL` to the destination's QEMU after Finish, and lets the move go on without waiting for that death.
+On a busy machine the QEMU still passed the agent's checks, and libvirt was asked to resume it. The guest might then have run, so the move was rightly `lost`, where the test wants it to stay.
