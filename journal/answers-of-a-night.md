@@ -39,6 +39,7 @@ Starting a domain has no handover to fence it, so a libvirtd that freezes within
 
 Five of that tester's 22 finds came from these very fixes: a dry run that waited for scans, libvirtd's stale view of autostart, a blocker that came late, one that never went, and an agent's restart that failed a host while its domains started.
 Its three random soaks, of 25 such rollouts under reboots and kills, ran no VM twice and rebooted none. The third showed the last of those five. All ran with one controller.
+That seed failed once more: an agent died between a start and the return of autostart, and so did the leader. The next leader took the guest for one that had yet to obey, and waited 10 minutes. That a domain has been off is now stored.
 
 **Canaries and installs,** from that tester too. A canary's time ran on while its libvirtd was dead and no check could run; a missed check now starts it anew. A host was skipped while its install ran, which hid the install's failure; the skip now waits. `--skip-patched` passed over a host that had failed its checks.
 

@@ -326,6 +326,18 @@ fn a_host_that_lost_its_turn_to_a_silent_one_gets_another_once_that_is_back() {
 }
 
 #[test]
+fn the_next_leader_finishes_a_start_that_was_not_confirmed() {
+    let (mut simulator, _) = after_a_shutdown();
+    simulator.start_domain("1");
+    simulator.fleet.uncordon("a").unwrap();
+    let store = simulator.store.as_mut().unwrap();
+    simulator.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
+    simulator.elect_leader();
+    let start = Order::Repair { host: "a".into(), repair: Repair::Start("1".into()) };
+    assert!((0..30).any(|_| simulator.tick(1000).contains(&start)));
+}
+
+#[test]
 fn a_guest_is_asked_only_once_the_store_knows() {
     let mut simulator = lone_turn();
     assert_eq!([0, 1, 2].map(|ms| simulator.fleet.step(ms)), [[], [], []]);

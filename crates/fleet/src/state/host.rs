@@ -123,8 +123,6 @@ pub(super) struct PowerOrders {
     pub pending_ms: u64,
     /// When they are next asked.
     pub next_ms: u64,
-    /// The UUIDs of those that it has seen shut off.
-    pub seen_off: BTreeSet<String>,
     /// The UUIDs of those whose start the agent has confirmed.
     pub started: BTreeSet<String>,
     /// Why the agent last refused.

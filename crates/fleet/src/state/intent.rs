@@ -331,6 +331,9 @@ pub struct HostIntent {
     /// The names, by UUID, of the domains that may have been asked to shut down, and must run again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub to_restart: BTreeMap<String, String>,
+    /// The UUIDs of those that have been seen shut off since they were last asked.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub seen_off: BTreeSet<String>,
     /// The host's times and kernels in the latest rollout.
     #[serde(
         rename = "times",
@@ -372,6 +375,7 @@ impl HostIntent {
             install_run: None,
             may_shut_down: false,
             to_restart: BTreeMap::new(),
+            seen_off: BTreeSet::new(),
             turn: Turn::default(),
         }
     }

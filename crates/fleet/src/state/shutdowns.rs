@@ -115,7 +115,7 @@ impl Fleet {
             _ if !is_wanted => Vec::new(),
             // One that runs needs the order too, to get its autostart back.
             true => (host.intent.to_restart.clone().into_iter())
-                .filter(|(id, _)| is_late || host.power.seen_off.contains(id))
+                .filter(|(id, _)| is_late || host.intent.seen_off.contains(id))
                 .collect(),
             false => host.live_copies().filter_map(domain).collect(),
         };
@@ -210,7 +210,10 @@ impl Fleet {
     /// Changes which domains are to be started again, and so which may move.
     fn amend_restarts(&mut self, name: &str, change: impl FnOnce(&mut BTreeMap<String, String>)) {
         let before = self.hosts[name].intent.to_restart.clone();
-        self.amend(name, |it| change(&mut it.to_restart));
+        self.amend(name, |it| {
+            change(&mut it.to_restart);
+            it.seen_off.retain(|id| it.to_restart.contains_key(id));
+        });
         let after = self.hosts[name].intent.to_restart.clone();
         if after != before {
             let vms =
@@ -232,10 +235,12 @@ impl Fleet {
                 false => !(is_on && host.power.started.contains(id)),
             }
         });
-        let PowerOrders { seen_off, started, .. } = &mut self.host_mut(name).power;
-        started.retain(|id| is_on && kept.contains_key(id));
-        seen_off.retain(|id| is_on && kept.contains_key(id));
-        seen_off.extend(off);
+        let is_asking = self.is_shutdown_due(name, host);
+        self.host_mut(name).power.started.retain(|id| is_on && kept.contains_key(id));
+        self.amend(name, |it| match is_asking {
+            true => it.seen_off = off,
+            false => it.seen_off.extend(off),
+        });
         self.amend_restarts(name, |it| *it = kept);
     }
 
