@@ -215,9 +215,11 @@ The runs of `make soak` and `make page-soak` had seven tenths of their usual len
 | `make soak`: plain; compressible | 916365, 529787, 645439, 717865, 789580, 553917; 216527, 816938, 131999, 926476, 823084, 673219 | 105 | | |
 | Six upgrades from 39a7c91 | 20006 | | | |
 | Chaos, 300 runs | 363744 | | 974 | 817 |
-| `make paging`, as the load fell | | | | |
+| The simulator, a million runs | from 782685206110 | | | 2,968,428 |
+| `make paging`, as the load fell; the five planted bugs of `make page-soak`, each caught | | | | |
 
 Three domains were lost in the runs with power cuts, which their judge excused. Only 7 of `fast`'s 4,399 sampled frames were of 1 MiB, since the machine was so busy.
 
 **A test of `kills::` had a race,** which `make test` met at this commit, and the checker once more in 11 runs. It sends `SIGKILL` to the destination's QEMU after Finish, and lets the move go on without waiting for that death.
 On a busy machine the QEMU still passed the agent's checks, and libvirt was asked to resume it. The guest might then have run, so the move was rightly `lost`, where the test wants it to stay.
+Three tests in the emulated machine also failed in that `make test`, while these runs overloaded it: two timed out, and one guest stayed unmoved.
