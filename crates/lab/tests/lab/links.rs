@@ -119,6 +119,10 @@ fn datagram_sockets(testbed: &Testbed, count: usize) -> (Vec<UdpSocket>, UdpSock
 fn jitter_spreads_the_delay_and_keeps_all_packets_in_order() {
     sandboxed(|| {
         // RPS, like a NIC's queues, may let one flow pass another. This is about the detour.
+        // So may each CPU's own backlog, if a thread changes CPUs between two packets.
+        let mut cpus = rustix::thread::CpuSet::new();
+        cpus.set(rustix::thread::sched_getcpu());
+        rustix::thread::sched_setaffinity(None, &cpus).unwrap();
         let testbed = hosts_with("jitter_ms = 100", "", Options { rps: false, ..options() });
         let (senders, receiver) = datagram_sockets(&testbed, 8);
         let receive = || {

@@ -355,8 +355,11 @@ impl Table {
                 fs::read_to_string(format!("/proc/{pid}/{file}")).is_ok_and(|it| it.contains(mark))
             };
             let meant = testbed.host(host(side)).processes()?.into_iter().filter(is_meant);
-            let killed = meant.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count();
-            Ok(Injected::once(killed > 0))
+            let killed = Vec::from_iter(meant.filter(|&it| kill_process(it, Signal::KILL).is_ok()));
+            // A signal takes a while, and the move must not go past the step that it is aimed at.
+            let is_alive = |pid: &Pid| fs::read_link(format!("/proc/{pid}/exe")).is_ok();
+            crate::support::eventually("them to die", || !killed.iter().any(is_alive));
+            Ok(Injected::once(!killed.is_empty()))
         };
         match self.victim {
             Victim::Agent(side) => testbed.host(host(side)).kill_agent(),
