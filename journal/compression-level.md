@@ -99,3 +99,7 @@ A quarter to two fifths of the bytes still get Least while the link is full, sin
 
 - We expected the destinations' four cores to be the limit. They are only while one move is left.
 - We took a full link to mean a backlog.
+
+## As landed
+
+At 6197ffef on the quiet Zen 3, in turn and after a warm-up each: `real-host` 0.73, 0.73, 0.72, against 39a7c91's 0.83, 0.81, 0.79. The warm-ups gave 0.76 and 0.81.
