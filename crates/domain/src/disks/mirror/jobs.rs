@@ -11,11 +11,15 @@ use super::machine::{Command, Job, JobState, next_in_clearing};
 /// A job ends at once when its connection is cut, unless it waits for the source's own storage.
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The least and the most that a job has in flight. Any drain waits for that, with the guest frozen.
-const BUFFER_BYTES: (u64, u64) = (128 << 10, 4 << 20);
+/// The unit in which a job tracks and copies a disk, and lends out its buffer.
+const CHUNK_BYTES: u64 = 64 << 10;
 
-/// Between those, it is what the link carries in this share of a second.
-const BUFFERS_PER_SECOND: u64 = 25;
+/// All that a job can have in flight: 16 requests of 1 MiB.
+const FULL_BUFFER_BYTES: u64 = 16 << 20;
+
+/// Any drain waits for what is in flight, with the guest frozen. Below this many bytes a second, a
+/// full buffer would make that over half a second.
+const FULL_BUFFER_RATE: u64 = FULL_BUFFER_BYTES * 2;
 
 /// QEMU's version: major, minor and micro.
 pub type Version = (u64, u64, u64);
@@ -83,20 +87,20 @@ impl Jobs<'_> {
         self.qmp("blockdev-add", node).map(drop)
     }
 
-    /// `rate` is what the link gives the move, in bytes a second, if that is known.
+    /// `rate` is what the link gives this job, in bytes a second, if that is known.
     pub fn start(
         &mut self,
         (index, node): (usize, &str),
         manner: Manner,
         rate: Option<u64>,
     ) -> Result<(), Error> {
-        let buffer = rate.unwrap_or(u64::MAX) / BUFFERS_PER_SECOND;
         let job = json!({
             "job-id": name(index),
             "device": node,
             "target": name(index),
             "sync": if manner.is_top_only { "top" } else { "full" },
-            "buf-size": buffer.clamp(BUFFER_BYTES.0, BUFFER_BYTES.1),
+            "granularity": CHUNK_BYTES,
+            "buf-size": buffer_bytes(rate),
             // Its error must be seen, and libvirt passes on no event of a job that is not its own.
             "auto-dismiss": false,
         });
@@ -151,6 +155,12 @@ impl Jobs<'_> {
     fn qmp(&mut self, command: &str, arguments: Value) -> Result<Value, Error> {
         self.0.qmp(self.1, command, arguments)
     }
+}
+
+/// QEMU crashes if a job ends while one of its requests waits for room in the buffer. None ever waits
+/// if the buffer holds all of them, or only one chunk. With any size in between, some do.
+fn buffer_bytes(rate: Option<u64>) -> u64 {
+    if rate.is_some_and(|it| it < FULL_BUFFER_RATE) { CHUNK_BYTES } else { FULL_BUFFER_BYTES }
 }
 
 fn name(index: usize) -> String {

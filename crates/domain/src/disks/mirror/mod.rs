@@ -143,7 +143,7 @@ impl Mirror {
                 jobs.add_node((index, alias), manner, socket)?;
             }
             for (index, (node, manner)) in sources.iter().enumerate() {
-                jobs.start((index, node), *manner, rate)?;
+                jobs.start((index, node), *manner, rate.map(|it| it / sources.len() as u64))?;
             }
             Ok::<_, decant_libvirt::Error>(())
         };
