@@ -53,6 +53,10 @@ pub struct Disk {
     pub numbered: Vec<(u32, Source)>,
     /// Its own image's external data file.
     data_file: Option<Source>,
+    /// Whether its own image has one, be that on the network.
+    pub has_data_file: bool,
+    /// Where its own image begins within its file or device, if it is a slice of that.
+    pub offset: u64,
 }
 
 /// Where an image is.
@@ -105,6 +109,11 @@ impl Disk {
             data_file: (own.into_iter().flat_map(|it| children(it, "dataStore")))
                 .flat_map(|it| children(it, "source"))
                 .find_map(Source::read),
+            has_data_file: own.is_some_and(|it| children(it, "dataStore").next().is_some()),
+            offset: (own.into_iter().flat_map(|it| children(it, "slices")))
+                .flat_map(|it| children(it, "slice"))
+                .find_map(|it| it.attribute("offset")?.parse().ok())
+                .unwrap_or(0),
             below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
         }
     }

@@ -9,7 +9,7 @@ use decant_api::proxy::Copies;
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 
-use super::{Chooser, Defined, DiskPlan, Handling, Located};
+use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined};
 use crate::Libvirt;
 use crate::disks::text;
 
@@ -67,6 +67,7 @@ impl Libvirt {
         }
         for disk in own.iter().filter(|it| is_copied(it, copies)) {
             let theirs = sent.iter().find(|it| it.target == disk.target).unwrap_or(disk);
+            check_copy_is_confined(theirs)?;
             let Some(there) = theirs.image.clone() else { continue };
             // A disk on the network has no path here.
             let path = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);

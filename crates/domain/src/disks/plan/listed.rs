@@ -8,7 +8,7 @@ use decant_libvirt::files::Role;
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 use decant_vmm::disks::is_within;
 
-use super::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
+use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined, is_device};
 use crate::Libvirt;
 use crate::disks::descriptors::is_named_in;
 
@@ -175,6 +175,18 @@ impl Libvirt {
                  part it from the other domains that have it; use one in `directories`"
             )
         }));
+        let mut copied = sent.iter().filter(|it| is_copied(it));
+        let refusal = refusal.or(copied.find_map(|it| check_copy_is_confined(it).err()));
+        let has_twin =
+            |one: &&Located| images.iter().any(|it| it.path == one.path && it.target != one.target);
+        let twin = images.iter().filter(|it| it.is_copied()).find(has_twin);
+        let refusal = refusal.or(twin.map(|Located { path, .. }| {
+            format!(
+                "two of its disks are in {}, and a copy makes a file for each; use one in \
+                 `directories`",
+                path.display()
+            )
+        }));
         let served = disks.iter().filter(|it| !is_copied(it) || lists_chain(it));
         let mut servers = served.flat_map(|it| &it.local_servers);
         let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
@@ -304,6 +316,25 @@ mod tests {
         let served =
             "<backingStore><source protocol='nbd'><host socket='/a'/></source></backingStore>";
         assert!(listed(&format!("<source file='/local/a'/>{served}")).refusal.is_some());
+    }
+
+    #[test]
+    fn a_disk_is_not_copied_if_the_copy_would_land_outside_its_image() {
+        let data = "<dataStore><source file='/shared/data'/></dataStore>";
+        let slice = "<slices><slice type='storage' offset='512' size='512'/></slices>";
+        for (file, format, within, moves) in [
+            ("/local/a", "qcow2", data, false),
+            ("/local/a", "qcow2", "<dataStore><source dev='/dev/lun'/></dataStore>", false),
+            ("/local/a", "qcow2", "<dataStore><source protocol='rbd'/></dataStore>", false),
+            ("/local/a", "qcow2", slice, false),
+            ("/local/a", "raw", slice, true),
+            ("/shared/a", "qcow2", data, true),
+        ] {
+            let disk = format!("<driver type='{format}'/><source file='{file}'>{within}</source>");
+            let disks = Disk::all_in(&xml(&disk)).unwrap();
+            let refusal = host().plan(&disks, &disks, path_of).unwrap().refusal;
+            assert_eq!(refusal.is_none(), moves, "{disk}");
+        }
     }
 
     #[test]

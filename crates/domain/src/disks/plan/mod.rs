@@ -151,6 +151,22 @@ impl DiskPlan {
     }
 }
 
+/// Fails unless a copy of the disk, as the XML for the destination has it, would land in its image alone,
+/// with any header at the start of that. Only that image is proven not to hold anyone's data.
+fn check_copy_is_confined(
+    Disk { target, format, has_data_file, offset, .. }: &Disk,
+) -> Result<(), String> {
+    let obstacle = match (has_data_file, offset) {
+        (true, _) => "has a `<dataStore>`, which a copy would overwrite",
+        (_, 1..) if format != "raw" => "is a slice that holds an image which is not raw",
+        _ => return Ok(()),
+    };
+    Err(format!(
+        "its disk {target} cannot be copied, since it {obstacle}; put all its files on shared storage, \
+         or make one plain image of it with `virsh blockcopy`"
+    ))
+}
+
 pub(crate) fn is_device(source: &Source, path: &Path) -> bool {
     matches!(source, Source::Device(_)) || path.starts_with("/dev")
 }
