@@ -1,7 +1,7 @@
 #!/bin/bash
 # nvram-unseen.sh link|definition|proxy|control: as nvram.sh, in ways that the destination's check does not see.
 # `old` names web's variables through a link; or web runs with another file than its definition names; or virsh moves `old`
-# through the proxy while b's agent is down. With `control` none of that holds.
+# through the proxy while b's agent is down, and again once it is up. With `control` none of that holds.
 # After `link` or `definition`, `engine` has that move it. After `proxy`, `link` adds the link, `direct` leaves out `--p2p`,
 # and with `elsewhere` nothing is in the way, so that it must move.
 . "$(dirname "$0")/lib/hosts.sh"
@@ -17,7 +17,10 @@ echo "web's keys" | dd of="$W/b$vars" bs=1k seek=200 conv=notrunc status=none; b
 if [ "$1" = proxy ]; then
     start_agent a; daemon a proxy decant proxy --config "$W/a/agent.toml"
     for it in a-agent a-proxy; do await 120 grep -q ' is up' "$W/$it.log" || fail "$it is not up"; done
-    on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live $p2p old qemu+tcp://b/system
+    move() { on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live $p2p "${PASSED_ON[@]}" old qemu+tcp://b/system; }
+    ! move || bug "it has moved to a host whose agent could check nothing"
+    start_agent b; await 120 grep -q ' is up' "$W/b-agent.log" || fail "b-agent is not up"
+    move
     [ "$2" != elsewhere ] || runs b old || bug "a domain with variables of its own does not move"
 else
     fleet a b; migrate old b

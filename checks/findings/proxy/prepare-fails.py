@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Each Prepare that the destination's agent calls fails, for either carrier. The proxy must pass the call on to libvirt."""
+"""Each Prepare that the destination's agent calls fails, for either carrier. Nobody knows why, so the call must fail, and the next must move the guest."""
 
 from rig import CALL, Host, hang_up, main, say
 
@@ -11,7 +11,7 @@ def test():
     failed = []
 
     def fail_prepare(message, send, ends):
-        if (message.procedure, message.kind) == (PREPARE, CALL):
+        if (message.procedure, message.kind) == (PREPARE, CALL) and len(failed) < 2:
             failed.append(message)
             hang_up(*ends)
         else:
@@ -24,6 +24,9 @@ def test():
     said = a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
     say(a.log("proxy"))
     assert len(failed) == 2, "not both carriers were tried"
+    if "has stayed" not in said or b.qemu() or not a.state().startswith("running"):
+        return [f"the call was passed on after an error of an unknown cause: {said}"]
+    said = a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
     return [] if b.state("web").startswith("running") else [f"web did not move: {said}"]
 
 

@@ -132,10 +132,8 @@ fn answer(
             Ok(()) => id,
             Err(error) => {
                 let outcome = match error {
-                    StartError::Declined(problem) | StartError::NoAgent(problem) => {
-                        Outcome::Declined(problem.message)
-                    }
-                    StartError::Failed(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
+                    StartError::CannotCarry(why) => Outcome::Declined(why.0.message),
+                    StartError::Unsafe(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
                 };
                 return send(socket, &Update::Ended(outcome));
             }

@@ -32,10 +32,28 @@ pub struct Accepted {
     files: Resolved,
 }
 
+/// Why an offer is not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum Objection {
+    /// Only the engine is unfit for it.
+    #[error("{0}")]
+    CannotCarry(String),
+    /// It must not come here in any way.
+    #[error("{0}")]
+    Unsafe(String),
+}
+
+impl From<String> for Objection {
+    fn from(why: String) -> Self {
+        Self::Unsafe(why)
+    }
+}
+
 impl Accepted {
     /// Vets an offer for the engine, which must be of `domain`, and makes it fit for this host.
     pub fn new(libvirt: &Libvirt, domain: (&Domain, u64), offer: &Offer) -> Result<Self, String> {
         Self::for_carrier(libvirt, domain, offer, MigrationEngine::Decant)
+            .map_err(|it| it.to_string())
     }
 
     /// The same for either carrier. QEMU's stream takes any XML from a source that is trusted, and
@@ -45,33 +63,37 @@ impl Accepted {
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,
         carrier: MigrationEngine,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, Objection> {
         let (is_engine, is_trusted) =
             (carrier == MigrationEngine::Decant, libvirt.trusts_sources());
         let is_unchecked = is_trusted && !is_engine;
         let mut confinement = Confinement::None;
         if is_engine {
-            libvirt.check_destination()?;
+            libvirt.check_destination().map_err(Objection::CannotCarry)?;
             confinement = libvirt.confinement().map_err(|error| error.to_string())?;
         }
+        // For a source that is trusted, this host's lists only say what the engine carries.
+        let unlisted = if is_trusted { Objection::CannotCarry } else { Objection::Unsafe };
         let vet = |text: &str| {
             let xml = parse(text)?;
             match carrier {
-                MigrationEngine::Decant => libvirt.vet(&xml).for_engine(is_trusted)?,
+                MigrationEngine::Decant => {
+                    libvirt.vet(&xml).for_engine(is_trusted).map_err(unlisted)?
+                }
                 MigrationEngine::Libvirt => libvirt.vet(&xml).may_start(is_trusted)?,
             }
             match xml.domain().is_ok_and(|it| it == *domain) {
                 true if is_unchecked => Ok(Vec::new()),
                 true => Ok(xml.files()),
-                false => Err("the XML describes another domain".to_owned()),
+                false => Err(Objection::Unsafe("the XML describes another domain".into())),
             }
         };
         let definition = offer.definition.as_deref().map(|it| parse(it).map(|it| it.rewritten()));
         let definition = definition.transpose()?;
         let defined = definition.as_deref().map(vet).transpose()?.unwrap_or_default();
-        let defined = Resolved::definition(defined, libvirt)?;
+        let defined = Resolved::definition(defined, libvirt).map_err(unlisted)?;
 
-        let files = Resolved::live(vet(&offer.xml)?, libvirt)?;
+        let files = Resolved::live(vet(&offer.xml)?, libvirt).map_err(unlisted)?;
         let offered = parse(&offer.xml)?;
         let mut xml = if is_unchecked { offered.rewritten() } else { files.close_chains(&offered) };
         if is_engine {
@@ -80,7 +102,7 @@ impl Accepted {
         vet(&xml)?;
         let parsed = parse(&xml)?;
         if parsed.memory_mib().ok() != Some(memory_mib) {
-            return Err("its memory has changed in size".into());
+            return Err(Objection::Unsafe("its memory has changed in size".into()));
         }
         let others =
             libvirt.connect().and_then(|mut it| it.other_domains(|it| it.name != domain.name));
@@ -89,7 +111,7 @@ impl Accepted {
             // One that cannot be read must not keep every other domain away.
             let Ok(xml) = parse(&xml) else { continue };
             if let Some(taken) = wanted.taken_from(&other, is_active, &xml, &libvirt.directories) {
-                return Err(format!("{taken} belongs to `{}` on this host", other.name));
+                return Err(format!("{taken} belongs to `{}` on this host", other.name).into());
             }
         }
         // The cookie has a lease's version, by which sanlock finds out that another host has held it since.
@@ -110,12 +132,13 @@ impl Accepted {
     ) -> Result<(), Error> {
         let failed = |reason| Error::failed("be prepared", reason);
         let xml = job.xml(domain, XmlView::Live).map_err(|error| failed(error.to_string()))?;
-        let major = major_version(qemu).map_err(failed)?;
+        let major = major_version(qemu).map_err(|why| Error::cannot_carry("be prepared", why))?;
         // The loader only warns of a library that it may not map.
         let maps = std::fs::read(format!("/proc/{}/maps", qemu.pid())).unwrap_or_default();
         if !String::from_utf8_lossy(&maps).contains("/align.so") {
             let library = self.confinement.library();
-            return Err(failed(format!("its QEMU has not loaded {library}; see the domain's log")));
+            let why = format!("its QEMU has not loaded {library}; see the domain's log");
+            return Err(Error::cannot_carry("be prepared", why));
         }
         let xml = parse(&xml).map_err(failed)?;
         let tested = libvirt

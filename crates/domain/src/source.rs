@@ -86,7 +86,7 @@ impl Departure {
         // One that only the definition has would be left behind.
         for xml in offer.definition.iter().chain([&offer.xml]) {
             let xml = DomainXml::parse(xml).map_err(|it| failed(&it))?;
-            check_no_mapped_file(&xml).map_err(|it| failed(&it))?;
+            check_no_mapped_file(&xml).map_err(cannot_carry)?;
         }
         Ok(offer)
     }
@@ -120,7 +120,11 @@ impl Departure {
                 stream: stream.clone(),
             })
         };
-        ask().map_err(|error| failed(&error))
+        ask().map_err(|error| match error {
+            // Only the engine's search for the guest's RAM asks QEMU.
+            decant_libvirt::Error::Monitor(_) => cannot_carry(error),
+            _ => failed(&error),
+        })
     }
 
     /// Opens the job for the domain that was offered, unless it has changed since. `copies` is what the
@@ -145,15 +149,19 @@ impl Departure {
                 && (job.state(&domain)? == State::Paused(User)) == offer.is_paused()
                 && job.checkpoints(&domain)? == offer.checkpoints;
             let mirrored = match (is_same, &offer.stream) {
-                (true, None) => libvirt.disks_to_mirror(&mut job, (&domain, &process), copies)?,
+                (true, None) => libvirt
+                    .disks_to_mirror(&mut job, (&domain, &process), copies)?
+                    .map_err(cannot_carry),
                 (true, Some(_)) => Ok(Vec::new()),
-                (false, _) => Err("it was changed while its destination was being prepared".into()),
+                (false, _) => {
+                    Err(failed(&"it was changed while its destination was being prepared"))
+                }
             };
             let layout = offer.stream.is_none().then(|| Layout::query(&mut job, &domain));
             Ok::<_, decant_libvirt::Error>((job, mirrored, layout.transpose()?))
         };
         let (mut job, mirrored, layout) = open().map_err(|error| failed(&error))?;
-        let mirrored = mirrored.map_err(|it| failed(&it))?;
+        let mirrored = mirrored?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
         if offer.is_paused() {
             activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
@@ -180,7 +188,10 @@ impl Departure {
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
         let saver = small_blocks.map(|blocks| Saver::track(&copy, &mut job, blocks, offer));
-        let saver = saver.transpose().map_err(|error| copy.blame("be tracked", error))?;
+        let saver = saver.transpose().map_err(|error| match copy.blame("be tracked", error) {
+            Error::Failed { action, reason } => Error::CannotCarry { action, reason },
+            error => error,
+        })?;
         // QEMU's own dirty log sees what its disks write to RAM.
         let disks = if !xml.has_disks() || copy.is_streamed() {
             Disks::None
@@ -641,6 +652,10 @@ impl Mover for Departure {
             false => Ok(()),
         }
     }
+}
+
+fn cannot_carry(reason: impl ToString) -> Error {
+    Error::cannot_carry("begin its migration", reason)
 }
 
 /// Begin's parameters and flags for either carrier.

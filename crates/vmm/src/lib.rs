@@ -49,18 +49,28 @@ pub enum Error {
         /// What went wrong.
         reason: String,
     },
+    /// This way to move cannot carry the guest. Nothing is known against another.
+    #[error("the VMM could not {action}: {reason}")]
+    CannotCarry {
+        /// What was asked.
+        action: &'static str,
+        /// What this way lacks.
+        reason: String,
+    },
     /// This host's libvirt runs an arriving domain in a way that the engine is not known to move.
     #[error("as this host runs it, {0}")]
     Untested(String),
-    /// A VMM that waits for a guest has opened other storage than what was proven to be the guest's.
-    #[error("the VMM could not be prepared: {0}")]
-    Unproven(String),
 }
 
 impl Error {
     /// The VMM is alive, and could not do `action`.
     pub fn failed(action: &'static str, reason: impl ToString) -> Self {
         Self::Failed { action, reason: reason.to_string() }
+    }
+
+    /// As [`Self::failed`], if another way to move the guest may be tried.
+    pub fn cannot_carry(action: &'static str, reason: impl ToString) -> Self {
+        Self::CannotCarry { action, reason: reason.to_string() }
     }
 }
 

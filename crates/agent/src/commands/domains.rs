@@ -15,6 +15,7 @@ use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
 
 use super::Agent;
+use super::proxied::{CannotCarry, StartError};
 use crate::config::Config;
 use crate::discovery::{Baseline, Unsettled};
 use crate::domains::{DomainMove, Engines, handle_of, leftover};
@@ -179,7 +180,9 @@ impl Agent {
 
     /// Prepares for a domain, by whichever carrier its offer names.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
-        self.prepare_domain(incoming, Chooser::Decant)
+        self.prepare_domain(incoming, Chooser::Decant).map_err(|error| match error {
+            StartError::CannotCarry(CannotCarry(problem)) | StartError::Unsafe(problem) => problem,
+        })
     }
 
     /// The same. `chooser` has said where the domain's disks are.
@@ -187,7 +190,7 @@ impl Agent {
         &self,
         incoming: &IncomingDomain,
         chooser: Chooser,
-    ) -> Result<Migration, Problem> {
+    ) -> Result<Migration, StartError> {
         let IncomingDomain { attempt, offer, images } = incoming;
         let VmSpec { name, memory_mib, .. } = &attempt.vm;
         let _vm_lock = self.vm_locks.lock(name);
@@ -200,8 +203,7 @@ impl Agent {
             // libvirt allocates that RAM as the domain's XML says.
             Some(_) => u64::MAX,
             None => {
-                let checked = libvirt.check_destination();
-                checked.map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+                libvirt.check_destination().map_err(StartError::cannot_carry)?;
                 crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?
             }
         };
@@ -210,13 +212,7 @@ impl Agent {
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
-            let arrival: Arc<dyn Mover> = arrival.map_err(|error| match error {
-                // libvirt's own migration would open the same, and nothing would check that.
-                decant_vmm::Error::Unproven(_) if chooser == Chooser::Caller => {
-                    Problem::new(ProblemKind::Conflict, error)
-                }
-                _ => internal(error),
-            })?;
+            let arrival: Arc<dyn Mover> = arrival.map_err(StartError::of_carrier)?;
             self.host.lock().attach_mover(name, arrival.clone());
             let guest = Guest { vmm: arrival.clone(), ram: file.into() };
             let moving = self.engine.receive(attempt.clone(), guest).map_err(from_engine)?;
@@ -230,18 +226,22 @@ impl Agent {
         &self,
         attempt: &Attempt,
         size_mib: u64,
-        start: impl FnOnce(&std::path::Path) -> Result<Migration, Problem>,
-    ) -> Result<Migration, Problem> {
-        let domain = handle_of(&attempt.vm)?;
-        definition::check_no_managed_save(&domain)
-            .map_err(|cause| Problem::new(ProblemKind::Invalid, cause))?;
+        start: impl FnOnce(&std::path::Path) -> Result<Migration, StartError>,
+    ) -> Result<Migration, StartError> {
         // Otherwise the survey has seen to it.
         if !self.host.lock().knows_domains() || !self.is_primed.load(Ordering::Relaxed) {
             self.prime(self.libvirt()?);
         }
         let mut host = self.fresh_host();
         let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
-        let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib)?;
+        let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib);
+        let entry = entry.map_err(|error| match error {
+            // A cloud may overcommit its hosts, and only the engine needs the tmpfs.
+            RequestError::NoCapacity { .. } | RequestError::NoSpace { .. } => {
+                StartError::CannotCarry(CannotCarry(error.into()))
+            }
+            _ => error.into(),
+        })?;
         host.note(attempt).map_err(internal)?;
         let vm_dir = host.files.new_vm_dir();
         host.reserve(entry.clone(), vm_dir.clone());
@@ -251,7 +251,7 @@ impl Agent {
         if attempt.vm.engine().is_some() {
             self.start_lock.release();
         }
-        let started = saved.and_then(|()| start(&vm_dir.ram));
+        let started = saved.map_err(StartError::from).and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
 

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod departure;
+mod obstacle;
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -14,7 +15,7 @@ use decant_domain::Libvirt;
 use decant_engine::DestinationStep;
 use decant_trust::Identity;
 
-pub use self::departure::StartError;
+pub use self::obstacle::{CannotCarry, StartError};
 use super::Agent;
 use crate::domains::leftover;
 use crate::domains::passthrough::arrivals;

@@ -7,6 +7,7 @@
 //! The domain is defined only after it has run here, so a move that gives it back has nothing to undo.
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
+pub(crate) mod admission;
 mod prepare;
 
 use std::io;

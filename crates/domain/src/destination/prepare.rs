@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use decant_api::agent::Offer;
-use decant_api::{MigrationEngine, prepare_timeout};
+use decant_api::prepare_timeout;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Process, Region, Service};
 
+use super::admission::{Admitted, admit, cannot_carry, failed};
 use super::{Arrival, Carrier, Waiting, with_last_words};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
@@ -24,8 +25,8 @@ use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
 use crate::record::{Record, Side};
-use crate::workarounds::{definition_probe, tpm_placeholder};
-use crate::{Libvirt, check_for_bitmaps, find_qemu};
+use crate::workarounds::tpm_placeholder;
+use crate::{Libvirt, find_qemu};
 
 /// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
 /// libvirtd notices, and until then any other migration of the domain is refused.
@@ -57,22 +58,14 @@ impl Arrival {
     ) -> Result<Arc<Self>, Error> {
         let untrusted = offer.stream.as_ref().filter(|_| !libvirt.trusts_sources());
         untrusted.map(qemu::check_harmless).transpose().map_err(failed)?;
-        let carrier =
-            if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
-        let admitting = &disks.local.admit(libvirt, offer).map_err(failed)?;
-        let accepted = Accepted::for_carrier(admitting, (domain, memory_mib), offer, carrier);
-        let accepted = accepted.map_err(failed)?;
+        let Admitted { accepted, settings } =
+            admit(libvirt, (domain, memory_mib), offer, &mut disks)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
         let socket = confinement.socket(domain).map_err(Error::Untested)?;
         let offered_xml = offer.xml.clone();
         let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
         let defined = defined.map_err(failed)?;
-        if let Some(xml) = &offer.definition {
-            let mut connection = libvirt.connect().map_err(failed)?;
-            definition_probe::check(&mut connection, domain, xml).map_err(failed)?;
-        }
-        disks.before_prepare(&xml, offer.definition.as_deref()).map_err(failed)?;
 
         let mut job = libvirt.connect().map_err(failed)?;
         // Every domain is transient until it has run here, and libvirt deletes the TPM state of such a
@@ -87,7 +80,6 @@ impl Arrival {
         let sockets;
         let invitation = match &offer.stream {
             Some(stream) => {
-                check_for_bitmaps(&stream.images_with_bitmaps).map_err(failed)?;
                 let confinement = Confinement::of_host(&mut job).map_err(failed)?;
                 sockets =
                     Sockets::choose(qemu::services(stream), domain, confinement).map_err(failed)?;
@@ -96,28 +88,29 @@ impl Arrival {
             None => {
                 // Vetting has found it among `emulators`.
                 xml.emulator().into_iter().for_each(emulator::ask_version_ahead);
-                let _ram_files = RamFiles::request(libvirt, domain, confinement).map_err(failed)?;
-                confinement.make_room_for(&socket).map_err(failed)?;
+                let _ram_files =
+                    RamFiles::request(libvirt, domain, confinement).map_err(cannot_carry)?;
+                confinement.make_room_for(&socket).map_err(cannot_carry)?;
                 let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
                 let copied = disks.exports(&mut job, &xml).map_err(failed)?;
                 let services = if copied.is_empty() { &[][..] } else { &[Service::Nbd] };
                 sockets = Sockets::choose(services, domain, confinement).map_err(failed)?;
                 exports::prepare(&mut job, (domain, &begun), (&socket, &sockets), &copied, timeout)
-                    .map_err(failed)?
+                    .map_err(cannot_carry)?
             }
         };
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
         let job = prepared.job.insert(job);
         let process = find_qemu(domain).map_err(failed)?.ok_or(Error::Exited)?;
         match offer.stream {
-            None => accepted.check_started(admitting, job, (domain, &process))?,
+            None => accepted.check_started(&settings, job, (domain, &process))?,
             Some(_) if libvirt.trusts_sources() => {}
-            Some(_) => accepted.check_images(admitting, &process).map_err(failed)?,
+            Some(_) => accepted.check_images(&settings, &process).map_err(failed)?,
         }
         // Before the copies get other names.
         let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;
         let proven = disks.after_prepare(job, process.pid());
-        prepared.proven = Some(proven.map_err(|why| Error::Unproven(why.to_string()))?);
+        prepared.proven = Some(proven.map_err(failed)?);
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;
         let taps =
             DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();
@@ -129,9 +122,9 @@ impl Arrival {
             }
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
-                let head = head.ok_or_else(|| failed("its ROMs are too big"))?;
+                let head = head.ok_or_else(|| cannot_carry("its ROMs are too big"))?;
                 let loader = Loader::open(domain, &socket, &process, &head);
-                let loader = loader.map_err(|it| failed(with_last_words(it, job, domain)))?;
+                let loader = loader.map_err(|it| cannot_carry(with_last_words(it, job, domain)))?;
                 (Carrier::Engine(loader), find_regions(&process, offer.region_names())?)
             }
         };
@@ -189,11 +182,8 @@ fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> 
     let maps = fs::read_to_string(format!("/proc/{}/maps", qemu.pid()));
     let maps = maps.map_err(|_| Error::Exited)?;
     let find = |name: &String| {
-        layout::find_region(&maps, name).ok_or_else(|| failed(format!("no file holds `{name}`")))
+        layout::find_region(&maps, name)
+            .ok_or_else(|| cannot_carry(format!("no file holds `{name}`")))
     };
     names.iter().map(find).collect()
-}
-
-fn failed(reason: impl ToString) -> Error {
-    Error::failed("be prepared", reason)
 }

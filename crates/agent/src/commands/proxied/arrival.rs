@@ -7,7 +7,7 @@ use decant_domain::{Chooser, DomainQemu, definition, overwritten_files};
 use decant_libvirt::{Connection, Domain, PauseReason, State};
 
 use super::departure::copies_in;
-use super::invalid;
+use super::{StartError, invalid};
 use crate::commands::Agent;
 use crate::domains::handle_of;
 use crate::domains::passthrough::arrivals::{self, Announced};
@@ -25,12 +25,13 @@ impl Agent {
             self.await_entry(&uuid, |it| it.is_none_or(Entry::has_failed));
             // An epoch that a clock has set too low is no reason to refuse libvirt's own migration too.
             let is_fresh = self.fresh_host().inventory.check_fresh(attempt);
-            is_fresh.map_err(|it| Problem::new(ProblemKind::Unavailable, it))?;
+            is_fresh.map_err(|it| StartError::cannot_carry(it).into_answer())?;
             let is_callers = incoming.offer.stream.is_some() || copies_in(&incoming.images) > 0;
             self.prepare_domain(
                 incoming,
                 if is_callers { Chooser::Caller } else { Chooser::Decant },
-            )?;
+            )
+            .map_err(StartError::into_answer)?;
         } else {
             // A retry waits here for the request that took the grant.
             let _vm_lock = self.vm_locks.lock(&attempt.vm.name);

@@ -8,7 +8,7 @@ use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
 use decant_api::disks::{Expected, Image};
 use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
-use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem, ProblemKind};
+use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::definition::Stamp;
 use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
@@ -18,15 +18,15 @@ use decant_trust::Principal;
 use decant_vmm::Vmm;
 use decant_vmm::disks::Marks;
 
-use super::{RETRY_INTERVAL, invalid};
+use super::{CannotCarry, RETRY_INTERVAL, StartError, invalid};
 use crate::commands::Agent;
 use crate::commands::disks::refusal;
 use crate::domains::{handle_of, leftover};
 use crate::epochs::now_ms;
-use crate::grant::{self, VirshError};
+use crate::grant;
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::internal;
-use crate::peers::{Destination, Peers};
+use crate::peers::{Destination, PeerError, Peers};
 
 /// How long a destination that may be preparing is asked for its answer.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,32 +34,6 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How much longer than the destination the source waits in postcopy. The source's timeout fails the
 /// call, after which a cloud takes the guest for the source's. It must not still be saved there.
 const SOURCE_GRACE_MS: u64 = 10_000;
-
-/// Why a move did not start. Either way the domain is as it was.
-pub enum StartError {
-    /// Another carrier, or libvirt, may make the move instead.
-    Declined(Problem),
-    /// The destination has no agent, so only libvirt may.
-    NoAgent(Problem),
-    /// Nothing may: the disks are not the same, or the destination may have a QEMU that is in the way.
-    Failed(Problem),
-}
-
-impl<E: Into<Problem>> From<E> for StartError {
-    fn from(error: E) -> Self {
-        Self::Declined(error.into())
-    }
-}
-
-impl From<VirshError> for StartError {
-    fn from(error: VirshError) -> Self {
-        match error {
-            // libvirt would only wait for it once more.
-            VirshError::Silent(..) => Self::Failed(invalid(error)),
-            VirshError::Failed(_) => Self::NoAgent(invalid(error)),
-        }
-    }
-}
 
 /// One caller's move, until a carrier has it. The VM's lock is held.
 struct SetUp<'a> {
@@ -84,9 +58,9 @@ impl Agent {
     ) -> Result<(), StartError> {
         self.check_not_stopping()?;
         if order.needs_tls && peers.identity.is_none() {
-            return Err(
-                invalid("the caller asks for TLS, and the agent has `plaintext = true`").into()
-            );
+            return Err(StartError::cannot_carry(
+                "the caller asks for TLS, and the agent has `plaintext = true`",
+            ));
         }
         let entry =
             self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
@@ -107,12 +81,16 @@ impl Agent {
         };
         let file = {
             let host = self.fresh_host();
-            Self::admit_outgoing(&host, &attempt)?;
+            Self::admit_outgoing(&host, &attempt).map_err(|error| match error {
+                // libvirt's own migration leaves such a guest as it is.
+                RequestError::Paused { .. } => StartError::cannot_carry(error),
+                _ => error.into(),
+            })?;
             host.vm_dir(&name).expect("an entry has a directory").ram.clone()
         };
         let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
         match (set_up.by_engine(), &order.stream) {
-            (Err(StartError::Declined(why)), Some(stream)) => {
+            (Err(StartError::CannotCarry(CannotCarry(why))), Some(stream)) => {
                 tracing::info!(vm = name, %why, "trying QEMU's own stream");
                 // The destination may have noted the first try.
                 set_up.attempt.epoch += 1;
@@ -126,7 +104,7 @@ impl Agent {
 impl SetUp<'_> {
     fn by_engine(&self) -> Result<(), StartError> {
         let Self { libvirt, order, domain, .. } = self;
-        let own = Departure::offer(libvirt, domain).map_err(internal)?;
+        let own = Departure::offer(libvirt, domain).map_err(StartError::of_carrier)?;
         let mut sent = own.clone();
         if let Some(xml) = &order.destination_xml {
             let checked =
@@ -134,7 +112,7 @@ impl SetUp<'_> {
             sent.xml = checked.map_err(internal)?;
             if self.definition() == Definition::Goes && own.definition.is_some() {
                 let fits = libvirt.check_definition_fits(domain, xml);
-                fits.map_err(refusal).map_err(StartError::Failed)?;
+                fits.map_err(refusal)?;
             }
         }
         self.start(&own, sent, |sent| {
@@ -142,7 +120,7 @@ impl SetUp<'_> {
                 return self.mark_callers_disks(MigrationEngine::Decant);
             }
             let marked = libvirt.mark_disks(domain, None, Purpose::Move);
-            let (disks, marks, mut images) = marked.map_err(refusal).map_err(StartError::Failed)?;
+            let (disks, marks, mut images) = marked.map_err(refusal)?;
             images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
             Ok((marks, images))
@@ -152,7 +130,7 @@ impl SetUp<'_> {
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
         let Self { libvirt, domain, .. } = self;
         let own = Departure::offer_stream(libvirt, domain, self.complete(stream.clone())?);
-        let own = own.map_err(internal)?;
+        let own = own.map_err(StartError::of_carrier)?;
         self.start(&own, own.clone(), |_| self.mark_callers_disks(MigrationEngine::Libvirt))
     }
 
@@ -162,7 +140,7 @@ impl SetUp<'_> {
         carrier: MigrationEngine,
     ) -> Result<(Marks, Vec<Image>), StartError> {
         let Self { libvirt, order, domain, peers, .. } = self;
-        let name = peers.virsh.hostname(&order.uri)?;
+        let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
         let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
         let examine = |images| peers.examine(destination, &order.uuid, images);
         let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
@@ -203,15 +181,15 @@ impl SetUp<'_> {
         let offer = self.with_callers_definition(sent).map_err(internal)?;
         // Before Begin compares the definition with the one that was offered.
         let stamp = Stamp::of(domain).map_err(internal)?;
-        let departure =
-            Departure::begin(libvirt, own, Some(&order.copies), file).map_err(internal)?;
+        let departure = Departure::begin(libvirt, own, Some(&order.copies), file)
+            .map_err(StartError::of_carrier)?;
         let start = || {
             if !order.undefines_source {
                 departure.keep_definition().map_err(internal)?;
             }
             let (_marks, images) = mark_disks(&offer)?;
             if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
-                return Err(invalid("it copies a disk to the network").into());
+                return Err(StartError::cannot_carry("it copies a disk to the network"));
             }
             let mut outgoing = self.prepare_destination(offer, images)?;
             let asked = leftover::Asked {
@@ -220,14 +198,14 @@ impl SetUp<'_> {
                 keeps_definition: !order.undefines_source,
             };
             leftover::save_asking(self.attempt.id, domain, (stamp, own.autostart), Some(asked))
-                .map_err(|it| StartError::Failed(internal(it)))?;
+                .map_err(internal)?;
             leftover::follow_stamp(self.attempt.id, &departure, stamp);
             outgoing.attempt.parameters.postcopy_timeout_ms =
                 Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
             let guest = Guest { vmm: departure.clone(), ram: file.clone() };
             let send = || agent.engine.send_supervised(outgoing.clone(), guest);
             let sent = agent.send_domain(&outgoing.attempt, departure.clone(), send);
-            sent.map(drop).map_err(StartError::Failed)
+            sent.map(drop).map_err(StartError::Unsafe)
         };
         // The job must be over before the caller hears, and another thread may drop `departure` last.
         start().inspect_err(|_| _ = departure.conclude(End::Runs))
@@ -250,10 +228,9 @@ impl SetUp<'_> {
     ) -> Result<Outgoing, StartError> {
         let Self { order, peers, .. } = self;
         let addresses = (order.host.as_str(), peers.port).to_socket_addrs();
-        let addresses = addresses
-            .map_err(|it| StartError::NoAgent(invalid(format!("{}: {it}", order.host))))?;
+        let addresses = addresses.map_err(|it| invalid(format!("{}: {it}", order.host)))?;
         let grant = grant::of(&self.attempt);
-        let destination = peers.virsh.leave(&order.uri, &grant)?;
+        let destination = peers.virsh.leave(&order.uri, &grant).map_err(invalid)?;
         let attempt = Attempt { destination, ..self.attempt.clone() };
         let incoming = IncomingDomain { attempt, offer, images };
         let address = self.announce(addresses, &incoming);
@@ -271,10 +248,10 @@ impl SetUp<'_> {
         // This agent would wait for its own lock on the VM.
         if destination == source {
             let why = format!("`{source}` is the domain's own host; name another");
-            return Err(StartError::Failed(invalid(why)));
+            return Err(invalid(why).into());
         }
         let principal = Principal::Host(destination.clone());
-        principal.check().map_err(|it| StartError::NoAgent(invalid(it)))?;
+        principal.check().map_err(invalid)?;
         let patience = PREPARE_TIMEOUT.min(Duration::from_millis(timeout_ms(self.libvirt)));
         let deadline = Instant::now() + patience;
         let mut last = invalid("the destination has no address");
@@ -285,18 +262,12 @@ impl SetUp<'_> {
             last = loop {
                 match self.peers.runtime.block_on(peer.incoming_granted(incoming)) {
                     Ok(Accepted { stream_port }) => return Ok((address.ip(), stream_port).into()),
-                    Err(decant_http::Error::Refused(Problem { kind, message })) => {
-                        let problem =
-                            Problem::new(kind, format!("{destination} refuses: {message}"));
-                        // A conflict is of disks or files, which no other way to move would mend. But
-                        // the last release so refuses the engine every copy, and the stream checks again.
-                        let is_mirrored =
-                            incoming.offer.stream.is_none() && self.order.copies != Copies::None;
-                        let is_final = kind == ProblemKind::Conflict && !is_mirrored;
-                        return Err(match was_sent || is_final {
-                            true => StartError::Failed(problem),
-                            false => StartError::Declined(problem),
-                        });
+                    // The request that went unanswered may have left a QEMU in the way of any other.
+                    Err(decant_http::Error::Refused(problem)) if was_sent => {
+                        return Err(invalid(format!("{destination} refuses: {problem}")).into());
+                    }
+                    Err(decant_http::Error::Refused(problem)) => {
+                        return Err(StartError::of_answer(destination, problem));
                     }
                     Err(decant_http::Error::Unanswered { sent: true, cause, .. })
                         if !was_sent || Instant::now() < deadline =>
@@ -305,12 +276,12 @@ impl SetUp<'_> {
                         was_sent = true;
                         std::thread::sleep(10 * RETRY_INTERVAL);
                     }
-                    Err(error) if was_sent => return Err(StartError::Failed(error.into())),
-                    Err(error) => break error.into(),
+                    Err(error) if was_sent => return Err(error.into()),
+                    Err(error) => break invalid(PeerError::of(destination, error)),
                 }
             };
         }
-        Err(StartError::NoAgent(last))
+        Err(last.into())
     }
 }
 
