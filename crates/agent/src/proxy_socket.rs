@@ -151,12 +151,13 @@ fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result
             let why = "decant's agent was restarted, and has no record of the migration";
             return send(socket, &Update::Ended(Outcome::Failed(why.into())));
         };
-        let progress = progress(&migration);
+        let is_over = migration.phase.is_over() && is_handed_back;
+        let progress = progress(&migration, is_over && agent.holds_copy_of(id));
         if last.replace(progress) != Some(progress) {
             send(socket, &Update::Progress(progress))?;
         }
-        if migration.phase.is_over() && is_handed_back {
-            return send(socket, &Update::Ended(outcome(migration, agent.holds_copy_of(id))));
+        if is_over {
+            return send(socket, &Update::Ended(outcome(migration, progress.is_held)));
         }
         // The proxy says no more, so this is a sleep that its death cuts short.
         if socket.read(&mut [0]).is_ok() {
@@ -165,7 +166,7 @@ fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result
     }
 }
 
-fn progress(migration: &Migration) -> Progress {
+fn progress(migration: &Migration, is_held: bool) -> Progress {
     let Migration { phase, stats, parameters, timeline, .. } = migration;
     let has_reached = |milestone| timeline.iter().any(|mark| mark.milestone == milestone);
     let is_precopy = matches!(phase, Phase::Setup | Phase::Queued | Phase::Active);
@@ -184,6 +185,7 @@ fn progress(migration: &Migration) -> Progress {
             && matches!(phase, Phase::PostcopyActive | Phase::PostcopyPaused)
             && stats.downtime_us.is_some(),
         is_streamed: migration.engine == MigrationEngine::Libvirt,
+        is_held,
         downtime_ms: stats.downtime_us.map(|us| us.div_ceil(1000)),
     }
 }

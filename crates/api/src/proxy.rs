@@ -201,4 +201,6 @@ pub struct Progress {
     pub downtime_ms: Option<u64>,
     /// Whether QEMU's own stream carries the guest, so that libvirt has figures and events of its own.
     pub is_streamed: bool,
+    /// Whether the migration has ended, and left the source's copy paused. libvirt's job then stays open.
+    pub is_held: bool,
 }

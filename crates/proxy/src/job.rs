@@ -1,7 +1,7 @@
 //! The migrations that the proxy is serving. Any session may ask about them, or steer them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
@@ -15,6 +15,8 @@ use crate::agent::{Agent, Answers, RECONNECT_INTERVAL};
 pub struct Jobs {
     pub agent: Agent,
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
+    /// Each domain's latest move, while a session keeps that job.
+    latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
 }
 
 /// One Perform call, from when libvirtd allowed it until it is answered.
@@ -35,8 +37,12 @@ struct State {
     wants_cancel: bool,
     /// Whether it is to be cancelled as soon as the engine has begun.
     is_abandoned: bool,
-    /// Whether the job's caller has polled it.
+    /// Whether the job's caller has had it switch to postcopy.
+    was_switched: bool,
+    /// Whether the job's caller has polled it, and is expected to again.
     is_polled: bool,
+    /// See [`Job::retire`].
+    is_past: bool,
     /// Whether that caller has been sent the answer to its Perform call.
     is_answered: bool,
     /// See [`Jobs::spare`].
@@ -52,11 +58,27 @@ pub struct Status {
 
 impl Jobs {
     pub fn new(agent: Agent) -> Self {
-        Self { agent, open: Mutex::default() }
+        Self { agent, open: Mutex::default(), latest: Mutex::default() }
     }
 
     pub fn find(&self, domain: Uuid) -> Option<Arc<Job>> {
         self.open.lock().get(&domain).cloned()
+    }
+
+    /// Whether no caller has begun another move of the domain since this one.
+    pub fn is_latest(&self, domain: Uuid, job: &Job) -> bool {
+        self.latest.lock().get(&domain).and_then(Weak::upgrade).is_some_and(|it| it.id == job.id)
+    }
+
+    /// libvirt is about to move the domain by itself.
+    pub fn on_passed_on(&self, domain: Uuid) {
+        self.latest.lock().remove(&domain);
+    }
+
+    fn set_latest(&self, domain: Uuid, job: &Arc<Job>) {
+        let mut latest = self.latest.lock();
+        latest.retain(|_, it| it.strong_count() > 0);
+        latest.insert(domain, Arc::downgrade(job));
     }
 
     /// `None` if the domain has a job already.
@@ -72,11 +94,13 @@ impl Jobs {
     }
 
     /// A completed move, which answers its caller's last poll only if libvirtd cannot. No other session sees it.
-    pub fn spare(&self, id: MigrationId) -> Arc<Job> {
+    pub fn spare(&self, domain: Uuid, id: MigrationId) -> Arc<Job> {
         let (progress, outcome) = (Some(Progress::default()), Some(Outcome::Completed));
         let state =
             State { progress, outcome, is_polled: true, is_spare: true, ..State::default() };
-        self.job(id, false, state)
+        let job = self.job(id, false, state);
+        self.set_latest(domain, &job);
+        job
     }
 
     fn job(&self, id: MigrationId, allows_postcopy: bool, state: State) -> Arc<Job> {
@@ -94,7 +118,10 @@ impl Jobs {
     ) -> Option<Arc<Job>> {
         let job = self.job(id, allows_postcopy, state);
         let mut open = self.open.lock();
-        (!open.contains_key(&domain)).then(|| open.entry(domain).or_insert(job).clone())
+        (!open.contains_key(&domain)).then(|| {
+            self.set_latest(domain, &job);
+            open.entry(domain).or_insert(job).clone()
+        })
     }
 
     pub fn close(&self, domain: Uuid) {
@@ -177,9 +204,26 @@ impl Job {
         !has_begun || !has_ended && self.agent.steer(self.id, Steer::Cancel).is_ok()
     }
 
-    /// Notes that the job's caller follows it by polling.
-    pub fn on_polled(&self) {
-        self.state.lock().is_polled = true;
+    /// Has the job cancelled once an agent is back, if it still can be.
+    pub fn cancel_later(&self) {
+        self.state.lock().is_abandoned = true;
+    }
+
+    pub fn on_switched(&self) {
+        self.state.lock().was_switched = true;
+    }
+
+    pub fn has_completed(&self) -> bool {
+        self.state.lock().outcome == Some(Outcome::Completed)
+    }
+
+    pub fn was_switched(&self) -> bool {
+        self.state.lock().was_switched
+    }
+
+    /// Notes whether the job's caller follows it by polling.
+    pub fn set_polled(&self, is_polled: bool) {
+        self.state.lock().is_polled = is_polled;
     }
 
     pub fn is_polled(&self) -> bool {
@@ -194,6 +238,17 @@ impl Job {
     pub fn on_answered(&self) {
         self.state.lock().is_answered = true;
         self.changed.notify_all();
+    }
+
+    /// Notes that the Perform call is about to be answered, after which the domain may move again.
+    pub fn retire(&self) {
+        self.state.lock().is_past = true;
+    }
+
+    /// Whether a poll may by now be of something later than this job.
+    pub fn is_past(&self) -> bool {
+        let state = self.state.lock();
+        state.is_past || state.is_spare
     }
 
     pub fn await_answer(&self) {

@@ -167,15 +167,15 @@ impl Session {
 
     /// `slot` is that of a large message.
     fn on_call(self: &Arc<Self>, call: Call, message: Message, slot: Option<Slot>) {
-        // If libvirtd died over the probe, an earlier move's success would answer this one's polls.
+        // If libvirtd died over the probe, an earlier move's end would answer this one's polls.
         if let Call::Perform(Handle { domain, .. }, ..) = &call
-            && let Some(spare) = self.own_job(domain.uuid).filter(|it| it.is_spare())
+            && let Some(past) = self.own_job(domain.uuid).filter(|it| it.is_past())
         {
-            self.forget(domain.uuid, &spare);
+            self.forget(domain.uuid, &past);
         }
         let job = match &call {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
-                self.own_job(*uuid).filter(|it| !it.is_spare()).or(self.jobs.find(*uuid))
+                self.own_job(*uuid).filter(|it| !it.is_past()).or(self.jobs.find(*uuid))
             }
             Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
@@ -213,6 +213,11 @@ impl Session {
                     }
                 },
             ),
+            (Call::Steer(handle, Steer::Cancel), _)
+                if let Some(job) = self.monitored_job(handle.domain.uuid) =>
+            {
+                self.abort_own(job, message)
+            }
             (Call::Steer(_, steer), Some(job)) => {
                 self.ask(message, move |this, reply| match reply.status {
                     0 => this.serve(reply, move |this, reply| this.steer(&job, steer, &reply)),

@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PERFORM: u32 = 305;
 const JOB_STATS: u32 = 298;
 const PROBE: u32 = 242;
+const ABORT: u32 = 164;
+const NO_DOMAIN: u32 = 42;
 
 struct Rig {
     caller: UnixStream,
@@ -105,7 +107,8 @@ impl Rig {
     /// The job's type, or an error. libvirtd answers with `status`, and knows of no job.
     fn poll(&self, number: u8, status: Option<u32>) -> Result<u32, u32> {
         call(JOB_STATS, domain(number).u32(0)).write(&self.caller).unwrap();
-        status.iter().for_each(|it| self.answer(JOB_STATS, *it, Encoder::default().u32(0).u32(0)));
+        let body = |status| Encoder::default().u32(status * NO_DOMAIN).u32(0);
+        status.iter().for_each(|it| self.answer(JOB_STATS, *it, body(it)));
         self.reply(JOB_STATS)
     }
 
@@ -164,7 +167,6 @@ impl Rig {
 
 #[test_fork::test]
 fn y5_a_call_that_finds_no_thread_fails_alone() {
-    const ABORT: u32 = 164;
     let rig = Rig::new();
     let agent = rig.begin(1);
     refusal::refuse_threads();
@@ -182,6 +184,54 @@ fn x13_a_late_poll_still_sees_how_the_move_failed() {
     rig.reply(PERFORM).unwrap_err();
     assert_eq!(rig.poll(1, Some(1)), Ok(4));
     assert_eq!(rig.poll(1, Some(0)), Ok(0));
+}
+
+/// Nova's first poll of a move comes before its call.
+#[test]
+fn an_end_that_was_never_polled_does_not_answer_for_a_guest_that_runs_here() {
+    for end in [Outcome::Cancelled, Outcome::Completed, Outcome::Failed("it has stayed".into())] {
+        let rig = Rig::new();
+        tell(&rig.begin(1), &Update::Ended(end.clone()));
+        assert_eq!(rig.reply(PERFORM).is_ok(), end == Outcome::Completed);
+        assert_eq!(rig.poll(1, Some(0)), Ok(0), "{end:?}");
+        assert_eq!(rig.poll(1, Some(1)), Err(NO_DOMAIN), "{end:?}");
+    }
+}
+
+#[test]
+fn a_failure_hides_libvirts_job_only_if_that_holds_the_copy() {
+    for (is_held, job) in [(true, 4), (false, 2)] {
+        let rig = Rig::new();
+        let agent = rig.begin(1);
+        tell(&agent, &Update::Progress(Progress { is_held, ..Progress::default() }));
+        tell(&agent, &Update::Ended(Outcome::Failed("the destination is lost".into())));
+        rig.reply(PERFORM).unwrap_err();
+        call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+        rig.answer(JOB_STATS, 0, Encoder::default().u32(2).u32(0));
+        assert_eq!(rig.reply(JOB_STATS), Ok(job));
+    }
+}
+
+#[test]
+fn a_caller_that_polls_hears_of_a_cancel_before_its_call_returns() {
+    let rig = Rig::new();
+    tell(&rig.begin(1), &Update::Ended(Outcome::Cancelled));
+    let end = std::iter::repeat_with(|| rig.poll(1, Some(0))).find(|it| *it != Ok(2));
+    assert_eq!((end, rig.reply(PERFORM)), (Some(Ok(5)), Err(78)));
+}
+
+/// At an error Nova stops following the move.
+#[test]
+fn an_abort_that_comes_too_late_is_no_error_for_the_caller_that_polls() {
+    let rig = Rig::new();
+    let agent = rig.begin(1);
+    call(ABORT, domain(1)).write(&rig.caller).unwrap();
+    rig.answer(ABORT, 0, Encoder::default());
+    rig.expect_cancel(Err("it has committed"));
+    assert_eq!(Message::read(&rig.caller).unwrap().status, 0);
+    tell(&agent, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
+    assert_eq!(rig.poll(1, Some(1)), Ok(3));
 }
 
 #[test]
@@ -369,7 +419,7 @@ fn x6_libvirts_own_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
         let rig = Rig::new();
         rig.leave_to_libvirt(polls);
         if let Some(status) = last_poll {
-            assert_eq!(rig.poll(1, last_poll), if status == 0 { Ok(0) } else { Err(0) });
+            assert_eq!(rig.poll(1, last_poll), if status == 0 { Ok(0) } else { Err(NO_DOMAIN) });
         }
         call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
         Message::read(&rig.libvirtd).unwrap();
@@ -380,7 +430,6 @@ fn x6_libvirts_own_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
 
 #[test]
 fn x6_a_new_proxy_refuses_to_abort_a_move_that_has_committed() {
-    const ABORT: u32 = 164;
     let rig = Rig::new();
     call(ABORT, domain(1)).write(&rig.caller).unwrap();
     rig.answer(ABORT, 0, Encoder::default());

@@ -1,8 +1,10 @@
 //! Serves a Perform call with a move that the agent makes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_api::proxy::{Order, Outcome, Progress, Steer, Unserved};
+use decant_libvirt::Uuid;
 use decant_libvirt::message::Message;
 use decant_libvirt::xdr::Encoder;
 
@@ -10,6 +12,9 @@ use super::{BUSY, Session};
 use crate::call::Handle;
 use crate::job::Job;
 use crate::replies::{Event, Refusal};
+
+/// Nova polls twice a second.
+const NEXT_POLL: Duration = Duration::from_secs(2);
 
 impl Session {
     pub(super) fn perform(
@@ -44,6 +49,11 @@ impl Session {
         } else if job.status().is_none() {
             self.forget(uuid, &job);
         }
+        // Afterwards libvirtd answers for a guest that has stayed, and Nova would record a failure.
+        if outcome == Outcome::Cancelled {
+            self.await_poll(uuid, &job, NEXT_POLL);
+        }
+        job.retire();
         match &outcome {
             Outcome::Declined(why) => self.decline(handle, why, unserved, call),
             outcome => {
@@ -52,6 +62,9 @@ impl Session {
             }
         }
         spare.iter().chain([&job]).for_each(|it| it.on_answered());
+        if outcome == Outcome::Completed {
+            self.let_success_lapse(uuid, spare.as_ref().unwrap_or(&job));
+        }
     }
 
     pub(super) fn answer(&self, outcome: &Outcome, call: &Message) {
@@ -74,8 +87,36 @@ impl Session {
                 self.refuse(call, Refusal::Invalid, &why)
             }
             (Err(why), _) => self.refuse(call, Refusal::Failed, &why),
-            (Ok(()), _) => self.reply(call, 0, Encoder::default()),
+            (Ok(()), _) => {
+                let is_own = self.own_jobs.lock().iter().flatten().any(|it| it.1.id == job.id);
+                if is_own && steer == Steer::StartPostcopy {
+                    job.on_switched();
+                }
+                self.reply(call, 0, Encoder::default())
+            }
         }
+    }
+
+    /// The move that this caller follows by its polls, unless it knows that it is too late to abort.
+    pub(super) fn monitored_job(&self, domain: Uuid) -> Option<Arc<Job>> {
+        let own = self.own_job(domain).filter(|it| self.jobs.is_latest(domain, it));
+        own.filter(|it| {
+            it.is_polled() && !it.was_switched() && (!it.is_past() || it.has_completed())
+        })
+    }
+
+    /// Takes an abort as a request, as libvirt does during Finish: the polls say whether it came in
+    /// time. At an error Nova would stop polling, and record the source though the move goes on.
+    pub(super) fn abort_own(self: &Arc<Self>, job: Arc<Job>, call: Message) {
+        // libvirtd has let this caller begin the move, and a hang-up would cancel it too.
+        self.ask(call, move |this, reply| {
+            this.serve(reply, move |this, reply| {
+                if job.steer(Steer::Cancel).is_err() {
+                    job.cancel_later();
+                }
+                this.reply(&reply, 0, Encoder::default());
+            })
+        })
     }
 
     /// Sends the events for what has happened since the caller was `told`.

@@ -59,6 +59,7 @@ impl Session {
             return refuse(call, "decant's proxy cannot start a thread".into());
         };
         let domain = handle.domain.uuid;
+        self.jobs.on_passed_on(domain);
         self.insure(domain, id, &call);
         if is_followed {
             let header = Message { body: Vec::new(), ..call };
@@ -91,11 +92,10 @@ impl Session {
                     Ending::Moved | Ending::AsReplied => this.caller.send(&reply, &[]),
                     Ending::Failed(why) => this.refuse(&reply, Refusal::Failed, &why),
                 }
-                match spare {
-                    Some(spare) => spare.on_answered(),
-                    None => this.caller.forget_move(id),
-                }
                 drop(connection);
+                let Some(spare) = spare else { return this.caller.forget_move(id) };
+                spare.on_answered();
+                this.let_success_lapse(domain, &spare);
             })
         });
     }

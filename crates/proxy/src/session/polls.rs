@@ -1,6 +1,11 @@
 //! Answers polls of a job. Nova goes by them alone, so it must get one that says how its move ended.
+//!
+//! A poll names no move, and Nova's first comes before its Perform call. So once that call has returned,
+//! its end answers only for a domain that cannot be about to move: one that has no QEMU here, or is held.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_api::MigrationId;
 use decant_libvirt::Uuid;
@@ -9,7 +14,13 @@ use decant_libvirt::xdr::{Decoder, Encoder};
 
 use super::Session;
 use crate::job::{Job, Status};
-use crate::replies::UNBOUNDED;
+use crate::replies::{Refusal, UNBOUNDED};
+
+/// Nova polls twice a second, unless it waits for its database.
+pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// `VIR_ERR_NO_DOMAIN`.
+const NO_DOMAIN: u32 = 42;
 
 impl Session {
     /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
@@ -23,7 +34,7 @@ impl Session {
     ) {
         let is_own = self.own_job(domain).is_some_and(|it| it.id == job.id);
         if is_own {
-            job.on_polled();
+            job.set_polled(true);
             self.polled.lock().insert(domain);
         }
         self.ask(call, move |this, reply| {
@@ -31,8 +42,7 @@ impl Session {
                 return this.caller.send(&reply, &[]);
             };
             // libvirt's own figures cover the disks too.
-            let has_job = reply.status == 0 && Decoder::new(&reply.body).u32() == Ok(UNBOUNDED);
-            if status.progress.is_streamed && status.outcome.is_none() && has_job {
+            if status.progress.is_streamed && status.outcome.is_none() && has_job(&reply) {
                 return this.caller.send(&reply, &[]);
             }
             if status.outcome.is_some() {
@@ -43,29 +53,33 @@ impl Session {
         });
     }
 
-    /// Passes on a poll of libvirt's own move. If libvirtd dies first, the adopted job answers it, since
-    /// at an error Nova would record the source.
+    /// Passes on a poll while decant has no move of the domain open. If libvirtd dies over a move of its
+    /// own, the adopted job answers, since at an error Nova would record the source.
     pub(super) fn poll(
         self: &Arc<Self>,
         domain: Uuid,
         call: Message,
         encode: fn(&Status) -> Encoder,
     ) {
-        let was_over = self.own_job(domain).is_some_and(|it| it.is_spare());
+        let past = self.own_job(domain).filter(|it| it.is_past());
         self.ask(call, move |this, reply| {
             let has_died = this.awaited.lock().is_none();
-            if let Some(job) = this.own_job(domain).filter(|_| has_died) {
+            let own = this.own_job(domain).filter(|it| this.jobs.is_latest(domain, it));
+            if let Some(job) = own.clone().filter(|it| has_died && !has_lapsed(it)) {
                 return this.report(domain, job, reply, encode);
             }
-            // Once the guest has left, libvirtd answers with an error.
-            let is_last = was_over || reply.status != 0;
+            let is_last = past.is_some() && reply.status == 0 || has_no_qemu(&reply);
             match is_last {
                 true => this.polled.lock().remove(&domain),
                 false => this.polled.lock().insert(domain),
             };
-            this.caller.send(&reply, &[]);
-            if let Some(spare) = this.own_job(domain).filter(|it| is_last && it.is_spare()) {
-                this.forget(domain, &spare);
+            let end = own.filter(|it| it.is_past() && !it.is_spare()).and_then(|it| it.status());
+            match end.filter(|it| has_no_qemu(&reply) || it.progress.is_held && has_job(&reply)) {
+                Some(end) => this.reply(&reply, 0, encode(&end)),
+                None => this.caller.send(&reply, &[]),
+            }
+            if let Some(past) = this.own_job(domain).filter(|it| is_last && it.is_past()) {
+                this.forget(domain, &past);
             }
         });
     }
@@ -78,10 +92,26 @@ impl Session {
     }
 
     pub(super) fn keep_spare(&self, domain: Uuid, id: MigrationId) -> Arc<Job> {
-        let spare = self.jobs.spare(id);
+        let spare = self.jobs.spare(domain, id);
         self.caller.on_completed(domain, id);
         self.own_jobs.lock().iter_mut().for_each(|own| _ = own.insert(domain, spare.clone()));
         spare
+    }
+
+    /// Waits until a caller that polls the job has heard its end, or has gone.
+    pub(super) fn await_poll(&self, domain: Uuid, job: &Job, timeout: Duration) {
+        let is_untold = |own: &mut Option<BTreeMap<Uuid, Arc<Job>>>| {
+            let kept = own.as_ref().and_then(|it| it.get(&domain));
+            kept.is_some_and(|it| it.id == job.id && it.is_polled())
+        };
+        self.own_job_removed.wait_while_for(&mut self.own_jobs.lock(), is_untold, timeout);
+    }
+
+    /// Lets a success stand in for a dead libvirtd only for a while, since the guest may come back.
+    pub(super) fn let_success_lapse(&self, domain: Uuid, job: &Job) {
+        self.await_poll(domain, job, POLL_TIMEOUT);
+        job.set_polled(false);
+        self.caller.forget_move(job.id);
     }
 
     pub(super) fn own_job(&self, domain: Uuid) -> Option<Arc<Job>> {
@@ -94,4 +124,18 @@ impl Session {
         own.iter_mut().for_each(|own| own.retain(|uuid, it| (*uuid, it.id) != (domain, job.id)));
         self.own_job_removed.notify_all();
     }
+}
+
+fn has_lapsed(job: &Job) -> bool {
+    !job.is_polled() && job.has_completed()
+}
+
+fn has_job(reply: &Message) -> bool {
+    reply.status == 0 && Decoder::new(&reply.body).u32() == Ok(UNBOUNDED)
+}
+
+/// Nova takes either of these errors for a move's success.
+fn has_no_qemu(reply: &Message) -> bool {
+    let code = Decoder::new(&reply.body).u32();
+    reply.status != 0 && code.is_ok_and(|it| [NO_DOMAIN, Refusal::Invalid as u32].contains(&it))
 }

@@ -12,13 +12,12 @@ use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_threads::Reserved;
 
+use super::polls::POLL_TIMEOUT;
 use super::{Session, gone};
 use crate::caller::{Caller, Notes, OpenMove};
 use crate::job::{Job, Jobs};
 use crate::limits::Slots;
 
-/// Nova polls twice a second, unless it waits for its database.
-const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 /// libvirt's client drops the replies that it has not read when its connection closes.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -92,6 +91,7 @@ impl Session {
         self.run_on(thread, move |this| {
             let outcome = job.follow(None, |_| {});
             this.jobs.close(domain);
+            job.retire();
             call.iter().for_each(|call| this.answer(&outcome, call));
             job.on_answered();
             tracing::info!(%id, ?outcome, "a migration ended that had outlived its call's server");
