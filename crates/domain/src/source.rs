@@ -27,6 +27,8 @@ use crate::carrier::saver::{Saver, private_directory};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
+use crate::disks::bitmap_storage::store_again;
+use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
@@ -404,7 +406,7 @@ impl Departure {
         }
         interrupts::repeat(job, domain)?;
         match self.copy.is_streamed() {
-            true => qemu::reset_throttling(job, domain),
+            true => qemu::reset_throttling(job, domain).and_then(|()| store_again(job, domain)),
             false => Ok(()),
         }
     }
@@ -440,6 +442,11 @@ impl Departure {
     }
 
     fn set_pause(&self, pause: Pause) -> Result<(), Error> {
+        let noted = note_handover(&self.copy.domain, matches!(pause, Pause::Saved | Pause::Broken));
+        // Only a handover may fail for that. A guest that stays must run again.
+        if pause == Pause::Saved {
+            noted.map_err(|error| Error::failed("hand its disks over", error))?;
+        }
         self.copy.set_side(Side::Source(pause))
     }
 }
@@ -634,6 +641,9 @@ impl Mover for Departure {
             return self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) });
         }
         let undefines = end == End::Gone && !self.copy.record().keeps_definition;
+        if end == End::Gone {
+            note_completion(&self.copy.domain);
+        }
         self.confirm(undefines)?;
         if self.may_run_elsewhere() {
             self.copy.await_cleanup()?;
@@ -646,6 +656,7 @@ impl Mover for Departure {
             self.copy.libvirt.set_aside_disks(&self.copy.domain);
             return Ok(());
         }
+        self.copy.libvirt.tidy_disks();
         definition::unlock(&self.copy.domain)?;
         match self.may_run_elsewhere() && self.has_same_definition()? {
             true => self.copy.set_autostart(false),

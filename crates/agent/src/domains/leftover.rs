@@ -174,8 +174,11 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
                     libvirt.set_aside_disks(&domain);
                 }
             }
-        } else if autostart {
-            definition::set_autostart(&mut connection, &domain, true)?;
+        } else {
+            libvirt.put_back_disks(&domain)?;
+            if autostart {
+                definition::set_autostart(&mut connection, &domain, true)?;
+            }
         }
         forget_move(id);
         Ok::<_, Box<dyn std::error::Error>>(())

@@ -11,6 +11,7 @@ use std::time::Duration;
 use decant_api::Parameters;
 use decant_api::agent::Offer;
 use decant_api::stream::{Stream, StreamValue};
+use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::{Invitation, Service};
 use serde_json::{Value, json};
@@ -158,6 +159,14 @@ pub fn copied_disks(stream: &Stream) -> impl Iterator<Item = &str> {
         }
         _ => None,
     })
+}
+
+/// Whether the stream copies that disk. A caller that names none has all that its guest alone writes copied.
+pub(crate) fn copies(stream: &Stream, disk: &Disk) -> bool {
+    match copied_disks(stream).next() {
+        Some(_) => copied_disks(stream).any(|it| it == disk.target),
+        None => stream.flags & COPIES_DISKS != 0 && disk.is_writable && !disk.is_shareable,
+    }
 }
 
 /// Refuses what only a source that is trusted may ask of this host's libvirt.

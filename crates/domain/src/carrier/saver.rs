@@ -15,6 +15,7 @@ use crate::carrier::device_stream::{self, Sizes, SmallPages};
 use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
 use crate::copy::DomainCopy;
+use crate::disks::bitmap_storage::NodesWithBitmaps;
 use crate::disks::bitmaps::Bitmap;
 use crate::disks::flush::WritableDisks;
 use decant_vmm::attach::message::MAX_STATE_BYTES;
@@ -29,6 +30,7 @@ pub struct Saver {
     pages: SmallPages,
     uses_kvm: bool,
     disks: WritableDisks,
+    with_bitmaps: NodesWithBitmaps,
 }
 
 impl Saver {
@@ -56,6 +58,8 @@ impl Saver {
             pages,
             uses_kvm,
             disks,
+            with_bitmaps: NodesWithBitmaps::query(job, &copy.domain, &[])
+                .map_err(io::Error::other)?,
         })
     }
 
@@ -79,6 +83,7 @@ impl Saver {
         let arguments = json!({ "filename": path, "live": true });
         job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;
         let devices = take_file(&path, qemu)?;
+        self.with_bitmaps.check_stored(job, &copy.domain).map_err(io::Error::other)?;
         let dirty = self.tracker.take_dirty().map_err(io::Error::other)?;
         // The blocks that can change in size are the firmware's files.
         if dirty.iter().any(|run| self.blocks[run.block].name.starts_with("/rom@")) {

@@ -263,6 +263,7 @@ impl ArrivingDisks {
             return Err(DiskError::Unproven);
         }
         libvirt.check_labels(xml, |path| self.targets.iter().any(|it| it.wanted.path == path))?;
+        self.make_room_for_slices(xml)?;
         let definition = definition.map(DomainXml::parse).transpose()?;
         let all = || definition.iter().chain([xml]);
         let files = Vec::from_iter(all().flat_map(DomainXml::overwritten_files));
@@ -286,6 +287,18 @@ impl ArrivingDisks {
         })
     }
 
+    /// A new file has only the guest's size, and a slice of it may begin further in.
+    fn make_room_for_slices(&self, xml: &DomainXml<'_>) -> Result<(), DiskError> {
+        for Disk { image, offset, .. } in xml.disks().iter().filter(|it| it.offset > 0) {
+            let Some(image) = image else { continue };
+            let path = self.libvirt.connect()?.path_of(image)?;
+            for target in self.targets.iter().filter(|it| Some(&it.wanted.path) == path.as_ref()) {
+                target.lengthen(*offset).map_err(DiskError::of_target(&target.wanted.path))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless the prepared QEMU, the process `pid`, has the proven images open and no other storage.
     /// From now on each new copy has a name of decant's own, until [`ProvenFiles::before_finish`].
     pub fn after_prepare(
@@ -296,7 +309,11 @@ impl ArrivingDisks {
         let storage = Storage::spawn()?;
         let mut proven = self.account_for_open_files(&storage, connection, pid)?;
         let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
-            Some(Original { path: it.real.clone(), place: place_id(&it.found?).ok()? })
+            Some(Original {
+                path: it.real.clone(),
+                place: place_id(&it.found?).ok()?,
+                is_callers: false,
+            })
         });
         note_arrival(&self.domain, &Vec::from_iter(new))?;
         for Target { wanted, real, place, found, .. } in &self.targets {

@@ -1,12 +1,12 @@
 //! The local files and devices into which a migration may copy a disk.
 //!
-//! libvirt overwrites whatever is at the disk's path, and nobody has chosen the destination. So a
-//! target must be no other domain's, and be new, blank, or vouched for by an operator. Even a vouched
-//! file may hold the only copy of a guest's last writes, so it is set aside wherever a new one can be made.
+//! libvirt overwrites whatever is at the disk's path. So a target must be no other domain's, and be new
+//! or blank. A file with data is set aside if an operator or the proxy's caller has chosen its place,
+//! and a new one can be made there. Any other refuses the move.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use decant_api::disks::Expected;
@@ -16,6 +16,7 @@ use decant_vmm::storage::{Stat, Storage};
 
 use crate::Libvirt;
 use crate::disks::left_behind::is_stranded;
+use crate::disks::occupant::Occupant;
 use crate::disks::own_files::OwnFiles;
 use crate::disks::qcow2::Header;
 use crate::disks::qemu_img::{self, Alone, Contents};
@@ -57,8 +58,8 @@ pub(crate) enum Place {
 /// A file at a target's path that gives way to a new one.
 #[derive(Clone, Copy, Debug)]
 enum Obstacle {
-    /// A copy of this domain's disk that a power cut has left, or that its definition here names. It
-    /// is set aside.
+    /// A copy of this domain's disk that a power cut has left, or that its definition here or the proxy's
+    /// caller names. It is set aside.
     OldCopy,
     /// A blank overlay, whose backing file may not be the one that is wanted. It is removed.
     BlankOverlay,
@@ -119,41 +120,37 @@ impl Target {
                     .into(),
             );
         }
-        let header = if format == "qcow2" { read_header(storage, file)? } else { Vec::new() };
-        let header = Header(&header);
+        let (start, is_device) = (&read_header(storage, file)?, stat.is_device());
+        let occupant =
+            Occupant { path, format, is_encrypted: wanted.is_encrypted, is_device, start };
+        let header = occupant.header();
         // A definition of this very domain that names the place is an operator's word for it.
         let is_vouched = is_ordered || !users.is_empty();
         if !is_vouched && wanted.can_be_made() && is_stranded(domain, &real, &stat)? {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
-        let image = Alone::new(path, format, stat.is_device());
-        if relation == Relation::Unknown {
-            check_contents_differ(&wanted, &image, &header)?;
-        } else if !is_vouched {
-            let advice = "if nobody needs it, remove the file or zero the device, or define this domain here";
-            check_blank(&image, &header, advice)?;
-        }
-        let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         // A file that is mounted by itself cannot be renamed.
         let directory = storage.cached_stat(storage.find(real.parent().unwrap_or(&real))?)?;
-        let is_replaceable = !is_ordered
-            && !stat.is_device()
-            && directory.mount == stat.mount
-            && wanted.can_be_made();
-        if is_vouched
-            && is_replaceable
-            && !header.has_data_file()
-            && (image.has_data()? || header.has_snapshots())
-        {
+        let is_replaceable = !is_device && directory.mount == stat.mount && wanted.can_be_made();
+        if relation == Relation::Unknown {
+            check_contents_differ(&wanted, &occupant)?;
+        } else if !is_replaceable {
+            let advice = "if nobody needs it, zero the device, or put a new image in its place";
+            check_blank(&occupant, is_vouched, advice)?;
+        } else if !is_vouched {
+            let advice = "if nobody needs it, remove the file, or define this domain here to have it set aside";
+            check_blank(&occupant, false, advice)?;
+        } else if !occupant.is_plainly_blank() {
+            // The caller's copy may leave out what the overlay that it has chosen lies on.
+            let wanted = Wanted { backing: occupant.backing().filter(|_| is_ordered), ..wanted };
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
+        let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         let place = if is_replaceable && !is_vouched { Place::BlankFile } else { Place::Given };
-        if place == Place::BlankFile && header.has_backing_file() {
+        let is_empty_overlay = header.has_backing_file();
+        if place == Place::BlankFile && is_empty_overlay {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::BlankOverlay)));
         }
-        let is_empty_overlay = header.has_backing_file()
-            && !header.has_data_file()
-            && image.is_empty().unwrap_or(false);
         Ok(Self {
             wanted,
             real,
@@ -191,6 +188,7 @@ impl Target {
     /// Gets the place ready for QEMU.
     pub fn claim(&mut self, storage: &Storage, libvirt: &mut Connection) -> io::Result<()> {
         let Wanted { path, pool, format, bytes, backing, .. } = &self.wanted;
+        let old = self.obstacle.map(|_| fs::metadata(&self.real)).transpose()?;
         match self.obstacle {
             Some(Obstacle::OldCopy) => {
                 let name = OwnFiles::of_host().set_aside(&self.real)?;
@@ -200,9 +198,14 @@ impl Target {
             None => {}
         }
         if self.place == Place::Missing {
-            File::options().write(true).create_new(true).mode(0o600).open(&self.real)?;
+            let new = File::options().write(true).create_new(true).mode(0o600).open(&self.real)?;
             let made = qemu_img::format(&self.real, format, *bytes, backing.as_ref());
             made.inspect_err(|_| _ = fs::remove_file(&self.real))?;
+            // A cloud goes on reading the images that it has made.
+            if let Some(old) = old {
+                fchown(&new, Some(old.uid()), Some(old.gid()))?;
+                new.set_permissions(fs::Permissions::from_mode(old.mode() & 0o666))?;
+            }
             self.is_empty_overlay = backing.is_some();
             self.found = Some(find_image(storage, path)?.1);
             pool.iter().try_for_each(|it| libvirt.refresh_pool(it)).map_err(io::Error::other)?;
@@ -212,6 +215,15 @@ impl Target {
             Alone::new(path, format, stat.is_device()).remove_bitmaps().map_err(failed)?;
         }
         Ok(())
+    }
+
+    /// Adds that many bytes to a raw file, if [`Self::claim`] has made it.
+    pub fn lengthen(&self, bytes: u64) -> io::Result<()> {
+        if self.place != Place::Missing || self.wanted.format != "raw" {
+            return Ok(());
+        }
+        let file = File::options().write(true).custom_flags(libc::O_NOFOLLOW).open(&self.real)?;
+        file.set_len(self.wanted.bytes.saturating_add(bytes))
     }
 
     /// Removes a file that was made for a copy which never began.
@@ -245,10 +257,10 @@ pub(crate) fn pin(path: &Path) -> io::Result<File> {
 
 /// Fails unless the place is blank and the source's is not. No definition vouches for it, since those of
 /// a domain on a shared device name the same path too.
-fn check_contents_differ(wanted: &Wanted, image: &Alone, header: &Header<'_>) -> io::Result<()> {
+fn check_contents_differ(wanted: &Wanted, occupant: &Occupant<'_>) -> io::Result<()> {
     let doubt =
         "with no world-wide name it may be the source's own device, which a copy would erase";
-    check_blank(image, header, &format!("{doubt}; only if no other host has it, zero it"))?;
+    check_blank(occupant, false, &format!("{doubt}; only if no other host has it, zero it"))?;
     match wanted.original_holds_data {
         true => Ok(()),
         false => Err(io::Error::other(format!(
@@ -257,15 +269,15 @@ fn check_contents_differ(wanted: &Wanted, image: &Alone, header: &Header<'_>) ->
     }
 }
 
-/// Fails unless a guest would read only zeros from the image itself, and it has no snapshot.
-fn check_blank(image: &Alone, header: &Header<'_>, advice: &str) -> io::Result<()> {
-    // `qemu-img` would follow a data file's name as root, and the copy would land there.
-    let obstacle = match (!header.has_data_file()).then(|| image.contents()) {
-        None => "it has an external data file".into(),
-        Some(Ok(Contents::Zeros)) if !header.has_snapshots() => return Ok(()),
-        Some(Ok(Contents::Zeros | Contents::Data)) => "it holds other data".into(),
-        Some(Ok(Contents::TooBigToTell)) => "it is too big to check".into(),
-        Some(Err(error)) => error.to_string(),
+/// Fails unless the place holds nothing. One that `is_vouched` for need be blank only as far as it can be
+/// read in the time, or no large device could take a copy.
+fn check_blank(occupant: &Occupant<'_>, is_vouched: bool, advice: &str) -> io::Result<()> {
+    let obstacle = match occupant.contents() {
+        Ok(Contents::Zeros) => return Ok(()),
+        Ok(Contents::TooBigToTell) if is_vouched => return Ok(()),
+        Ok(Contents::TooBigToTell) => "it is too big to check".into(),
+        Ok(Contents::Data) => "it holds other data".into(),
+        Err(error) => error.to_string(),
     };
     Err(io::Error::other(format!("{obstacle}; {advice}")))
 }

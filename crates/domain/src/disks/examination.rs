@@ -11,8 +11,7 @@ use decant_vmm::storage::Storage;
 
 use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
-use crate::disks::left_behind::note_departure;
-use crate::disks::marking::{Marked, Purpose, check_fit_to_leave};
+use crate::disks::marking::{Marked, Purpose, check_fit_to_leave, note_originals};
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Order};
 use crate::disks::text;
@@ -70,9 +69,8 @@ impl Libvirt {
         carrier: Option<MigrationEngine>,
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
-        // What the caller's migration leaves on this host is the caller's to clear up.
-        note_departure(domain, &[]);
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
+        note_originals(domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
         if definition == Definition::GoesUnproven {

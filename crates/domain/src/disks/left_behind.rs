@@ -1,8 +1,9 @@
 //! The files that a domain's copied disks leave on its source, or on a destination that loses power.
 //!
-//! They hold data, so no later copy may overwrite them. Once the domain has gone they get names of
-//! decant's own, and it can come back to a new file. The record outlasts a reboot, since a source may
-//! learn only after one that the domain is elsewhere.
+//! From the handover on, the guest may write to other files than the source's. So once its QEMU there has
+//! ended, those get names of decant's own: it cannot start on them, and it can come back to new ones. If
+//! one cannot be renamed, the definition is set aside instead. All is put back if the guest turns out
+//! never to have run elsewhere. The record outlasts a reboot.
 //!
 //! A destination that loses power as the guest arrives has a whole copy that no domain names. That may
 //! hold the guest's newest writes, so it keeps its name until the same domain needs the place again.
@@ -20,15 +21,19 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Libvirt;
+use crate::definition::{Stamp, undefine_inactive};
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
 
-/// Has `UUID.leaving` from the start of a move, and `UUID.gone` until the files are set aside.
-/// A destination has `UUID.arriving` until its move is concluded.
-const DIRECTORY: &str = "/var/lib/libvirt/decant/departures";
+/// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
+/// set aside, and then `UUID.aside`. A destination has `UUID.arriving` until its move is concluded.
+/// The second directory is for a source whose disk is full, which must still be drained.
+const DIRECTORIES: [&str; 2] =
+    ["/var/lib/libvirt/decant/departures", "/run/libvirt/decant-departures"];
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
+const ASIDE: &str = "aside";
 const ARRIVING: &str = "arriving";
 
 /// Where decant 0.1 noted the files that a returning domain could overwrite.
@@ -43,6 +48,26 @@ pub(crate) struct Original {
     pub path: PathBuf,
     /// See [`place_id`].
     pub place: String,
+    /// Whether the proxy's caller sees to it after a move that has completed.
+    #[serde(default)]
+    pub is_callers: bool,
+}
+
+/// What has been set aside.
+#[derive(Serialize, Deserialize)]
+struct Aside {
+    /// Where the file was. `None` for the domain's definition.
+    path: Option<PathBuf>,
+    name: PathBuf,
+}
+
+/// What has become of an [`Original`].
+enum Fate {
+    /// Its path means another file, or none.
+    Absent,
+    Renamed(PathBuf),
+    /// It cannot be renamed, or another domain needs it. These name it.
+    Stays(Vec<Domain>),
 }
 
 /// One entry of [`OLD_CLAIMS`].
@@ -55,16 +80,31 @@ struct OldClaim {
 }
 
 /// Records which files a move of the domain would leave behind, in place of any earlier move's.
-///
-/// A host whose disk is full must still be drained, so a failure only leaves them under their names.
-pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) {
-    let path = record(domain.uuid, LEAVING);
-    _ = fs::remove_file(&path);
-    if !originals.is_empty()
-        && let Err(error) = write(&path, originals)
+pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Result<()> {
+    let _tidying = TIDYING.lock();
+    for state in [LEAVING, GONE, ASIDE] {
+        records(domain.uuid, state).iter().for_each(|it| _ = fs::remove_file(it));
+    }
+    if originals.is_empty() {
+        return Ok(());
+    }
+    let [lasting, fleeting] = records(domain.uuid, LEAVING);
+    write(&lasting, originals).or_else(|_| write(&fleeting, originals))
+}
+
+/// Records whether the guest may run elsewhere. Call it before it may, and before it runs here again.
+pub(crate) fn note_handover(domain: &Domain, may_run_elsewhere: bool) -> io::Result<()> {
+    let (from, to) = if may_run_elsewhere { (LEAVING, GONE) } else { (GONE, LEAVING) };
+    let Some(path) = find(domain.uuid, from) else { return Ok(()) };
+    fs::rename(&path, path.with_extension(to)).and_then(|()| sync_directory(&path))
+}
+
+/// The move has completed. Call it before the source's QEMU is ended.
+pub(crate) fn note_completion(domain: &Domain) {
+    if let Some(path) = find(domain.uuid, GONE)
+        && read::<Original>(&path).is_ok_and(|all| all.iter().any(|it| it.is_callers))
     {
-        _ = fs::remove_file(&path);
-        tracing::warn!(vm = domain.name, %error, "its copied disks will not be set aside");
+        _ = fs::remove_file(path);
     }
 }
 
@@ -92,12 +132,30 @@ impl Libvirt {
     /// Call it once a domain has left for good, and its definition is gone. It may be repeated.
     /// What cannot be done now is left to [`Self::tidy_disks`].
     pub fn set_aside_disks(&self, domain: &Domain) {
-        let gone = record(domain.uuid, GONE);
-        match fs::rename(record(domain.uuid, LEAVING), &gone).and_then(|()| sync_directory(&gone)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        match note_handover(domain, true) {
             Err(error) => tracing::warn!(vm = domain.name, %error, "cannot set its disks aside"),
             Ok(()) => self.tidy_disks(),
         }
+        records(domain.uuid, ASIDE).iter().for_each(|it| _ = fs::remove_file(it));
+    }
+
+    /// Call it once a domain whose QEMU ended in a move is known not to have run elsewhere.
+    pub fn put_back_disks(&self, domain: &Domain) -> io::Result<()> {
+        let _tidying = TIDYING.lock();
+        note_handover(domain, false)?;
+        let Some(record) = find(domain.uuid, ASIDE) else { return Ok(()) };
+        let mut libvirt = self.connect().map_err(io::Error::other)?;
+        // An operator may have seen to any of them.
+        for Aside { path, name } in read::<Aside>(&record)?.iter().filter(|it| it.name.exists()) {
+            match path {
+                Some(path) if !path.try_exists()? => rename(name, path)?,
+                None if !libvirt.is_persistent(domain).map_err(io::Error::other)? => {
+                    libvirt.define(&fs::read_to_string(name)?).map_err(io::Error::other)?;
+                }
+                _ => {}
+            }
+        }
+        fs::remove_file(record)
     }
 
     /// Removes the partial copies that no move is writing, and sets aside what domains have left.
@@ -114,19 +172,37 @@ impl Libvirt {
     }
 
     fn finish_departures(&self, own: &OwnFiles) -> io::Result<()> {
-        let entries = fs::read_dir(DIRECTORY).into_iter().flatten().flatten();
-        for path in entries.map(|it| it.path()).filter(|it| it.extension() == Some(GONE.as_ref())) {
-            let mut libvirt = self.connect().map_err(io::Error::other)?;
-            let mut is_done = true;
-            for original in read::<Original>(&path)? {
-                is_done &= set_aside(own, &mut libvirt, &original, None)?;
-            }
-            // A definition that has stayed may be removed later.
-            if is_done || rename(&path, &path.with_extension(LEAVING)).is_err() {
-                fs::remove_file(path)?;
+        let entries = DIRECTORIES.iter().flat_map(fs::read_dir).flatten().flatten();
+        let gone = entries.map(|it| it.path()).filter(|it| it.extension() == Some(GONE.as_ref()));
+        let mut outcome = Ok(());
+        for record in gone {
+            if let Some(uuid) = record.file_stem().and_then(|it| it.to_str()?.parse().ok()) {
+                outcome = outcome.and(self.finish_departure(own, uuid, &record));
             }
         }
-        Ok(())
+        outcome
+    }
+
+    fn finish_departure(&self, own: &OwnFiles, uuid: Uuid, record: &Path) -> io::Result<()> {
+        let mut libvirt = self.connect().map_err(io::Error::other)?;
+        if libvirt.active_domains().map_err(io::Error::other)?.iter().any(|it| it.uuid == uuid) {
+            return Ok(());
+        }
+        let note = record.with_extension(ASIDE);
+        let mut asides = read::<Aside>(&note).unwrap_or_default();
+        for original in read::<Original>(record)? {
+            asides.extend(match set_aside(own, &mut libvirt, &original, (Some(uuid), None))? {
+                Fate::Absent => None,
+                Fate::Renamed(name) => Some(Aside { path: Some(original.path), name }),
+                Fate::Stays(users) => match users.iter().find(|it| it.uuid == uuid) {
+                    Some(domain) => set_aside_definition(own, &mut libvirt, domain)?,
+                    None => None,
+                },
+            });
+            // Without it, only an operator can put them back.
+            _ = write(&note, &asides);
+        }
+        fs::remove_file(record)
     }
 
     /// A claimed file that was written after its domain had gone is someone else's, and stays.
@@ -137,48 +213,63 @@ impl Libvirt {
         let mut libvirt = self.connect().map_err(io::Error::other)?;
         let claims = read::<OldClaim>(OLD_CLAIMS.as_ref())?;
         for OldClaim { original, sealed } in claims.iter().filter(|it| it.sealed.is_some()) {
-            set_aside(own, &mut libvirt, original, *sealed)?;
+            set_aside(own, &mut libvirt, original, (None, *sealed))?;
         }
         fs::remove_file(OLD_CLAIMS)
     }
 }
 
 /// Leaves alone another file at that path, or one that was not last written at `modified`.
-/// Returns `false` if a domain names the file.
+/// No domain but the one that `has_left` may name it.
 fn set_aside(
     own: &OwnFiles,
     libvirt: &mut Connection,
-    Original { path, place }: &Original,
-    modified: Option<u64>,
-) -> io::Result<bool> {
+    Original { path, place, .. }: &Original,
+    (has_left, modified): (Option<Uuid>, Option<u64>),
+) -> io::Result<Fate> {
     let storage = Storage::spawn()?;
     let (file, stat) = match find_image(&storage, path) {
         Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-        Err(_) => return Ok(true),
+        Err(_) => return Ok(Fate::Absent),
         Ok(found) => found,
     };
     let now = storage.cached_stat(file)?.modified;
     // A link or a mount at the path would outlast the file, and keep a new one from being made.
     let is_plain = fs::symlink_metadata(path)?.is_file()
         && storage.cached_stat(storage.find(path.parent().unwrap_or(path))?)?.mount == stat.mount;
-    if !is_plain || place_id(&stat)? != *place || modified.is_some_and(|then| then != now) {
-        return Ok(true);
+    if place_id(&stat)? != *place || modified.is_some_and(|then| then != now) {
+        return Ok(Fate::Absent);
     }
-    if Booking::is_written(&storage.real_path(file)?)
-        || !users(libvirt, path, Some(&stat), false)?.is_empty()
+    let users = users(libvirt, path, Some(&stat), false)?;
+    if !is_plain
+        || Booking::is_written(&storage.real_path(file)?)
+        || users.iter().any(|it| Some(it.uuid) != has_left)
     {
-        return Ok(false);
+        return Ok(Fate::Stays(users));
     }
     let name = own.set_aside(path)?;
     tracing::info!(path = ?name, "set aside the old copy of a disk; remove it once nobody needs it");
-    Ok(true)
+    Ok(Fate::Renamed(name))
 }
 
-fn write(path: &Path, files: &[Original]) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o755).create(DIRECTORY)?;
+fn set_aside_definition(
+    own: &OwnFiles,
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> io::Result<Option<Aside>> {
+    let Some(xml) = libvirt.definition(domain).map_err(io::Error::other)? else { return Ok(None) };
+    let name = own.save_contents(format!("{}.xml", domain.name).as_ref(), xml.as_bytes())?;
+    undefine_inactive(libvirt, domain, Some(Stamp::of(domain).map_err(io::Error::other)?))
+        .map_err(io::Error::other)?;
+    tracing::warn!(path = ?name, "set aside a definition that names the old copy of a disk");
+    Ok(Some(Aside { path: None, name }))
+}
+
+fn write(path: &Path, files: &[impl Serialize]) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(path))?;
     let mut file = File::create(path)?;
-    file.write_all(&serde_json::to_vec(files)?)?;
-    file.sync_all().and_then(|()| sync_directory(path))
+    let written = file.write_all(&serde_json::to_vec(files)?).and_then(|()| file.sync_all());
+    written.and_then(|()| sync_directory(path)).inspect_err(|_| _ = fs::remove_file(path))
 }
 
 /// A damaged record names no file, so none is touched.
@@ -190,5 +281,14 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
 }
 
 fn record(uuid: Uuid, state: &str) -> PathBuf {
-    Path::new(DIRECTORY).join(format!("{uuid}.{state}"))
+    let [lasting, _] = records(uuid, state);
+    lasting
+}
+
+fn find(uuid: Uuid, state: &str) -> Option<PathBuf> {
+    records(uuid, state).into_iter().find(|it| it.exists())
+}
+
+fn records(uuid: Uuid, state: &str) -> [PathBuf; 2] {
+    DIRECTORIES.map(|it| Path::new(it).join(format!("{uuid}.{state}")))
 }

@@ -14,7 +14,6 @@ use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
-use crate::disks::copy_targets::can_be_made;
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::open_images::check_not_swapped;
@@ -74,8 +73,7 @@ impl Libvirt {
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         if purpose == Purpose::Move {
-            let originals = marked.iter().filter_map(|it| original(&marks, it).transpose());
-            note_departure(domain, &originals.collect::<io::Result<Vec<_>>>().map_err(text)?);
+            note_originals(domain, (&marks, &marked), Chooser::Decant).map_err(text)?;
         }
         if carrier == Some(MigrationEngine::Decant) {
             self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
@@ -238,16 +236,22 @@ fn check_no_snapshot(marks: &Marks, Marked { path, handling, .. }: &Marked) -> i
     }
 }
 
-/// The file to set aside once the disk has left: one that QEMU has open, and that an agent can make
-/// anew when the domain comes back.
-fn original(marks: &Marks, Marked { path, handling, .. }: &Marked) -> io::Result<Option<Original>> {
-    let Handling::Copied { disk, .. } = handling else { return Ok(None) };
-    let (file, stat) = find_image(&marks.storage, path)?;
-    let is_open = marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some();
-    if !is_open || stat.is_device() || !can_be_made(path, &disk.format, disk.is_encrypted) {
-        return Ok(None);
+/// Records the files and devices that the copied disks will leave: those that QEMU has open.
+pub(crate) fn note_originals(
+    domain: &Domain,
+    (marks, marked): (&Marks, &[Marked]),
+    chooser: Chooser,
+) -> io::Result<()> {
+    let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
+    for Marked { path, image, .. } in marked {
+        if let Expected::Vacant { original: Some(_), .. } = image.expected {
+            let (file, stat) = find_image(&marks.storage, path)?;
+            if marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some() {
+                originals.push(Original { path: path.into(), place: place_id(&stat)?, is_callers });
+            }
+        }
     }
-    Ok(Some(Original { path: path.into(), place: place_id(&stat)? }))
+    note_departure(domain, &originals)
 }
 
 /// The space that a copy of the disk will take, if it stays thin.

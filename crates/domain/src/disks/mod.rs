@@ -8,6 +8,7 @@
 pub(crate) mod activation;
 pub(crate) mod arriving;
 pub(crate) mod bases;
+pub(crate) mod bitmap_storage;
 pub(crate) mod bitmaps;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;
@@ -22,6 +23,7 @@ pub(crate) mod local_files;
 pub(crate) mod marking;
 pub(crate) mod mirror;
 pub(crate) mod network;
+mod occupant;
 pub(crate) mod open_images;
 pub(crate) mod own_files;
 pub(crate) mod owners;
@@ -36,4 +38,9 @@ pub(crate) mod users;
 
 fn text(error: impl ToString) -> String {
     error.to_string()
+}
+
+/// Whether an entry of QEMU's `query-block` is that of the disk with this alias.
+fn is_drive_of(drive: &serde_json::Value, alias: &str) -> bool {
+    drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
 }

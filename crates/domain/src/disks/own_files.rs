@@ -69,7 +69,12 @@ impl OwnFiles {
     /// Renames a file that holds data, and gives its new name.
     pub fn set_aside(&self, path: &Path) -> io::Result<PathBuf> {
         let name = old_name(path);
-        self.adopt(path, &name).map(|()| name)
+        match self.adopt(path, &name) {
+            // A file that is not listed is better than one that a guest can start on.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => rename(path, &name)?,
+            adopted => adopted?,
+        }
+        Ok(name)
     }
 
     /// Keeps what a small file holds, before libvirt overwrites it. Gives the copy's path.

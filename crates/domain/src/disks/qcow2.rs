@@ -3,6 +3,9 @@
 /// A header, its extensions and the backing file's name are all in the first cluster, at its start.
 pub(crate) const HEADER_BYTES: u64 = 64 << 10;
 
+/// The extension that has the backing file's format.
+pub(crate) const BACKING_FORMAT: usize = 0xe279_2aca;
+
 pub(crate) const DAMAGED: &str = "is not a sound qcow2 image";
 
 /// The start of a qcow2 image, or nothing for another format.

@@ -26,14 +26,20 @@ pub enum Contents {
 
 impl Alone {
     pub fn new(path: &Path, format: &str, is_device: bool) -> Self {
-        let driver = if is_device { "host_device" } else { "file" };
-        // This host's cache of a device knows nothing of another host's writes.
-        let file = json!({ "driver": driver, "filename": path, "cache": { "direct": is_device } });
-        let mut image = json!({ "driver": format, "file": file });
+        let mut image = json!({ "driver": format, "file": file(path, is_device) });
         if format == "qcow2" {
             image["backing"] = json!(null);
         }
         Self(format!("json:{image}"))
+    }
+
+    /// A file's bytes as they are, from `offset` on: that many, or all.
+    pub fn part(path: &Path, is_device: bool, offset: usize, bytes: Option<usize>) -> Self {
+        let mut part = json!({ "driver": "raw", "file": file(path, is_device), "offset": offset });
+        if let Some(bytes) = bytes {
+            part["size"] = bytes.into();
+        }
+        Self(format!("json:{part}"))
     }
 
     /// It fails while a QEMU writes to the image.
@@ -41,9 +47,13 @@ impl Alone {
         self.compare_with_zeros(READ_TIMEOUT, "-q")
     }
 
-    /// Whether a brief look finds anything but zeros. A guest may be running on it.
+    /// What a brief look finds. A guest may be running on it.
+    pub fn glance(&self) -> io::Result<Contents> {
+        self.compare_with_zeros(GLANCE_TIMEOUT, "-qU")
+    }
+
     pub fn shows_data(&self) -> bool {
-        self.compare_with_zeros(GLANCE_TIMEOUT, "-qU").is_ok_and(|it| it == Contents::Data)
+        self.glance().is_ok_and(|it| it == Contents::Data)
     }
 
     fn compare_with_zeros(&self, timeout: &str, options: &str) -> io::Result<Contents> {
@@ -63,11 +73,6 @@ impl Alone {
         Ok(self.extents()?.iter().all(|extent| extent["present"] == false))
     }
 
-    /// Whether anything has been written to it. Unlike [`Self::contents`], it reads only metadata.
-    pub fn has_data(&self) -> io::Result<bool> {
-        Ok(self.extents()?.iter().any(|extent| extent["data"] == true && extent["zero"] == false))
-    }
-
     fn extents(&self) -> io::Result<Vec<Value>> {
         Ok(serde_json::from_slice(&ask(&["map", "--output=json", &self.0])?)?)
     }
@@ -78,6 +83,12 @@ impl Alone {
         let mut names = bitmaps.filter_map(|it| it["name"].as_str());
         names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.0, name]).map(drop))
     }
+}
+
+fn file(path: &Path, is_device: bool) -> Value {
+    let driver = if is_device { "host_device" } else { "file" };
+    // This host's cache of a device knows nothing of another host's writes.
+    json!({ "driver": driver, "filename": path, "cache": { "direct": is_device } })
 }
 
 /// Makes `path` a thin, blank image, over any `backing` file of that format. It overwrites what is there.

@@ -12,7 +12,7 @@ use decant_libvirt::vetting::lists_device;
 use rustix::fs::{FileType, OFlags};
 
 use crate::Libvirt;
-use crate::disks::qcow2::{DAMAGED, HEADER_BYTES, Header, bytes_in, number_in};
+use crate::disks::qcow2::{BACKING_FORMAT, DAMAGED, HEADER_BYTES, Header, bytes_in, number_in};
 use decant_vmm::storage::{Handle, Stat, Storage, open_files};
 
 /// Backing files count, and a header can name itself as one.
@@ -193,7 +193,6 @@ pub(crate) fn read_header(storage: &Storage, file: Handle) -> io::Result<Vec<u8>
 
 /// The name of a qcow2 image's backing file, and whether that is qcow2 too.
 fn backing_in(header: &[u8]) -> Result<Option<(&str, bool)>, &'static str> {
-    const BACKING_FORMAT: usize = 0xe279_2aca;
     const DATA_FILE_NAME: usize = 0x4441_5441;
     let format = Header(header).extension(BACKING_FORMAT)?;
     let (name_at, name_length) = (number_in(header, 8, 8)?, number_in(header, 16, 4)?);

@@ -9,6 +9,7 @@ use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
 use crate::Libvirt;
+use crate::disks::bitmap_storage::unstored_in;
 use decant_vmm::disks::is_within;
 
 impl Libvirt {
@@ -79,6 +80,5 @@ pub(crate) fn has_reloaded_bitmaps(
 }
 
 fn stores_bitmaps(node: &Value) -> bool {
-    let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
-    node["ro"] == false && bitmaps.any(|it| it["persistent"] == true && it["inconsistent"] != true)
+    unstored_in(node).next().is_some()
 }

@@ -12,6 +12,7 @@ use super::Departure;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
+use crate::disks::bitmap_storage::NodesWithBitmaps;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
@@ -119,6 +120,11 @@ impl StreamSender for Departure {
         let is_late = resume_blocker::follows_stream(job, domain);
         let is_late = is_late.map_err(|error| self.copy.blame(ACTION, error))?;
         let steps = if is_late { SEND_WITH_LATE_BAR } else { SEND };
+        let with_bitmaps = job.disks(domain, false).and_then(|mut sent| {
+            sent.retain(|disk| qemu::copies(&sending.options, disk));
+            NodesWithBitmaps::query(job, domain, &sent)
+        });
+        let with_bitmaps = with_bitmaps.map_err(|error| self.copy.blame(ACTION, error))?;
         self.take_steps(ACTION, job, steps.before)?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
         let began = Instant::now();
@@ -134,6 +140,7 @@ impl StreamSender for Departure {
             }
         };
         self.take_steps(ACTION, job, steps.after)?;
+        with_bitmaps.check_stored(job, domain).map_err(|error| self.copy.blame(ACTION, error))?;
         let statistics = cookie_statistics(&cookie);
         let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));
         let paused_for = paused_at.elapsed().ok().filter(|it| *it <= began.elapsed());

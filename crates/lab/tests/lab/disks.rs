@@ -1,5 +1,7 @@
 //! Local disks that a move copies: their space, their partial copies, and the files that they leave.
 
+mod kept;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
@@ -114,7 +116,11 @@ impl Hosts {
 
     /// Starts a copy to `b` that would take minutes, and waits until some of it is there.
     fn send_slowly(&self, name: &str) -> Result<MigrationId> {
-        let id = self.send(name, "b", Some(MIB))?;
+        self.send_at(name, MIB)
+    }
+
+    fn send_at(&self, name: &str, bandwidth: u64) -> Result<MigrationId> {
+        let id = self.send(name, "b", Some(bandwidth))?;
         self.0.retry("the copy to begin", || {
             let partial = self.files("b")?.into_iter().find(|it| it.contains(".decant-partial-"));
             ensure!(self.space_of("b", &partial.context("there is no partial copy")?)? > MIB);

@@ -7,6 +7,7 @@ use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
 use super::machine::{Command, Job, JobState, next_in_clearing};
+use crate::disks::is_drive_of;
 
 /// A job ends at once when its connection is cut, unless it waits for the source's own storage.
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,10 +60,7 @@ impl Jobs<'_> {
     /// The node through which the guest reaches the disk with that alias.
     pub fn node_of(&mut self, alias: &str) -> Result<String, Error> {
         let drives = self.qmp("query-block", json!({}))?;
-        let is_it = |drive: &&Value| {
-            drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
-        };
-        let drive = drives.as_array().into_iter().flatten().find(is_it);
+        let drive = drives.as_array().into_iter().flatten().find(|it| is_drive_of(it, alias));
         let node = drive.and_then(|it| it["inserted"]["node-name"].as_str());
         node.map(String::from).ok_or_else(|| Error::Monitor(format!("it has no disk `{alias}`")))
     }

@@ -1,0 +1,94 @@
+//! Makes sure that QEMU stores a disk's persistent bitmaps in its image. If it does not, the checkpoints
+//! that rest on them stay listed, and only the next incremental backup shows the loss.
+
+use std::time::{Duration, Instant};
+
+use decant_libvirt::disks::Disk;
+use decant_libvirt::{Connection, Domain, Error};
+use serde_json::{Value, json};
+
+use crate::disks::is_drive_of;
+
+/// How long a migration that has failed may take to let go of the bitmaps that it was sending.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A sound, persistent bitmap of a writable disk, which only QEMU's memory has up to date.
+struct Unstored {
+    node: Value,
+    name: Value,
+    file: Value,
+    is_busy: bool,
+}
+
+fn unstored(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<Unstored>, Error> {
+    // `query-block` would show only a job's filter, while a disk has one.
+    let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+    let mut all = Vec::new();
+    for node in nodes.as_array().into_iter().flatten() {
+        all.extend(unstored_in(node).map(|it| Unstored {
+            node: node["node-name"].clone(),
+            name: it["name"].clone(),
+            file: node["file"].clone(),
+            is_busy: it["busy"] == true,
+        }));
+    }
+    Ok(all)
+}
+
+/// The bitmaps that QEMU has yet to store, in its account of a block node.
+pub(crate) fn unstored_in(node: &Value) -> impl Iterator<Item = &Value> {
+    let bitmaps = node["dirty-bitmaps"].as_array().filter(|_| node["ro"] == false);
+    bitmaps
+        .into_iter()
+        .flatten()
+        .filter(|it| it["persistent"] == true && it["inconsistent"] != true)
+}
+
+/// The block nodes whose bitmaps reach the destination by way of their images.
+pub(crate) struct NodesWithBitmaps(Vec<Value>);
+
+impl NodesWithBitmaps {
+    /// Call it before the move has added a job. QEMU's stream itself carries those of the disks that are `sent`.
+    pub fn query(job: &mut Connection, domain: &Domain, sent: &[Disk]) -> Result<Self, Error> {
+        let drives = job.qmp(domain, "query-block", json!({}))?;
+        let is_stored = |drive: &&Value| !sent.iter().any(|it| is_drive_of(drive, &it.alias));
+        let nodes = drives.as_array().into_iter().flatten().filter(is_stored);
+        let nodes = nodes.map(|it| &it["inserted"]).filter(|it| unstored_in(it).next().is_some());
+        Ok(Self(nodes.map(|it| it["node-name"].clone()).collect()))
+    }
+
+    /// Call it once QEMU has given up its disks. It lets go of each bitmap that it could store, and only
+    /// logs a failure.
+    pub fn check_stored(&self, job: &mut Connection, domain: &Domain) -> Result<(), Error> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        match unstored(job, domain)?.into_iter().find(|it| self.0.contains(&it.node)) {
+            None => Ok(()),
+            Some(Unstored { name, file, .. }) => Err(Error::Monitor(format!(
+                "it could not store the bitmap {name} in {file}, so a checkpoint would be lost; make \
+                 room on that storage, or see `virsh checkpoint-delete`"
+            ))),
+        }
+    }
+}
+
+/// Call it after a migration by QEMU's stream has failed. QEMU never again stores a bitmap that it has
+/// begun to send, unless a transaction that would remove that bitmap is rolled back.
+pub(crate) fn store_again(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let (mut bitmaps, deadline) = (unstored(libvirt, domain)?, Instant::now() + RELEASE_TIMEOUT);
+    while bitmaps.iter().any(|it| it.is_busy) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+        bitmaps = unstored(libvirt, domain)?;
+    }
+    bitmaps.iter().try_for_each(|Unstored { node, name, .. }| {
+        let actions = json!([
+            { "type": "block-dirty-bitmap-remove", "data": { "node": node, "name": name } },
+            { "type": "abort", "data": {} },
+        ]);
+        match libvirt.qmp(domain, "transaction", json!({ "actions": actions })) {
+            Err(Error::Monitor(_)) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    })
+}

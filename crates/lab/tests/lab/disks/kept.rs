@@ -1,0 +1,153 @@
+//! What no move may destroy or leave to be started on: other files, checkpoints, and the guest itself.
+
+use anyhow::{Result, ensure};
+use decant_api::Phase;
+use decant_lab::testbed::Testbed;
+
+use super::{BY_STREAM, Hosts, LOCAL, MIB};
+use crate::qemu::in_sandbox;
+
+impl Hosts {
+    /// Runs a script among a host's local files.
+    fn locally(&self, host: &str, script: &str) -> Result<String> {
+        self.0.script(host, &format!("cd {LOCAL}; {script}"))
+    }
+
+    /// Stops the domain, and fails unless its image then has a sound bitmap for the checkpoint.
+    fn expect_stored_bitmap(&self, (host, name): (&str, &str), image: &str) -> Result<()> {
+        self.0.virsh(host, &format!("destroy --graceful {name}"))?;
+        let info = self.0.run(host, &format!("qemu-img info {image}"))?;
+        ensure!(info.contains("monday") && !info.contains("in-use"), "{info}");
+        Ok(())
+    }
+}
+
+/// Runs of data of uneven lengths make QEMU's requests queue for a buffer that is too small.
+#[test]
+fn a_guest_outlives_cancels_of_its_disks_copy() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        hosts.locally(
+            "a",
+            "qemu-img create -f qcow2 web 256M
+             for n in $(seq 0 127); do echo write -P 9 $((n * 2))M $((n * 7 % 30 * 64 + 64))k; done |
+                 qemu-io web",
+        )?;
+        hosts.boot_with("web", &format!("{LOCAL}/web"), "", "")?;
+        hosts.start_agents(&["web"])?;
+        let Testbed { api, runtime, .. } = &*hosts.0.testbed;
+        (0..20).try_for_each(|_| {
+            let id = hosts.send_at("web", 16 * MIB)?;
+            runtime.block_on(api.cancel(id))?;
+            hosts.expect_failure(id, &[]).map(drop)
+        })
+    });
+}
+
+#[test]
+fn a_place_that_holds_anything_is_kept_or_refuses_the_move() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let overlay = "qemu-img create -f qcow2 -F raw -b data $it; qemu-io -c 'write -z 0 1M' $it";
+        let data_file = "qemu-img create -f qcow2 -o data_file=$PWD/$it.raw $it 1G
+                         qemu-io -c 'write -P 7 0 1M' $it";
+        let mounted = "qemu-img convert -O qcow2 data $it; mount -n --bind $it $it";
+        let places = [
+            ("zeroed", overlay, false, Some("holds other data")),
+            ("zeroed-vouched", overlay, true, None),
+            ("split", data_file, false, Some("in other files")),
+            ("split-vouched", data_file, true, None),
+            ("mounted", mounted, true, Some("holds other data")),
+        ];
+        hosts.locally("b", "head -c 2M /dev/urandom >data; truncate -s 1G data")?;
+        for (name, script, is_vouched, _) in places {
+            hosts.boot(name, 1)?;
+            hosts.locally("b", &format!("it={name}; {script}"))?;
+            if is_vouched {
+                hosts.define_on_b_too(name)?;
+            }
+        }
+        let sums = || hosts.locally("b", "for it in *; do head -c 4M $it | md5sum; done");
+        let before = sums()?;
+        hosts.start_agents(&places.map(|it| it.0))?;
+        for (name, _, _, reason) in places {
+            match reason {
+                None => hosts.migrate(name, "b")?,
+                Some(reason) => {
+                    let refusal = hosts.send(name, "b", None).unwrap_err().to_string();
+                    assert!(refusal.contains(reason), "{name}: {refusal}");
+                }
+            }
+        }
+        let after = sums()?;
+        for sum in before.lines() {
+            assert!(after.matches(sum).count() >= before.matches(sum).count(), "a file is lost");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slice_that_begins_within_its_file_is_copied() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let domains = [("one", ""), ("two", BY_STREAM)];
+        for (name, metadata) in domains {
+            hosts.locally("a", &format!("head -c 4M /dev/urandom >{name}"))?;
+            let disk = format!(
+                "<driver type='raw'/><source file='{LOCAL}/{name}'>
+                   <slices><slice type='storage' offset='{MIB}' size='{MIB}'/></slices>
+                 </source>"
+            );
+            hosts.boot_from(name, ("file", &disk), metadata, "")?;
+        }
+        hosts.start_agents(&domains.map(|it| it.0))?;
+        for (name, _) in domains {
+            let sum = format!("dd status=none if={name} bs=1M skip=1 count=1 | md5sum");
+            let before = hosts.locally("a", &sum)?;
+            hosts.migrate(name, "b")?;
+            assert_eq!(hosts.locally("b", &sum)?, before);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_fails_if_a_full_disk_has_no_room_for_the_bitmaps_that_it_hands_over() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, disk) = (&hosts.0, format!("{LOCAL}/web"));
+        rig.run("a", &format!("mount -n -t tmpfs -o size=20M,mode=777 local {LOCAL}"))?;
+        hosts.boot("web", 1)?;
+        rig.virsh("a", "checkpoint-create-as web monday")?;
+        hosts.locally("a", "! cat /dev/zero >filler")?;
+        hosts.start_agents(&["web"])?;
+        let failure = hosts.expect_failure(hosts.send("web", "b", None)?, &[])?.failure.unwrap();
+        assert!(failure.message.contains("could not store the bitmap"), "{failure:?}");
+        hosts.locally("a", "rm filler")?;
+        hosts.migrate("web", "b")?;
+        hosts.expect_stored_bitmap(("b", "web"), &disk)
+    });
+}
+
+#[test]
+fn a_checkpoint_outlasts_a_stream_that_is_cancelled() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, disk) = (&hosts.0, format!("{LOCAL}/web"));
+        hosts.locally("a", "qemu-img create -f qcow2 web 1M")?;
+        hosts.boot_with("web", &disk, BY_STREAM, "")?;
+        rig.virsh("a", "checkpoint-create-as web monday")?;
+        hosts.start_agents(&["web"])?;
+        let heal = rig.testbed.host("b").with_link(|link| link.slow(None, 0.001))?;
+        let id = hosts.send("web", "b", Some(MIB))?;
+        rig.retry("RAM to be sent", || {
+            ensure!(rig.virsh("a", "domjobinfo web")?.contains("Memory processed"));
+            Ok(())
+        })?;
+        rig.testbed.runtime.block_on(rig.testbed.api.cancel(id))?;
+        heal()?;
+        assert_eq!(hosts.expect_failure(id, &[])?.phase, Phase::Cancelled);
+        hosts.expect_stored_bitmap(("a", "web"), &disk)
+    });
+}
