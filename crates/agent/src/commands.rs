@@ -16,7 +16,9 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report};
-use decant_api::{Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec};
+use decant_api::{
+    Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState,
+};
 use decant_domain::HostFacts;
 use decant_engine::{Engine, Guest};
 use decant_http::FenceGate;
@@ -62,6 +64,8 @@ pub struct Agent {
     /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
     vm_locks: VmLocks,
+    /// The VMs that are being booted. A boot may wait for storage or memory before it has an entry.
+    booting: Mutex<BTreeMap<String, VmSpec>>,
     strangers: Strangers,
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
@@ -109,6 +113,7 @@ impl Agent {
             cloud: cloud.into(),
             is_primed: false.into(),
             vm_locks,
+            booting: Default::default(),
             memory_stats,
             totals,
             gate,
@@ -169,7 +174,15 @@ impl Agent {
             (*self.scanned_us.lock(), self.start_lock.refuses_starts());
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.moves().iter().map(|it| it.migration()).collect();
+        let booting = self.booting.lock().clone();
         let host = self.fresh_host();
+        let mut vms = host.vms(&self.config.name);
+        let unadmitted =
+            booting.into_values().filter(|it| !host.inventory.entries.contains_key(&it.name));
+        vms.extend(unadmitted.map(|spec| {
+            let (host, state) = (self.config.name.clone(), VmState::Starting);
+            Vm { spec, host, epoch: 0, state, reason: None }
+        }));
         let is_listed = |name: &str| {
             let entry = host.inventory.entries.get(name);
             entry.is_some_and(|entry| entry.kind == Kind::Libvirt && !entry.has_failed())
@@ -205,7 +218,7 @@ impl Agent {
             qemu_version: facts.qemu_version,
             free_disk: facts.free_disk,
             vmms: self.config.vmm.names(),
-            vms: host.vms(&self.config.name),
+            vms,
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             scanned_us,
             migrations,
@@ -232,6 +245,13 @@ impl Agent {
 
     pub fn start(&self, spec: &VmSpec) -> Result<Vm, Problem> {
         let _vm_lock = self.vm_locks.lock(&spec.name);
+        self.booting.lock().insert(spec.name.clone(), spec.clone());
+        let booted = self.boot(spec);
+        self.booting.lock().remove(&spec.name);
+        booted
+    }
+
+    fn boot(&self, spec: &VmSpec) -> Result<Vm, Problem> {
         let launcher = self.launcher(spec)?;
         let (host, admitted) = self.admit(|inventory, space_mib| {
             inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms())

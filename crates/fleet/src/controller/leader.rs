@@ -217,8 +217,7 @@ impl Leader {
         }
     }
 
-    /// Changes take effect in memory first, so no move waits for a disk. A caller that needs
-    /// durability awaits [`Self::saved`].
+    /// Changes take effect in memory first. A caller that needs durability awaits [`Self::saved`].
     async fn keep_saving(&self) -> store::Error {
         loop {
             self.term.wake_saver.notified().await;

@@ -9,7 +9,7 @@ use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
 use super::leader::Leader;
-use crate::state::{self, Boot, Fleet, Order, Repair, make_printable};
+use crate::state::{self, Boot, Order, Repair, make_printable};
 use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
@@ -117,13 +117,8 @@ impl Leader {
     /// we have given up, that is harmless: no source will come, and the fleet cancels it.
     async fn send_attempt(&self, outgoing: &Outgoing) -> Result<(), (Error, VmOutcome)> {
         let attempt = &outgoing.attempt;
-        // A drain that etcd never hears of must move nothing. A lone controller need not wait for
-        // its disk, unless the VM has only just come to its host.
-        let needed = |fleet: &Fleet| match self.term.leadership.is_contested() {
-            true => fleet.changes_made(),
-            false => fleet.last_registry_change(&attempt.vm.name),
-        };
-        let saved = self.saved_up_to(needed).await;
+        // The next leader must know of every host that may have the VM.
+        let saved = self.saved().await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
         let telling = Box::pin(self.tell_hosts(outgoing));
         let Some(source) = self.connection(&attempt.source) else { return telling.await };
@@ -194,6 +189,8 @@ impl Leader {
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {
+        // The next leader must know of the boot, and that its host is in service.
+        self.saved().await.map_err(|refusal| Error::Refused(refusal.0))?;
         let outcome =
             self.command(&boot.host, async |agent| agent.start_vm(&boot.spec).await).await;
         if let Err(Error::Unanswered { sent: true, .. }) = outcome {
@@ -208,7 +205,7 @@ impl Leader {
         } else if let Ok(vm) = &outcome {
             self.update(|fleet| fleet.booted_as(&boot, vm.epoch));
         } else {
-            self.update(|fleet| fleet.booted(&boot));
+            self.update(|fleet| fleet.boot_refused(&boot));
         }
         outcome
     }

@@ -69,8 +69,8 @@ fn each_of_thousands_of_orders_that_a_dead_leader_never_sent_gives_its_end() {
     const ORDERS: usize = 2500;
     let (script, _) = Script::draining();
     let mut script = script.with_a_new_controller();
-    let (_, order) = script.orders.pop_first().unwrap();
-    script.orders.extend((0..ORDERS as u64).map(|id| (MigrationId(id), order.clone())));
+    let (_, order) = script.store.orders.pop_first().unwrap();
+    script.store.orders.extend((0..ORDERS as u64).map(|id| (MigrationId(id), order.clone())));
     let mut script = script.with_a_new_controller();
     script.fleet.unheard.insert("slow".into());
     script.says("a", Some((Running, 1)), None);

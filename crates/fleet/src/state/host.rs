@@ -330,6 +330,13 @@ impl HostRecord {
         }
     }
 
+    /// Whether the agent answers, and is carrying out no controller's command.
+    pub fn has_no_command(&self) -> bool {
+        // An agent that may have unlisted guests counts that as one command.
+        let has_none = |it: &Report| it.watermark.busy <= usize::from(it.unlisted.is_some());
+        self.reachable && self.report.as_ref().is_some_and(has_none)
+    }
+
     /// Whether the agent confirms that no VM is here, and nothing could still put one here.
     pub fn is_empty(&self) -> bool {
         let idle = self.report.as_ref().is_some_and(|report| report.watermark.busy == 0);

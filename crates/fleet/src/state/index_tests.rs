@@ -13,7 +13,11 @@ impl Fleet {
     pub(super) fn check_indexes(&self) {
         self.moves.check_indexes();
         let copies = Vec::from_iter(self.hosts.values().flat_map(HostRecord::copies));
-        let all = copies.iter().copied().chain(self.registry.values());
+        let all = copies
+            .iter()
+            .copied()
+            .chain(self.registry.values())
+            .chain(self.boots.values().map(|it| &it.vm));
         let names = BTreeSet::from_iter(all.map(|vm| &*vm.spec.name));
         assert_eq!(self.index, self.plain_index(&copies));
         assert_eq!(self.vms(), self.plain_vms(&names));

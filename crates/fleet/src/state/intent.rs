@@ -22,6 +22,8 @@ pub struct Intent {
     /// The VMs that were booted and not destroyed since, as last seen outside a move. The key is the
     /// name, or `NAME/UUID` for a domain whose name another had first.
     pub vms: BTreeMap<String, Vm>,
+    /// The boots that were ordered, and whose hosts have not said how they ended, by name.
+    pub boots: BTreeMap<String, Vm>,
     /// Operators' rules for VMs. The key is a domain's UUID, or any other VM's name.
     pub rules: BTreeMap<String, VmRules>,
     /// The latest rollout.
@@ -45,6 +47,7 @@ impl Intent {
         match change {
             Change::Host(name, host) => set_or_remove(&mut self.hosts, name, host),
             Change::Vm(key, vm) => set_or_remove(&mut self.vms, key, vm.map(|it| *it)),
+            Change::Boot(name, vm) => set_or_remove(&mut self.boots, name, vm.map(|it| *it)),
             Change::Rules(key, rules) => set_or_remove(&mut self.rules, key, rules.map(|it| *it)),
             Change::Outcome(id, outcome) => set_or_remove(&mut self.outcomes, id, outcome),
             Change::Order(id, order) => set_or_remove(&mut self.orders, id, order),
@@ -491,6 +494,8 @@ pub enum Change {
     Host(String, Option<HostIntent>),
     /// Replaces or removes a VM.
     Vm(String, Option<Box<Vm>>),
+    /// Records or forgets a boot.
+    Boot(String, Option<Box<Vm>>),
     /// Replaces or removes a VM's rules.
     Rules(String, Option<Box<VmRules>>),
     /// Records or forgets a final outcome.
@@ -517,23 +522,17 @@ pub(super) struct Changes {
     pub saved: u64,
     /// The number of the last change that recorded an order, an outcome or its event.
     pub last_outcome: u64,
-    /// The number of the last change to each VM in the registry, until it is saved.
-    pub unsaved_vms: BTreeMap<String, u64>,
 }
 
 impl Changes {
     /// Returns the change's number.
     pub fn record(&mut self, change: Change) -> u64 {
         self.made += 1;
-        match &change {
-            Change::Outcome(_, Some(_))
-            | Change::Order(_, Some(_))
-            | Change::ToldEnd(_, Some(_)) => self.last_outcome = self.made,
-            Change::Vm(key, vm) => {
-                let name = vm.as_ref().map_or(key, |vm| &vm.spec.name);
-                self.unsaved_vms.insert(name.clone(), self.made);
-            }
-            _ => {}
+        if let Change::Outcome(_, Some(_))
+        | Change::Order(_, Some(_))
+        | Change::ToldEnd(_, Some(_)) = change
+        {
+            self.last_outcome = self.made;
         }
         self.unwritten.push(change);
         self.made

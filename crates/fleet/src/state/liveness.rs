@@ -24,7 +24,10 @@ impl Fleet {
         names: impl IntoIterator<Item = &'a str>,
     ) -> Vec<Cow<'_, Vm>> {
         let names = Vec::from_iter(names);
-        let copies = names.iter().flat_map(|name| self.copies_of(name)).map(Cow::Borrowed);
+        let copies = names
+            .iter()
+            .flat_map(|name| self.copies_of(name).chain(self.unreported_boot(name)))
+            .map(Cow::Borrowed);
         let mut best: Vec<_> =
             copies.chain(self.missing(&names).into_iter().map(Cow::Owned)).collect();
         best.sort_by(|a, b| {

@@ -5,6 +5,7 @@
 //! new `Fleet` carries on from any moment.
 
 mod backoff;
+mod boots;
 #[cfg(test)]
 mod bounds_tests;
 mod calendar;
@@ -83,6 +84,8 @@ use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Refusals, Start};
 use backoff::Backoff;
+pub use boots::Boot;
+use boots::OpenBoot;
 pub use compute_host::{DISABLED_REASON, NovaServer, NovaService};
 use ends::ToldEnds;
 pub use event_recorder::EventRecorder;
@@ -97,8 +100,8 @@ use move_records::MoveRecords;
 use moves::MoveRecord;
 pub use names::Target;
 pub use nova::{LiveMigration, NotMoved, Survey, Switch};
+pub use orders::Order;
 pub(crate) use orders::ordered;
-pub use orders::{Boot, Order};
 use pace::Curfew;
 pub use repairs::Repair;
 pub use report::{MoveList, MoveSnapshot};
@@ -118,6 +121,8 @@ pub struct Fleet {
     /// See [`Intent::vms`].
     registry: IndexMap<String, Vm>,
     index: VmIndex,
+    /// See [`Intent::boots`].
+    boots: BTreeMap<String, OpenBoot>,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
     destroying: Vec<Target>,
     /// See [`Intent::rules`]. Snapshots of the VMs share them.
@@ -167,7 +172,7 @@ impl Fleet {
     /// be secret.
     pub fn new(intent: Intent, random: StdRng) -> Self {
         let mut changes = Changes::default();
-        Self {
+        let mut fleet = Self {
             unheard: intent.hosts.keys().cloned().collect(),
             hosts: intent
                 .hosts
@@ -176,6 +181,7 @@ impl Fleet {
                 .collect(),
             index: VmIndex::of(&intent.vms),
             registry: intent.vms.into_iter().collect(),
+            boots: BTreeMap::new(),
             destroying: Vec::new(),
             rules: intent.rules.into(),
             trait_sets: TraitSets::default(),
@@ -203,7 +209,9 @@ impl Fleet {
             needs_step: true,
             now_ms: 0,
             random,
-        }
+        };
+        intent.boots.into_values().for_each(|vm| fleet.expect_boot(vm, false));
+        fleet
     }
 
     /// Takes in a host's whole report. Reports and deltas must come in the order in which the host
@@ -316,6 +324,7 @@ impl Fleet {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
             self.retire_if_unlisted(id);
         }
+        self.close_boots_on(&name);
         self.settle_outcomes(&name);
     }
 
@@ -415,7 +424,6 @@ impl Fleet {
     pub fn handle_saved(&mut self, count: u64) {
         self.needs_step |= count > self.changes.saved;
         self.changes.saved = count;
-        self.changes.unsaved_vms.retain(|_, number| *number > count);
     }
 
     /// How many changes of intent have been made.
@@ -431,11 +439,6 @@ impl Fleet {
     /// How many changes must be saved before a move is shown, so that the next leader agrees.
     pub fn last_outcome_change(&self) -> u64 {
         self.changes.last_outcome
-    }
-
-    /// How many changes must be saved before a VM moves, so that the next leader knows its source.
-    pub fn last_registry_change(&self, vm: &str) -> u64 {
-        self.changes.unsaved_vms.get(vm).copied().unwrap_or(0)
     }
 
     /// Call this after whatever may end one of a host's moves, so that a final outcome is frozen

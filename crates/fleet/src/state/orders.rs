@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, StreamPort, counter_limit};
-use decant_api::{
-    Failure, Migration, MigrationId, Parameters, Stats, Vm, VmOutcome, VmSpec, VmState,
-};
+use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
 use rand::RngExt;
 
 use super::{Fleet, HostRecord, MoveOrder, Repair, Summary};
@@ -59,15 +57,6 @@ pub enum Order {
     },
 }
 
-/// A VM that an operator wants booted, and for which room is held.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Boot {
-    /// The host that was chosen.
-    pub host: String,
-    /// The VM to boot.
-    pub spec: VmSpec,
-}
-
 impl Fleet {
     /// Marks an order as done. `refusal` says why a move did not start, why a repair must be
     /// repeated, or why a check failed.
@@ -110,23 +99,7 @@ impl Fleet {
         }
     }
 
-    /// Marks a boot as done. The rules for answering an [`Order`] apply.
-    pub fn booted(&mut self, boot: &Boot) {
-        self.needs_step = true;
-        self.unexpect(&boot.host, &boot.spec, true);
-    }
-
-    /// Marks a boot as done, whose host has answered that the VM runs in this `epoch`. If that host
-    /// has not reported since, only the registry can tell of the VM.
-    pub fn booted_as(&mut self, boot: &Boot, epoch: u64) {
-        self.booted(boot);
-        if self.hosts.get(&boot.host).is_some_and(|host| !host.reachable) {
-            let Boot { host, spec } = boot.clone();
-            self.register(&Vm { spec, host, epoch, state: VmState::Running, reason: None });
-        }
-    }
-
-    fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
+    pub(super) fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
         if let Some(host) = self.hosts.get_mut(host) {
             host.expected.retain(|spec| spec.name != vm.name);
             if may_run && !host.reachable {

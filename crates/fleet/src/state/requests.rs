@@ -182,15 +182,18 @@ impl Fleet {
             self.retire_if_unlisted(id);
         }
         self.moves.host_removed(name);
+        self.close_boots_on(name);
         self.settle_outcomes(name);
         self.changes.record(Change::Host(name.into(), None));
         Ok(())
     }
 
-    /// Finds a host for a new VM. Answer with [`Self::booted`].
+    /// Finds a host for a new VM. Tell the host once every change so far is saved, and answer with
+    /// [`Self::booted_as`], [`Self::boot_refused`] or [`Self::booted`].
     pub fn start_vm(&mut self, StartVm { spec, host }: StartVm) -> Result<Boot, Error> {
         check_new_spec(&spec).map_err(|error| Error::Invalid(error.to_string()))?;
         self.check_not_destroying(&spec.name)?;
+        self.check_no_silent_boot(&spec.name)?;
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
@@ -206,9 +209,7 @@ impl Fleet {
             }
             chosen => chosen?,
         };
-        self.host_mut(&host).expected.push(spec.clone());
-        self.refresh_occupants(&host, &[&spec.name]);
-        Ok(Boot { host, spec })
+        Ok(self.open_boot(host, spec))
     }
 
     /// Reserves a destination for a VM's move. Carry the result out as an
@@ -290,6 +291,7 @@ impl Fleet {
     }
 
     fn begin_destroying(&mut self, target: Target) -> Result<Target, Error> {
+        self.check_no_silent_boot(target.name())?;
         if self.is_expected(target.name()) {
             return Err(Error::Moving(target.name().into()));
         } else if self.holders(&target).is_empty() {
@@ -411,6 +413,12 @@ impl Fleet {
 
     fn is_expected(&self, vm: &str) -> bool {
         self.hosts.values().flat_map(|host| &host.expected).any(|spec| spec.name == vm)
+    }
+
+    fn check_no_silent_boot(&self, vm: &str) -> Result<(), Error> {
+        let refusal =
+            |host: &String| Err(Error::Silent { hosts: vec![host.clone()], vm: vm.into() });
+        self.silent_booter(vm).map_or(Ok(()), refusal)
     }
 
     /// Fails if a host may hold a copy of a VM that no report shows.

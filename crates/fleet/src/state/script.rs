@@ -13,18 +13,16 @@ pub struct Script {
     pub fleet: Fleet,
     /// Each host's last report.
     reports: BTreeMap<String, Report>,
-    /// As the store has them.
-    outcomes: BTreeMap<MigrationId, Outcome>,
-    pub orders: BTreeMap<MigrationId, MoveOrder>,
-    told_ends: BTreeMap<u64, ToldEnd>,
+    /// What earlier controllers saved.
+    pub store: Intent,
     pub now_ms: u64,
 }
 
 impl Script {
     pub fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
-        let (reports, outcomes, orders, told_ends) = Default::default();
-        let mut script = Self { fleet, reports, outcomes, orders, told_ends, now_ms: 0 };
+        let (reports, store) = Default::default();
+        let mut script = Self { fleet, reports, store, now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -50,33 +48,8 @@ impl Script {
     }
 
     pub fn with_a_new_controller(mut self) -> Self {
-        for change in self.fleet.take_changes().0 {
-            match change {
-                Change::Outcome(id, Some(outcome)) => drop(self.outcomes.insert(id, outcome)),
-                Change::Outcome(id, None) => drop(self.outcomes.remove(&id)),
-                Change::Order(id, Some(order)) => drop(self.orders.insert(id, order)),
-                Change::Order(id, None) => drop(self.orders.remove(&id)),
-                Change::ToldEnd(at, end) => intent::set_or_remove(&mut self.told_ends, at, end),
-                _ => {}
-            }
-        }
-        let hosts = self.fleet.hosts.into_iter().map(|(name, host)| (name, host.intent)).collect();
-        let (vms, rollout, outcomes) =
-            (self.fleet.registry.into_iter().collect(), self.fleet.rollout, self.outcomes.clone());
-        let (orders, witnesses) = (self.orders.clone(), self.fleet.witnesses);
-        let told_ends = self.told_ends.clone();
-        let intent = Intent {
-            hosts,
-            vms,
-            rollout,
-            outcomes,
-            orders,
-            told_ends,
-            witnesses,
-            rebalance: self.fleet.rebalance,
-            rules: (*self.fleet.rules).clone(),
-        };
-        Self { fleet: Fleet::new(intent, StdRng::seed_from_u64(2)), ..self }
+        self.fleet.take_changes().0.into_iter().for_each(|change| self.store.apply(change));
+        Self { fleet: Fleet::new(self.store.clone(), StdRng::seed_from_u64(2)), ..self }
     }
 
     pub fn add(&mut self, host: &str) {

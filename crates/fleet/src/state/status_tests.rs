@@ -416,7 +416,7 @@ fn a_move_that_its_controller_never_sent_has_stayed_once_both_hosts_vouch_for_th
     assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
     script.says("a", Some((Running, 1)), None);
     let script = script.with_a_new_controller();
-    assert_eq!((vm_outcome(&script), script.orders.len()), (VmOutcome::Stayed, 0));
+    assert_eq!((vm_outcome(&script), script.store.orders.len()), (VmOutcome::Stayed, 0));
 }
 
 #[test]
@@ -459,7 +459,7 @@ fn a_move_whose_hosts_were_silent_at_first_gets_its_true_outcome() {
     assert_eq!(failure(&script, &attempt).unwrap().vm_outcome, VmOutcome::InDoubt);
     script.says("b", Some((Running, 2)), Some(going(&attempt, Phase::Completed)));
     let script = script.with_a_new_controller();
-    assert_eq!((failure(&script, &attempt), script.orders.len()), (None, 0));
+    assert_eq!((failure(&script, &attempt), script.store.orders.len()), (None, 0));
 }
 
 #[test]

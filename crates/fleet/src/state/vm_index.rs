@@ -107,9 +107,10 @@ impl Fleet {
         self.restless_names().flat_map(|name| self.copies_of(name))
     }
 
-    /// The restless names, and those of all copies on the hosts that are `suspect`.
+    /// The restless names, and those of boots and of all copies on the hosts that are `suspect`.
     pub(super) fn suspect_names(&self, suspect: impl Fn(&HostRecord) -> bool) -> BTreeSet<&str> {
         let copies = self.hosts.values().filter(|host| suspect(host)).flat_map(HostRecord::copies);
-        self.restless_names().chain(copies.map(|copy| &*copy.spec.name)).collect()
+        let booting = self.boots.keys().map(String::as_str);
+        self.restless_names().chain(booting).chain(copies.map(|copy| &*copy.spec.name)).collect()
     }
 }

@@ -1,7 +1,8 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
 //! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`, `rebalance`,
-//! `hosts/NAME`, `vms/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and `told-ends/CURSOR`.
+//! `hosts/NAME`, `vms/NAME`, `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and
+//! `told-ends/CURSOR`.
 
 mod embedded;
 mod etcd;
@@ -39,6 +40,7 @@ const ROLLOUT: &str = "rollout";
 const REBALANCE: &str = "rebalance";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
+const BOOTS: &str = "boots/";
 const RULES: &str = "rules/";
 const ORDERS: &str = "orders/";
 const OUTCOMES: &str = "outcomes/";
@@ -254,6 +256,7 @@ fn record(change: Change) -> Record {
     match change {
         Change::Host(name, intent) => (format!("{HOSTS}{name}"), intent.as_ref().map(encode)),
         Change::Vm(name, vm) => (format!("{VMS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
+        Change::Boot(name, vm) => (format!("{BOOTS}{name}"), vm.map(|vm| encode(&Stored(*vm)))),
         Change::Rules(key, it) => (format!("{RULES}{key}"), it.map(|it| encode(&Stored(*it)))),
         Change::Outcome(id, it) => (format!("{OUTCOMES}{id}"), it.as_ref().map(encode)),
         Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
@@ -299,6 +302,7 @@ impl Contents {
             REBALANCE => intent.apply(Change::Rebalance(from_slice(json)?)),
             HOSTS => intent.apply(Change::Host(name.into(), from_slice(json)?)),
             VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),
+            BOOTS => intent.apply(Change::Boot(name.into(), boxed(from_slice(json)?))),
             RULES => intent.apply(Change::Rules(name.into(), boxed(from_slice(json)?))),
             ORDERS => intent.apply(Change::Order(from_slice(&encode(&name))?, from_slice(json)?)),
             TOLD_ENDS => {
@@ -422,7 +426,7 @@ mod tests {
             witnesses: _,
             rules: _,
             told_ends: _,
-            rebalance: _,
+            ..
         } = intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
