@@ -253,7 +253,7 @@ impl<'a> DomainXml<'a> {
         text.ok_or_else(|| Error::Xml(format!("it has no <{path}>")))
     }
 
-    fn without<'b>(&'b self, elements: impl Iterator<Item = Node<'b, 'a>>) -> String {
+    pub(crate) fn without<'b>(&'b self, elements: impl Iterator<Item = Node<'b, 'a>>) -> String {
         let mut edits = Edits::default();
         edits.remove(elements);
         edits.write(self.root())

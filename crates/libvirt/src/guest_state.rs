@@ -1,0 +1,66 @@
+//! Where a domain's XML has the guest's state that is on no disk: its flash, and its TPM's.
+
+use std::path::PathBuf;
+
+use roxmltree::Node;
+
+use crate::DomainXml;
+use crate::xml::{child, text_of};
+
+/// A flash chip that the guest may write, as it does its UEFI variables.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flash {
+    /// QEMU's name for the device, and for the block of RAM that has its contents.
+    pub name: &'static str,
+    /// The file or device that keeps them, unless that is on the network.
+    pub path: Option<PathBuf>,
+}
+
+impl DomainXml<'_> {
+    /// Its flash chips that the guest may write.
+    pub fn writable_flash(&self) -> Vec<Flash> {
+        let Some(loader) = self.all("os/loader").find(|it| it.attribute("type") == Some("pflash"))
+        else {
+            return Vec::new();
+        };
+        let chip = |name, element: Node<'_, '_>| {
+            let source = child(element, "source");
+            let named = source.and_then(|it| it.attribute("file").or(it.attribute("dev")));
+            let path = named.map_or_else(|| text_of(element).into(), PathBuf::from);
+            Flash { name, path: Some(path).filter(|it| it.is_absolute()) }
+        };
+        let code = Some(loader).filter(|it| it.attribute("readonly") != Some("yes"));
+        let variables = self.all("os/nvram").map(|it| chip("system.flash1", it));
+        code.map(|it| chip("system.flash0", it)).into_iter().chain(variables).collect()
+    }
+
+    /// The file with an emulated TPM's permanent state, whether swtpm has a directory or that one file.
+    pub fn tpm_state(&self) -> Option<PathBuf> {
+        let single = || self.all("devices/tpm/backend/source").find_map(|it| it.attribute("path"));
+        self.tpm_file().or_else(|| single().map(PathBuf::from))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flash_is_found_however_its_file_is_named() {
+        let found = |os: &str| {
+            let xml = format!("<domain><os>{os}</os></domain>");
+            let chips = DomainXml::parse(&xml).unwrap().writable_flash().into_iter();
+            Vec::from_iter(chips.map(|it| (it.name, it.path)))
+        };
+        let code = "<loader readonly='yes' type='pflash'>/code</loader>";
+        for nvram in ["<nvram>/vars</nvram>", "<nvram type='file'> <source file='/vars'/> </nvram>"]
+        {
+            assert_eq!(found(&format!("{code}{nvram}")), [("system.flash1", Some("/vars".into()))]);
+        }
+        let served = "<nvram type='network'><source protocol='iscsi'/></nvram>";
+        assert_eq!(found(&format!("{code}{served}")), [("system.flash1", None)]);
+        let both = "<loader type='pflash'>/both</loader>";
+        assert_eq!(found(both), [("system.flash0", Some("/both".into()))]);
+        assert_eq!(found(code), []);
+    }
+}
