@@ -43,7 +43,9 @@ impl Occupant<'_> {
         let part = |offset, bytes| Alone::part(self.path, self.is_device, offset, bytes).contents();
         // `qemu-img` would follow their names as root.
         if self.has_data_elsewhere() {
-            Err(io::Error::other("it keeps its data in other files"))
+            Err(io::Error::other(
+                "it has an external data file, so a copy would land in other files",
+            ))
         } else if header.has_snapshots() {
             Ok(Contents::Data)
         } else if header.is_encrypted() {
