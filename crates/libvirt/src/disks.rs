@@ -49,6 +49,8 @@ pub struct Disk {
     pub on_network: Vec<NetworkImage>,
     /// The addresses among its sources that lead to another server on each host, such as a socket's.
     pub local_servers: Vec<String>,
+    /// The pools whose volumes QEMU itself reaches over the network, at servers that the XML does not name.
+    pub direct_pools: Vec<String>,
     /// Its sources, by the numbers that libvirt gives them in a running domain, and never gives again.
     pub numbered: Vec<(u32, Source)>,
     /// Its own image's external data file.
@@ -91,6 +93,9 @@ impl Disk {
         Self {
             on_network: sources.clone().filter_map(NetworkImage::read).collect(),
             local_servers: sources.clone().filter_map(local_server).collect(),
+            direct_pools: (sources.clone().filter(|it| it.attribute("mode") == Some("direct")))
+                .filter_map(|it| it.attribute("pool").map(String::from))
+                .collect(),
             numbered: sources.clone().filter_map(numbered).collect(),
             target: attribute("target", "dev").unwrap_or_default().into(),
             alias: attribute("alias", "name").unwrap_or_default().into(),

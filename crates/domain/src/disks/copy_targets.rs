@@ -21,7 +21,7 @@ use crate::disks::own_files::OwnFiles;
 use crate::disks::qcow2::Header;
 use crate::disks::qemu_img::{self, Alone, Contents};
 use crate::disks::real_paths::{follow, read_header};
-use crate::disks::space::Copy;
+use crate::disks::space::{Copy, thin_volume};
 use crate::disks::users::users;
 
 /// A disk that a source wants to copy here.
@@ -174,10 +174,12 @@ impl Target {
         }
     }
 
-    /// What to book for it. A device takes no file system's space.
+    /// What to book for it. A device takes nobody's space, unless it is a thin volume.
     pub fn copy(&self) -> io::Result<Option<Copy>> {
         let counted = match self.found {
-            Some(stat) if stat.is_device() => return Ok(None),
+            Some(stat) if stat.is_device() && thin_volume(&pin(&self.real)?)?.is_none() => {
+                return Ok(None);
+            }
             Some(_) => &self.real,
             None => self.real.parent().unwrap_or(&self.real),
         };

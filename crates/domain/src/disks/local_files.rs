@@ -135,10 +135,12 @@ impl DiskPlan {
         if copied.iter().all(|it| it.backing_formats.iter().all(|format| format == "raw")) {
             return Ok(false);
         }
+        // A base that lies below another disk too is still left out of the copy.
+        let below = copied.iter().flat_map(|it| &it.below).map(|it| libvirt.path_of(it));
+        let below = below.collect::<Result<Vec<_>, _>>()?;
         let stays = |node: &Value| {
-            let mut images =
-                self.images.iter().filter(|it| it.path.to_str() == node["file"].as_str());
-            images.any(|image| copied.iter().all(|it| it.target != image.target))
+            let path = node["file"].as_str().map(PathBuf::from);
+            !below.contains(&path) && self.images.iter().any(|it| Some(&it.path) == path.as_ref())
         };
         let is_lost = |node: &Value| {
             let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();

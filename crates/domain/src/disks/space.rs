@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use decant_libvirt::Uuid;
 use decant_vmm::Process;
+use decant_vmm::disks::thin_volume::ThinVolume;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, fstatvfs};
 
@@ -24,6 +25,9 @@ const MARGIN_DIVISOR: u64 = 20;
 const MAX_MARGIN: u64 = 16 << 30;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Each look at a thin pool starts processes.
+const POOL_WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 static BOOKINGS: Mutex<Vec<Weak<Booking>>> = Mutex::new(Vec::new());
 
@@ -46,7 +50,7 @@ pub(crate) struct Copy {
     pub path: PathBuf,
     /// The name that it has while it is written.
     pub partial: Option<PathBuf>,
-    /// The file, or its directory while there is none.
+    /// The file, or its directory while there is none. Or a thin volume, whose pool stands for a file system.
     pub file: File,
     /// What the file will take in all.
     pub bytes: u64,
@@ -61,9 +65,13 @@ struct Room {
 
 impl Room {
     fn of(file: &File) -> io::Result<Self> {
-        let stats = fstatvfs(file)?;
-        let margin = (stats.f_blocks * stats.f_frsize / MARGIN_DIVISOR).min(MAX_MARGIN);
-        Ok(Self { free: stats.f_bavail * stats.f_frsize, margin })
+        let (all, free) = match thin_volume(file)? {
+            Some(volume) => (volume.pool_bytes, volume.free_bytes),
+            None => {
+                fstatvfs(file).map(|it| (it.f_blocks * it.f_frsize, it.f_bavail * it.f_frsize))?
+            }
+        };
+        Ok(Self { free, margin: (all / MARGIN_DIVISOR).min(MAX_MARGIN) })
     }
 
     /// `booked` is what other copies have yet to write there.
@@ -73,10 +81,15 @@ impl Room {
         }
         let [needed, booked, free, margin] = [needed, booked, self.free, self.margin].map(mib);
         Err(format!(
-            "there is not enough space: it needs {needed}, and its file system has {free} free, \
+            "there is not enough space: it needs {needed}, and its storage has {free} free, \
              of which {booked} is booked for other disks and {margin} is kept as a margin"
         ))
     }
+}
+
+pub(crate) fn thin_volume(file: &File) -> io::Result<Option<ThinVolume>> {
+    let file = file.metadata()?;
+    if file.file_type().is_block_device() { ThinVolume::of(file.rdev()) } else { Ok(None) }
 }
 
 /// A directory's file system, and what copies may take of that.
@@ -90,6 +103,9 @@ pub(crate) fn spare_bytes(directory: &Path) -> io::Result<(u64, u64)> {
 impl Copy {
     /// Its file system, and what it has yet to take there.
     fn outstanding(&self) -> io::Result<(u64, u64)> {
+        if let Some(volume) = thin_volume(&self.file)? {
+            return Ok((volume.pool, self.bytes.saturating_sub(volume.mapped_bytes)));
+        }
         let file = self.file.metadata()?;
         let taken = if file.is_file() { file.blocks() * 512 } else { 0 };
         Ok((file.dev(), self.bytes.saturating_sub(taken)))
@@ -162,10 +178,13 @@ impl Booking {
     /// Kills `qemu` if its copies are about to fill a file system, until [`Self::stop_watch`].
     pub fn watch(self: &Arc<Self>, qemu: Process) -> io::Result<()> {
         self.state.lock().writer = Some(qemu);
+        let is_file = |it: &Copy| it.file.metadata().is_ok_and(|it| it.is_file());
+        let has_only_files = self.state.lock().copies.iter().all(is_file);
+        let interval = if has_only_files { WATCH_INTERVAL } else { POOL_WATCH_INTERVAL };
         let this = Arc::downgrade(self);
         let watch = move || {
             while this.upgrade().is_some_and(|it| it.look()) {
-                std::thread::sleep(WATCH_INTERVAL);
+                std::thread::sleep(interval);
             }
         };
         std::thread::Builder::new().name("watch-space".into()).spawn(watch).map(drop)

@@ -4,6 +4,7 @@ mod device;
 pub mod handover;
 pub mod peers;
 mod proof;
+pub mod thin_volume;
 
 pub use self::proof::{Marks, Proven, Relation, check_descriptors};
 pub use self::proof::{

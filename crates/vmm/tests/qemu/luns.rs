@@ -1,9 +1,11 @@
 //! The proof of a block device, with two real `tgt` servers and the kernel's own iSCSI.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
 use decant_api::disks::Expected;
+use decant_vmm::disks::thin_volume::ThinVolume;
 use decant_vmm::disks::{Marks, verify};
 use decant_vmm::storage::Storage;
 
@@ -77,5 +79,25 @@ fn two_targets_disks_of_one_name_are_told_apart_on_debians_kernel() {
         assert_eq!(prove(volume_on("/dev/sdc"), &volume), Ok(()));
         let refusal = prove(volume_on("/dev/sdb"), &volume).unwrap_err();
         assert!(refusal.contains("other disks can have that name"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_thin_volume_shows_what_its_pool_has_left_on_debians_kernel() {
+    decant_nested::test("", || {
+        let modules = ["crc32c_generic", "loop", "dm_thin_pool"];
+        assert!(Command::new("modprobe").arg("-a").args(modules).status().unwrap().success());
+        run("for n in 0 1; do truncate -s 16M /dev/shm/$n; losetup /dev/loop$n /dev/shm/$n; done
+             create() { dmsetup --noudevsync create $1 --table \"$2\"; }
+             create pool '0 32768 thin-pool /dev/loop0 /dev/loop1 128 0'
+             dmsetup message pool 0 create_thin 0
+             create volume '0 2097152 thin /dev/dm-0 0'
+             dd if=/dev/zero of=/dev/dm-1 bs=1M count=3 conv=fsync");
+        let [pool, volume, plain] =
+            ["/dev/dm-0", "/dev/dm-1", "/dev/loop0"].map(|it| fs::metadata(it).unwrap().rdev());
+        let expected =
+            ThinVolume { mapped_bytes: 3 << 20, pool, pool_bytes: 16 << 20, free_bytes: 13 << 20 };
+        let found = [volume, pool, plain].map(|it| ThinVolume::of(it).unwrap());
+        assert_eq!(found, [Some(expected), None, None]);
     });
 }

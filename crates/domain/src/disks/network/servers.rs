@@ -23,7 +23,11 @@ pub(super) const VOUCH: &str = "list its server in `vouched_servers`";
 
 /// A disk's images that have a proof.
 pub(super) fn provable(disk: &Disk) -> impl Iterator<Item = &NetworkImage> {
-    disk.on_network.iter().filter(|it| default_port(&it.location).is_some())
+    disk.on_network.iter().filter(|it| has_proof(it))
+}
+
+pub(super) fn has_proof(image: &NetworkImage) -> bool {
+    default_port(&image.location).is_some()
 }
 
 fn default_port(location: &Location) -> Option<u16> {

@@ -10,7 +10,7 @@ use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::peers::{await_answer, connections, describe, has_room_for_two};
 use decant_vmm::qemu::await_completions;
 
-use super::servers::{VOUCH, carrying, node_sizes, provable, resolve};
+use super::servers::{VOUCH, carrying, has_proof, node_sizes, provable, resolve};
 use crate::disks::error::DiskError;
 use crate::disks::text;
 use crate::{Found, Libvirt, find_qemu};
@@ -115,6 +115,7 @@ impl Libvirt {
             // A whole copy does without the base that only this host serves.
             let is_left =
                 |it: &NetworkImage| is_copied && (it.is_top || !disk.local_servers.is_empty());
+            self.check_unprovable(disk, is_copied, is_left)?;
             for image in provable(disk).filter(|it| !is_left(it)) {
                 let attached = Attached::new(self, image);
                 found.push((disk, image, attached.answering(pid)?, attached.resolved));
@@ -153,6 +154,26 @@ impl Libvirt {
         }
         Ok(images)
     }
+
+    /// Where nothing shows that another host reaches the same image, only the operator's word will do.
+    fn check_unprovable(
+        &self,
+        disk: &Disk,
+        is_copied: bool,
+        is_left: impl Fn(&NetworkImage) -> bool,
+    ) -> Result<(), String> {
+        let images = disk.on_network.iter().filter(|it| !has_proof(it) && !is_left(it));
+        let servers = (images.filter(|it| !self.vouches_for(&it.location)))
+            .map(|it| it.location.servers.first().map(ToString::to_string).unwrap_or_default());
+        let pools = disk.direct_pools.iter().filter(|_| !is_copied).map(|it| format!("pool:{it}"));
+        servers.chain(pools).find(|it| self.check_server(it).is_err()).map_or(Ok(()), |it| {
+            Err(format!(
+                "nothing can prove that another host reaches the same image as its disk {}; if all \
+                 do, list `{it}` in `vouched_servers`",
+                disk.target
+            ))
+        })
+    }
 }
 
 /// Gives the network disks among `images` the places that they have in a caller's XML for the
@@ -166,6 +187,30 @@ pub(crate) fn redirect<'a>(images: impl Iterator<Item = &'a mut Image>, disks: &
             |it: &(&String, &NetworkImage)| *it.0 == served.target && it.1.is_top == served.is_top;
         if let Some(at) = theirs.iter().position(is_it) {
             served.there = theirs.remove(at).1.location.clone();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_network_disk_that_has_no_proof_needs_the_operators_word() {
+        let vouched_servers = vec!["san:*".into(), "pool:luns".into()];
+        let hosts = [Libvirt::default(), Libvirt { vouched_servers, ..Libvirt::default() }];
+        for (source, has_proof) in [
+            ("protocol='gluster'", false),
+            ("protocol='ssh'", false),
+            ("pool='luns' volume='1' mode='direct'", false),
+            ("protocol='nbd'", true),
+        ] {
+            let disk =
+                format!("<disk><source {source}><host name='san' port='1'/></source></disk>");
+            let disks =
+                Disk::all_in(&format!("<domain><devices>{disk}</devices></domain>")).unwrap();
+            let moves = |host: &Libvirt| host.check_unprovable(&disks[0], false, |_| false).is_ok();
+            assert_eq!(hosts.each_ref().map(moves), [has_proof, true], "{source}");
         }
     }
 }

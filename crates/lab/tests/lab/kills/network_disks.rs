@@ -338,7 +338,7 @@ fn a_shareable_disk_moves_to_the_host_of_its_other_user() {
     });
 }
 
-/// The control for `docs/promises.md`. No look from a host tells these disks from the guest's own.
+/// No look from a host tells these disks from the guest's own.
 #[test]
 fn virsh_too_moves_a_guest_onto_a_disk_that_has_taken_its_name_or_its_address() {
     in_sandbox(|options| {
