@@ -15,7 +15,7 @@ a writing guest, failing jobs, others' commands and deaths. It also finds five p
 | question | options | choice |
 | --- | --- | --- |
 | Who copies | The agent, from the files | QEMU. A running qcow2 image cannot be read from outside, and QEMU has the dirty bitmap. |
-| When | Beside the first round of RAM | Disks first. With `io='native'` each round drains the disks, and a drain waits for the mirror's requests with the guest frozen. For that too, a job has only 40 ms of the link in flight, and 4 MiB at most. |
+| When | Beside the first round of RAM | Disks first. With `io='native'` each round drains the disks, and a drain waits for the mirror's requests with the guest frozen. For that too, a job on a slow link has [only one chunk in flight](bug-di10-cancel-crashes-the-source.md). |
 | A fast writer | `write-blocking` from the start; an I/O throttle; the vCPU throttle | `write-blocking`, but only once the backlog fails to shrink. From the start, every guest's writes would wait for the link. An I/O throttle must be undone after a crash, and collides with `<iotune>`. QEMU 7.2 cannot switch, so there the move fails. |
 | An overlay | Always flatten; always need the base | The source offers a proof of the base, and the destination says what it has opened below its new file. Anything but the same chain means a whole copy. The chain is left out of the live XML, or the next host would need that base too. |
 | Bitmaps | Leave such a domain to QEMU's stream; read them through an NBD export; write them into the copy's file | Read from the source's image, where QEMU stores them as it gives up its disks, and put in the devices' stream as QEMU's `dirty-bitmap` section. The first was built first: it blocked the drain of any host with incremental backups, and a bitmap that showed in no XML needed a way to doubt the survey. An export is one more thing to clear up after a death. The copy's file is open in the destination's QEMU. The destination cannot ask its QEMU for the node's name, since libvirt keeps the monitor until Finish; it goes by the `index` in the XML. A backing file's bitmaps would have to be merged, and still need the stream. |

@@ -1,25 +1,23 @@
 #!/bin/bash
-# lost-with-local-disk.sh [virsh]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
-# It must not be possible to start it on the disk that lacks those writes. With `virsh`, stock libvirt makes the move.
+# lost-with-local-disk.sh [link|power-cut]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
+# It must not be possible to start it on the disk that lacks those writes.
+#   link       the disk's path is a link, which cannot be set aside
+#   power-cut  the source loses power first
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/web.qcow2
+[ "$1" != link ] || on a ln -s real $file
 FILL=D96 MACHINE=pc-i440fx-10.0 boot a web "$(disk $file | sed "s|</disk>|<address type='pci' bus='0' slot='16'/>&|")"; v a autostart web >/dev/null
 throttle a 40mbit
-if [ "$1" = virsh ]; then
-    HOST=b disk $file >/dev/null
-    v a migrate --live --p2p --persistent --undefinesource --copy-storage-all --postcopy --timeout 8 --timeout-postcopy web qemu+tcp://b/system tcp://b &
-    await 60 runs b web || fail "no postcopy"
-else
-    fleet a b; await 60 listed web || fail "web is not listed"
-    decant vm migrate web --to b --no-wait >/dev/null 2>&1; to_postcopy web
-fi
+fleet a b; await 60 listed web || fail "web is not listed"
+decant vm migrate web --to b --no-wait >/dev/null 2>&1; to_postcopy web
 throttle a 10mbit
 await 60 advances b web || fail "it does not run on b"
 [[ $(state a web) = paused* ]] || fail "the postcopy has ended too soon"
+[ "$1" != power-cut ] || power_off a
 end "$(qemu_pid b web)"
-if [ "$1" = virsh ]; then
-    wait; echo "the source is $(state a web)"; v a destroy web
+if [ "$1" = power-cut ]; then
+    power_on a; start_agent a; await 60 test ! -e "$W/a$file"
 else
     await 60 listed web failed || fail "it is not listed as failed"
     decant migration show web | grep 'what to do'

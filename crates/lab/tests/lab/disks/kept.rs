@@ -2,7 +2,10 @@
 
 use anyhow::{Result, ensure};
 use decant_api::Phase;
+use decant_domain::Libvirt;
 use decant_lab::testbed::Testbed;
+use decant_libvirt::{Domain, Uuid};
+use serde_json::json;
 
 use super::{BY_STREAM, Hosts, LOCAL, MIB};
 use crate::qemu::in_sandbox;
@@ -11,6 +14,20 @@ impl Hosts {
     /// Runs a script among a host's local files.
     fn locally(&self, host: &str, script: &str) -> Result<String> {
         self.0.script(host, &format!("cd {LOCAL}; {script}"))
+    }
+
+    /// Asks `b` for the place of a disk whose file is named for its format.
+    fn rehearse_copy(&self, format: &str, is_encrypted: bool) -> Result<()> {
+        let expected = json!({
+            "kind": "vacant", "format": format, "bytes": 4 * MIB, "is_encrypted": is_encrypted,
+            "original": { "kind": "unmarked" },
+        });
+        let image = json!({ "path": format!("{LOCAL}/{format}"), "expected": expected });
+        self.0.testbed.host("b").enter(|| {
+            let host = Libvirt { local_directories: vec![LOCAL.into()], ..Libvirt::default() };
+            let web = Domain { name: "web".into(), uuid: Uuid([1; 16]) };
+            Ok(host.rehearse_disks(&web, &[serde_json::from_value(image)?], &[]).map(drop)?)
+        })
     }
 
     /// Stops the domain, and fails unless its image then has a sound bitmap for the checkpoint.
@@ -83,6 +100,34 @@ fn a_place_that_holds_anything_is_kept_or_refuses_the_move() {
         for sum in before.lines() {
             assert!(after.matches(sum).count() >= before.matches(sum).count(), "a file is lost");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_image_that_no_agent_can_make_takes_a_copy_only_while_it_is_blank() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let key = "--object secret,id=key,data=word";
+        let qcow2 = "-f qcow2 -o encrypt.format=luks,encrypt.key-secret=key,encrypt.iter-time=1";
+        let luks = "-f luks -o key-secret=key,iter-time=1";
+        for (format, making, opening) in [
+            ("qcow2", qcow2, "driver=qcow2,encrypt.key-secret=key"),
+            ("raw", luks, "driver=luks,key-secret=key"),
+            ("vmdk", "-f vmdk", "driver=vmdk"),
+        ] {
+            hosts.0.retry("an image", || {
+                hosts.locally("b", &format!("qemu-img create {key} {making} {format} 4M"))
+            })?;
+            hosts.rehearse_copy(format, format != "vmdk")?;
+            let image = format!("--image-opts {opening},file.filename={format}");
+            hosts.locally("b", &format!("qemu-io {key} -c 'write 3M 4k' {image}"))?;
+            let refusal = hosts.rehearse_copy(format, format != "vmdk").unwrap_err().to_string();
+            assert!(refusal.contains("holds other data"), "{refusal}");
+        }
+        hosts.locally("b", "qemu-img create -f vmdk -o subformat=monolithicFlat vmdk 4M")?;
+        let refusal = hosts.rehearse_copy("vmdk", false).unwrap_err().to_string();
+        assert!(refusal.contains("in other files"), "{refusal}");
         Ok(())
     });
 }

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::relay::Call::Qmp;
 use super::relay::Moment::{self, After, Before};
 use super::relay::{Relay, Release};
-use super::{Guest, RESUME, SUSPEND, Stage, Step, Table, Victim};
+use super::{FINISH, Guest, RESUME, SUSPEND, Stage, Step, Table, Victim};
 use crate::qemu::in_sandbox;
 
 const LOCAL: &str = "/var/lib/libvirt/images";
@@ -452,5 +452,27 @@ fn a_power_cut_just_after_the_resume_loses_no_write_and_bars_no_later_move() {
         table.migrate(&mut guest, "b")?;
         let old = rig.script("b", &format!("echo {LOCAL}/web.decant-old-*"))?;
         guest.check_image(rig, "b", &old, ticks)
+    });
+}
+
+/// The source sets its disk aside, since it cannot know how far the handover came.
+#[test]
+fn a_guest_that_dies_in_its_handover_and_never_ran_elsewhere_gets_its_disk_back() {
+    in_sandbox(|options| {
+        let table = Table::for_mirrors(options)?;
+        let (rig, guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
+        let kill = |host| rig.script(host, &format!("kill -9 {}", rig.pid(host, "web")?));
+        table.at(&guest, ("b", Before(FINISH)), |release| {
+            kill("a")?;
+            rig.retry("its disk to be set aside", || {
+                rig.script("a", &format!("ls {LOCAL}/web.decant-old-*"))
+            })?;
+            kill("b")?;
+            Ok(release.send(true)?)
+        })?;
+        rig.retry("its disk to be put back", || {
+            _ = rig.testbed.cli()?.args(["vm", "destroy", "web", "--if-failed"]).output()?;
+            rig.virsh("a", "start web").map(drop)
+        })
     });
 }

@@ -340,7 +340,7 @@ fn a_shareable_disk_moves_to_the_host_of_its_other_user() {
 
 /// No look from a host tells these disks from the guest's own.
 #[test]
-fn virsh_too_moves_a_guest_onto_a_disk_that_has_taken_its_name_or_its_address() {
+fn known_issue_a_guest_moves_onto_a_disk_that_has_taken_its_name_or_its_address() {
     in_sandbox(|options| {
         let Table { rig, .. } = &table(Victim::Controller, options)?;
         let guests = [boot(rig, "web", Rbd, Decant)?, boot(rig, "db", Iscsi, Decant)?];
@@ -350,7 +350,9 @@ fn virsh_too_moves_a_guest_onto_a_disk_that_has_taken_its_name_or_its_address() 
         let chain = format!("type nat hook output priority 0; tcp dport 3260 dnat to {SECOND};");
         rig.script("b", &format!("nft 'table ip lab {{ chain out {{ {chain} }}; }}'"))?;
         guests.iter().try_for_each(|guest| {
-            rig.migrate_natively(&guest.name, "a", "b")?;
+            rig.settle(&guest.name)?;
+            let (has_moved, said) = decant(rig, &format!("vm migrate {} --to b", guest.name))?;
+            ensure!(has_moved, "the issue may be fixed: {said}");
             rig.retry("the guest to read the other disk", || {
                 ensure!(fs::read_to_string(&guest.console)?.contains("DISK is wrong"));
                 Ok(())

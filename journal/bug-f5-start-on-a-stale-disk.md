@@ -1,0 +1,22 @@
+# F5. A lost VM could start on the disk that it had left
+
+**Found by** the audit of what the documents admitted.
+
+**Showed.** A VM with a local disk died in postcopy. `virsh start` on its source ran it without what it had written on the destination.
+
+**Cause.** The source set its files aside only after a move that completed.
+
+**Fix.** The record of those files is renamed, and synced, before the commit. Whenever the agent finds it so, and the domain has no QEMU, it sets the files aside (`disks/left_behind.rs`).
+For a device or a link it sets the definition aside. It puts all back on the word that the guest never ran elsewhere.
+
+| option | why not |
+| --- | --- |
+| Rename the files themselves before the commit | QEMU opens their paths again to resume, so a rename back that fails would cost a guest that could have stayed. |
+| Refuse the start in libvirt's hook | A host need not have the hook. |
+| Always remove the definition | A cloud writes it anew. |
+
+So between a source's boot and its agent's start, only the lack of autostart keeps the guest from its old disk.
+
+**Cost.** One sync of a directory in the pause of a move that copies disks.
+
+**Test.** `libvirt/lost-with-local-disk.sh`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.
