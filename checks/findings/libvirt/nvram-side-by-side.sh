@@ -2,7 +2,7 @@
 # Two UEFI domains, on a and on c, were both made as `web` and renamed, so their variables have one path. Both hosts are drained to b.
 # A hook on b delays each Prepare, so that both moves are checked before either domain is there. With `control` one drain follows the other.
 # With `engine`, that moves them, and not libvirt.
-# With `proxy`, virsh moves both through their hosts' proxies, and b has no agent. The hook holds one's Prepare until two has come, and is shut off.
+# With `proxy`, virsh moves both through their hosts' proxies. The hook holds one's Prepare until two has been refused, or has come and is shut off.
 . "$(dirname "$0")/lib/hosts.sh"
 mkdir -p "$W/b/etc/libvirt/hooks"; hook=$W/b/etc/libvirt/hooks/qemu
 printf '%s\n' '#!/bin/sh' '[ $2 != migrate ] || sleep 3' >"$hook"; chmod +x "$hook"
@@ -23,6 +23,9 @@ if [ "$1" = proxy ]; then
     for it in {a,c}-{agent,proxy}; do await 120 grep -q ' is up' "$W/$it.log" || fail "$it is not up"; done
     move() { on "$1" timeout 240 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p --persistent "$2" qemu+tcp://b/system; }
     move a one & first=$!
+    await 120 eval '[ -e "$W/held" ] || ! kill -0 $first' || fail "one has no answer"
+    # That call is refused, since b has no agent yet.
+    [ -e "$W/held" ] || { start_agent b; await 120 grep -q ' is up' "$W/b-agent.log"; move a one & first=$!; }
     await 120 test -e "$W/held" || fail "one has not reached Prepare"
     if ! move c two; then rm "$W/held"; wait $first && fine "two has stayed"; fail "neither has moved"; fi
     v b destroy two >/dev/null || fail "destroy"

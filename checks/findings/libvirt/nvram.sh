@@ -21,6 +21,6 @@ fi
 if [ "$1" = control ]; then
     await 120 runs b old || bug "a domain with variables of its own does not move"
 else
-    grep -q 'belongs to `web`' "$W/outcome" || bug "nothing says why it cannot move"
+    grep -Eq 'belongs to `web`|could lose its UEFI variables' "$W/outcome" || bug "nothing says why it cannot move"
 fi
 fine "web has its variables"

@@ -145,23 +145,6 @@ impl Virsh {
         Ok(listed.split_whitespace().any(|it| it == uuid))
     }
 
-    /// The XML of each domain at `uri`, as it runs and as it is defined.
-    pub fn domains(self, uri: &str) -> Result<Vec<String>, VirshError> {
-        const END: &str = "\n</domain>";
-        let (listed, mut domains) = (self.run(uri, "list --all --uuid", "")?, Vec::new());
-        let uuids =
-            Vec::from_iter(listed.split_whitespace().flat_map(str::parse::<decant_libvirt::Uuid>));
-        // One argument holds only so many commands.
-        for uuids in uuids.chunks(256) {
-            let dumps = uuids.iter().map(|it| format!("dumpxml {it}; dumpxml --inactive {it}; "));
-            // A domain may be gone by now, and only the last command's failure counts.
-            let output = self.run(uri, &(String::from_iter(dumps) + "hostname"), "")?;
-            let all = output.split_inclusive(END).filter(|it| it.ends_with(END));
-            domains.extend(all.map(|it| it.trim().to_owned()));
-        }
-        Ok(domains)
-    }
-
     fn run(self, uri: &str, commands: &str, input: &str) -> Result<String, VirshError> {
         let seconds = self.timeout.as_secs();
         let run = || {

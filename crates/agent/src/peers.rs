@@ -48,11 +48,6 @@ impl PeerError {
             error => Self::Unanswered(destination.into(), error),
         }
     }
-
-    /// Whether the request was sent, and no answer came.
-    pub fn was_cut_short(&self) -> bool {
-        matches!(self, Self::Unanswered(_, Error::Unanswered { sent: true, .. }))
-    }
 }
 
 impl Peers {

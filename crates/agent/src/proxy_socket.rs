@@ -100,12 +100,12 @@ fn answer(
         }
         Request::PassOn(id, call) => {
             let begin = |()| passages.begin(id, &call).map_err(|it| it.to_string());
-            let passage = match agent.check_not_stopping().map_err(|it| it.message).and_then(begin)
-            {
-                Ok(passage) => passage,
-                Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
-            };
-            let sent = send(socket, &Ok::<_, ()>(passage.consent()));
+            let (passage, consent) =
+                match agent.check_not_stopping().map_err(|it| it.message).and_then(begin) {
+                    Ok(begun) => begun,
+                    Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
+                };
+            let sent = send(socket, &Ok::<_, ()>(consent));
             _ = socket.read_to_end(&mut Vec::new());
             passage.on_hang_up();
             return sent;

@@ -334,7 +334,7 @@ impl Attempt {
 }
 
 /// A libvirt domain, as its source describes it for one attempt. It may hold passwords.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Offer {
     /// The running domain, as libvirt's Begin gave it.
     pub xml: String,
@@ -475,6 +475,21 @@ pub struct GrantedDisks {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub overwritten_files: Vec<std::path::PathBuf>,
+    /// With `watch`: the domain, which the destination then admits as it would any other. The last
+    /// release ignores it, and goes by `overwritten_files`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<PassedOn>,
+}
+
+/// A domain that libvirt is about to bring by itself. It may hold passwords.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PassedOn {
+    /// What the destination is to run, as the source's libvirt has completed it.
+    pub xml: String,
+    /// The definition that goes along, if one does.
+    pub definition: Option<String>,
+    /// The images that QEMU will open, and the places of the copies.
+    pub images: Vec<Image>,
 }
 
 /// What a destination must still do for such a domain, once libvirt has brought it.

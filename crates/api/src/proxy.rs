@@ -89,6 +89,10 @@ pub struct Unserved {
     pub destination_xml: Option<String>,
     /// See [`Order::persistent_xml`].
     pub persistent_xml: Option<String>,
+    /// The domain's name on the destination, if the call gives one.
+    pub destination_name: Option<String>,
+    /// Whether the caller asks for multifd.
+    pub is_parallel: bool,
     /// The disks that libvirt copies.
     pub copies: Copies,
     /// Whether the destination gets a definition.
@@ -121,6 +125,8 @@ pub enum Copies {
 pub struct Consent {
     /// Whether libvirt must leave the guest paused, for the destination's agent to resume.
     pub arrives_paused: bool,
+    /// Whether the call must do without multifd, at whose failure this QEMU would abort.
+    pub drops_multifd: bool,
 }
 
 /// What the caller of such a migration is to be told.
@@ -163,7 +169,7 @@ pub enum Update {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
-    /// It never began, for this reason, and libvirt may make it instead.
+    /// Neither carrier can make it, for this reason, and libvirt may instead. No refusal ends so.
     Declined(String),
     /// The destination holds every page, and the source's QEMU is gone.
     Completed,

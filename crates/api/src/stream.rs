@@ -28,6 +28,11 @@ pub struct Stream {
     pub images_with_bitmaps: Vec<std::path::PathBuf>,
 }
 
+/// Whether a parameter of a call that asks for multifd means nothing without that.
+pub fn needs_multifd(name: &str) -> bool {
+    name.starts_with("parallel.") || name.starts_with("compression")
+}
+
 /// The value of one of libvirt's typed parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

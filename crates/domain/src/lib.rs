@@ -48,6 +48,7 @@ pub use crate::carrier::confinement::{Confinement, LIBRARIES};
 pub use crate::destination::Arrival;
 pub use crate::disks::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::disks::error::DiskError;
+pub use crate::disks::examination::Examined;
 pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
 pub use crate::disks::local_files::LocalFiles;
 pub use crate::disks::marking::Purpose;

@@ -15,13 +15,16 @@
 
 mod arrival_stage;
 mod machine;
+mod reception;
 mod record;
 mod source_copy;
 
 pub use self::arrival_stage::ArrivalStage;
 pub use self::machine::{Action, Answer, Here, Passage, Terms, There, Verdict};
+pub use self::reception::Reception;
 pub use self::record::Record;
 pub use self::source_copy::SourceCopy;
+pub use crate::carrier::qemu::has_safe_multifd;
 
 /// Why a step on a domain has failed. It may be tried again.
 #[derive(Debug, thiserror::Error)]

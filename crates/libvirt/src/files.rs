@@ -1,9 +1,12 @@
 //! The files that a domain's XML names.
 
+mod passed_on;
+
 use std::path::{Path, PathBuf};
 
 use roxmltree::Node;
 
+use self::passed_on::is_appended;
 use crate::DomainXml;
 use crate::writer::{Edits, escaped};
 use crate::xml::{child, is_named, text_of};
@@ -180,6 +183,10 @@ impl DomainXml<'_> {
 
     /// The files that character devices write to, and whether each is appended to.
     fn outputs(&self) -> impl Iterator<Item = (PathBuf, bool)> {
+        self.output_elements().map(|(it, path)| (path.into(), is_appended(it)))
+    }
+
+    pub(crate) fn output_elements(&self) -> impl Iterator<Item = (Node<'_, '_>, &str)> {
         self.all("devices").flat_map(|it| it.descendants()).filter_map(|it| {
             let path = match (it.tag_name().name(), it.parent()?.attribute("type")) {
                 ("log", _) => it.attribute("file"),
@@ -188,7 +195,7 @@ impl DomainXml<'_> {
             };
             // Any number of domains may write to `/dev/null`.
             let path = path.filter(|it| it.starts_with('/') && !it.starts_with("/dev/"))?;
-            Some((path.into(), it.attribute("append") == Some("on")))
+            Some((it, path))
         })
     }
 

@@ -27,6 +27,8 @@ pub mod flags {
     pub const PARALLEL: u32 = 1 << 17;
     pub const POSTCOPY_RESUME: u32 = 1 << 19;
     pub const ZEROCOPY: u32 = 1 << 20;
+    /// `PARALLEL`, and the flags that then depend on it.
+    pub const MULTIFD: u32 = PARALLEL | COMPRESSED | ZEROCOPY;
 }
 
 /// What names a domain on every host.
@@ -176,17 +178,20 @@ pub enum Parameter {
 impl Parameter {
     /// Reads an array of named parameters.
     pub fn decode_all(from: &mut Decoder<'_>) -> Result<Vec<(String, Self)>, Malformed> {
-        from.array(|from| {
-            let name = from.string()?;
-            let value = match from.u32()? {
-                1 | 2 | 6 => Self::Number(from.u32()?.into()),
-                3 | 4 => Self::Number(from.u64()?),
-                5 => Self::Real(f64::from_bits(from.u64()?)),
-                7 => Self::Text(from.string()?),
-                _ => return Err(Malformed("a parameter is of no known type")),
-            };
-            Ok((name, value))
-        })
+        from.array(Self::decode)
+    }
+
+    /// Reads one of them.
+    pub fn decode(from: &mut Decoder<'_>) -> Result<(String, Self), Malformed> {
+        let name = from.string()?;
+        let value = match from.u32()? {
+            1 | 2 | 6 => Self::Number(from.u32()?.into()),
+            3 | 4 => Self::Number(from.u64()?),
+            5 => Self::Real(f64::from_bits(from.u64()?)),
+            7 => Self::Text(from.string()?),
+            _ => return Err(Malformed("a parameter is of no known type")),
+        };
+        Ok((name, value))
     }
 
     /// Appends an array of named parameters.

@@ -2,12 +2,13 @@
 //!
 //! The bytes come from anyone who can open the socket, before libvirtd has judged them.
 
-use decant_api::proxy::{Order, Steer, Unserved};
+use decant_api::proxy::{Consent, Order, Steer, Unserved};
+use decant_api::stream::needs_multifd;
 use decant_libvirt::message::{Message, Procedure};
-use decant_libvirt::xdr::{Decoder, Malformed};
+use decant_libvirt::xdr::{Decoder, Encoder, Malformed};
 use decant_libvirt::{Domain, Parameter, Uuid, flags};
 
-use crate::order::{bandwidth, order, unserved};
+use crate::order::{STARTS_NO_GUEST, bandwidth, order, unserved};
 
 /// Two kinds of message.
 pub(crate) const CALL_WITH_FDS: u32 = 4;
@@ -20,6 +21,9 @@ const MAX_PARAMETERS: u32 = 64;
 /// A call that the proxy looks into.
 #[derive(Debug, PartialEq)]
 pub enum Call {
+    /// `MigrateBegin3Params` or `MigrateBegin3`, if it is to start a guest. Its caller is not
+    /// peer to peer, and takes the reply to the destination's libvirtd itself.
+    Begin(Handle),
     /// `MigratePerform3Params` or `MigratePerform3`: an order, or why decant cannot serve it; and
     /// what the agent must check if libvirt is to serve it.
     Perform(Handle, Result<Box<Order>, String>, Option<Box<Unserved>>),
@@ -78,8 +82,16 @@ impl Call {
                 let (handle, limit) = (Handle::decode(from)?, bandwidth(from.u64()?));
                 unless_flags(Self::Steer(handle, Steer::Bandwidth(limit)), from)
             }
+            213 => {
+                let (handle, _xml) = (Handle::decode(from)?, optional(from)?);
+                Ok((from.u64()? as u32 & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))
+            }
             216 => Self::decode_old_perform(from).map(Some),
             298 => unless_flags(Self::JobStats(Domain::decode(from)?.uuid), from),
+            302 => {
+                let (handle, _) = (Handle::decode(from)?, parameters(from)?);
+                Ok((from.u32()? & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))
+            }
             305 => Self::decode_perform(from).map(Some),
             316 => {
                 let event = from.u32()?;
@@ -95,12 +107,8 @@ impl Call {
 
     fn decode_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
         let handle = Handle::decode(from)?;
-        let uri = (from.u32()? != 0).then(|| from.string()).transpose()?;
-        if from.clone().u32()? > MAX_PARAMETERS {
-            return Err(Malformed("it has too many parameters"));
-        }
-        let (parameters, cookie, flags) =
-            (Parameter::decode_all(from)?, from.bytes()?, from.u32()?);
+        let uri = optional(from)?;
+        let (parameters, cookie, flags) = (parameters(from)?, from.bytes()?, from.u32()?);
         let unserved = unserved(handle.domain.uuid, uri.as_deref(), &parameters, cookie, flags);
         let order = order(handle.domain.uuid, uri, parameters, flags).map(Box::new);
         Ok(Self::Perform(handle, order, unserved))
@@ -108,11 +116,11 @@ impl Call {
 
     /// libvirt's client makes this call for `virDomainMigrate`, unless that is peer to peer.
     fn decode_old_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
-        let optional =
-            |from: &mut Decoder<'_>| (from.u32()? != 0).then(|| from.string()).transpose();
         let (handle, xml, cookie) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
         let (_peer, uri, flags) = (optional(from)?, optional(from)?, from.u64()? as u32);
-        let named = [("destination_xml", xml), ("migrate_uri", uri)].into_iter();
+        let named =
+            [("destination_xml", xml), ("migrate_uri", uri), ("destination_name", optional(from)?)]
+                .into_iter();
         let parameters = Vec::from_iter(
             named.filter_map(|(name, it)| Some((name.into(), Parameter::Text(it?)))),
         );
@@ -139,15 +147,46 @@ pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
     (count <= MAX_DESCRIPTORS).then_some(count).ok_or(Malformed("it has too many descriptors"))
 }
 
-/// Adds `VIR_MIGRATE_PAUSED` to a `MigratePerform3Params` that has been parsed.
-pub(crate) fn leave_paused(call: &mut Message) -> Result<(), Malformed> {
+/// Fits a `MigratePerform3Params` to the agent's terms.
+pub(crate) fn amend(call: &mut Message, terms: Consent) -> Result<(), Malformed> {
+    if terms == Consent::default() {
+        return Ok(());
+    }
     let mut from = Decoder::new(&call.body);
-    Handle::decode(&mut from)?;
-    (from.u32()? != 0).then(|| from.string()).transpose()?;
-    Parameter::decode_all(&mut from)?;
-    from.bytes()?;
-    let at = call.body.len() - from.rest().len();
-    let flags = Decoder::new(&call.body[at..]).u32()? | flags::PAUSED;
-    call.body[at..at + 4].copy_from_slice(&flags.to_be_bytes());
+    let (_, head) = with_bytes(&mut from, |it| Handle::decode(it).and_then(|_| optional(it)))?;
+    // As their bytes, since decoding forgets the width of a number.
+    let mut parameters = from.array(|it| with_bytes(it, Parameter::decode))?;
+    let (cookie, mut flags) = (from.bytes()?, from.u32()?);
+    if terms.arrives_paused {
+        flags |= flags::PAUSED;
+    }
+    if terms.drops_multifd {
+        flags &= !flags::MULTIFD;
+        parameters.retain(|((name, _), _)| !needs_multifd(name));
+    }
+    let body = Encoder::default().fixed(&head).u32(parameters.len() as u32);
+    let body = parameters.iter().fold(body, |to, (_, bytes)| to.fixed(bytes));
+    call.body = body.bytes(cookie).u32(flags).finish();
     Ok(())
+}
+
+/// What `decode` gives, and the bytes that it has read.
+fn with_bytes<'a, T>(
+    from: &mut Decoder<'a>,
+    decode: impl FnOnce(&mut Decoder<'a>) -> Result<T, Malformed>,
+) -> Result<(T, Vec<u8>), Malformed> {
+    let before = from.clone().rest();
+    let value = decode(from)?;
+    Ok((value, before[..before.len() - from.clone().rest().len()].into()))
+}
+
+fn optional(from: &mut Decoder<'_>) -> Result<Option<String>, Malformed> {
+    (from.u32()? != 0).then(|| from.string()).transpose()
+}
+
+fn parameters(from: &mut Decoder<'_>) -> Result<Vec<(String, Parameter)>, Malformed> {
+    if from.clone().u32()? > MAX_PARAMETERS {
+        return Err(Malformed("it has too many parameters"));
+    }
+    Parameter::decode_all(from)
 }

@@ -23,9 +23,11 @@ const STREAM_FLAGS: u32 = flags::NON_SHARED_DISK
     | flags::PARALLEL
     | flags::ZEROCOPY;
 
-/// The flags that only the engine honours. A caller that allows postcopy counts on it to bound the
-/// pause of a busy guest, so the stream, which has none, must not take its place.
+/// The flags that QEMU's stream does not get. It has no postcopy, and the agents' relay is its tunnel.
 const ENGINE_FLAGS: u32 = flags::POSTCOPY | flags::TUNNELLED;
+
+/// A call with one of these moves only a definition, or goes on with a postcopy.
+pub const STARTS_NO_GUEST: u32 = flags::OFFLINE | flags::POSTCOPY_RESUME;
 
 /// How the names begin of the parameters that only tune QEMU's stream.
 const TUNING: [&str; 4] = ["compression", "parallel.", "auto_converge.", "tls.destination"];
@@ -99,7 +101,7 @@ pub fn order(
         };
         stream.parameters.push((name, value));
     }
-    Ok(Order { stream: (!has(ENGINE_FLAGS)).then_some(stream), ..order })
+    Ok(Order { stream: Some(stream), ..order })
 }
 
 fn copies(parameters: &[(String, Parameter)], flags: u32) -> Copies {
@@ -118,7 +120,7 @@ fn texts(parameters: &[(String, Parameter)], wanted: &str) -> impl Iterator<Item
     })
 }
 
-/// `None` if the call starts no guest: it moves only a definition, or goes on with a postcopy.
+/// `None` if the call starts no guest.
 pub fn unserved(
     uuid: Uuid,
     uri: Option<&str>,
@@ -139,13 +141,15 @@ pub fn unserved(
         destination: name.map(String::from),
         destination_xml: texts("destination_xml").next(),
         persistent_xml: texts("persistent_xml").next(),
+        destination_name: texts("destination_name").next(),
+        is_parallel: has(flags::PARALLEL),
         copies: copies(parameters, flags),
         undefines_source: has(flags::UNDEFINE_SOURCE),
         persists: has(flags::PERSIST_DEST),
         stays_paused: has(flags::PAUSED),
         allows_postcopy: has(flags::POSTCOPY),
     };
-    (!has(flags::OFFLINE | flags::POSTCOPY_RESUME)).then(|| unserved.into())
+    (!has(STARTS_NO_GUEST)).then(|| unserved.into())
 }
 
 /// The host in `SCHEME://[USER@]HOST[:PORT][/...]`. libvirt also takes `tcp:HOST`.
@@ -230,19 +234,12 @@ mod tests {
     }
 
     #[test]
-    fn a_call_that_copies_disks_and_allows_postcopy_or_is_tunnelled_is_for_the_engine_alone() {
-        for more in
-            [flags::NON_SHARED_DISK | flags::POSTCOPY, flags::NON_SHARED_INC | flags::TUNNELLED]
-        {
-            let order = ask("qemu+tcp://b/system", &[], NOVA | more).unwrap();
-            assert!(order.stream.is_none() && order.copies != Copies::None, "{order:?}");
-        }
-    }
-
-    #[test]
-    fn the_stream_serves_no_call_that_allows_postcopy_or_is_tunnelled() {
+    fn the_stream_gets_neither_postcopy_nor_libvirts_tunnel() {
         for flag in [flags::POSTCOPY, flags::TUNNELLED] {
-            assert_eq!(ask("qemu://b/system", &[], NOVA | flag).unwrap().stream, None);
+            assert_eq!(
+                ask("qemu://b/system", &[], NOVA | flag).unwrap().stream,
+                Some(Stream::default())
+            );
         }
     }
 

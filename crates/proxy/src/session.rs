@@ -180,9 +180,10 @@ impl Session {
             Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
             }
-            Call::Subscribe { .. } | Call::Unsubscribe(_) => None,
+            Call::Begin(_) | Call::Subscribe { .. } | Call::Unsubscribe(_) => None,
         };
         match (call, job) {
+            (Call::Begin(handle), _) => self.begin(handle, message),
             (Call::Perform(handle, order, unserved), None) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
                     match order {
@@ -202,10 +203,10 @@ impl Session {
                 })
             }
             (Call::Steer(handle, Steer::StartPostcopy), Some(job)) => self.probe(
-                &handle,
+                &handle.clone(),
                 (message, slot),
                 move |this, call, _| match job.allows_postcopy {
-                    true => this.steer(&job, Steer::StartPostcopy, &call),
+                    true => this.start_postcopy(&handle, &job, call),
                     false => {
                         let why = "switching to post-copy requires migration to be started with \
                                    VIR_MIGRATE_POSTCOPY flag";

@@ -143,7 +143,7 @@ impl Rig {
     fn leave_to_libvirt(&self, statuses: &[u32]) {
         tell(&self.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
         let (_, agent) = self.request();
-        tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
+        tell(&agent, &Ok::<_, String>(Consent::default()));
         let perform = Message::read(&self.libvirtd).unwrap();
         for status in statuses {
             assert_eq!(self.poll(1, Some(*status)).is_ok(), *status == 0);
@@ -304,7 +304,7 @@ fn x6_a_caller_that_calls_finish_waits_for_libvirtd_only_if_it_allows_postcopy()
         call(PERFORM, body).write(&rig.caller).unwrap();
         rig.answer(PROBE, 0, Encoder::default().u64(0));
         let (_, agent) = rig.request();
-        tell(&agent, &Ok::<_, ()>(Consent { arrives_paused: false }));
+        tell(&agent, &Ok::<_, ()>(Consent::default()));
         Message::read(&rig.libvirtd).unwrap();
         rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
         if postcopy == 0 {
@@ -342,7 +342,7 @@ fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
     let (request, agent) = rig.request();
     assert!(matches!(request, Request::PassOn(..)), "{request:?}");
-    tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
+    tell(&agent, &Ok::<_, String>(Consent::default()));
     assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PERFORM);
     assert_eq!(rig.poll(1, Some(0)), Ok(0));
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
@@ -363,7 +363,7 @@ fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply()
     let rig = Rig::new();
     tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
     let (_, agent) = rig.request();
-    tell(&agent, &Ok::<_, String>(Consent { arrives_paused: false }));
+    tell(&agent, &Ok::<_, String>(Consent::default()));
     rig.answer(PERFORM, 0, Encoder::default().bytes([]));
     let (request, conclusion) = rig.request();
     assert!(matches!(request, Request::Conclude(_, true)), "{request:?}");

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use decant_api::Parameters;
 use decant_api::agent::Offer;
-use decant_api::stream::{Stream, StreamValue};
+use decant_api::stream::{Stream, StreamValue, needs_multifd};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::{Invitation, Service};
@@ -114,7 +114,8 @@ impl Libvirt {
     }
 }
 
-fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+/// Whether the domain's QEMU survives a multifd migration that fails.
+pub fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
     let version = connection.qmp(domain, "query-version", json!({}))?;
     Ok(version["qemu"]["major"].as_u64() >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD))
 }
@@ -122,10 +123,8 @@ fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<bool
 /// The compression that goes with multifd goes too.
 fn without_multifd(mut stream: Stream) -> Stream {
     if stream.flags & flags::PARALLEL != 0 {
-        stream.flags &= !(flags::PARALLEL | flags::COMPRESSED);
-        let needs_it =
-            |name: &str| name.starts_with("parallel.") || name.starts_with("compression");
-        stream.parameters.retain(|(name, _)| !needs_it(name));
+        stream.flags &= !flags::MULTIFD;
+        stream.parameters.retain(|(name, _)| !needs_multifd(name));
     }
     stream
 }

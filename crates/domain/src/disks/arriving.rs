@@ -1,5 +1,7 @@
 //! A domain's disks on its destination, from their proof until the move has ended.
 
+mod passed_on;
+
 use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -69,6 +71,21 @@ impl Libvirt {
         images: &[Image],
         chooser: Chooser,
     ) -> Result<ArrivingDisks, DiskError> {
+        let mut disks = self.prove_disks(domain, images, chooser)?;
+        for target in &mut disks.targets {
+            let (storage, path) = (Storage::spawn()?, target.wanted.path.clone());
+            target.claim(&storage, &mut self.connect()?).map_err(DiskError::of_target(&path))?;
+        }
+        Ok(disks)
+    }
+
+    /// Changes no file.
+    fn prove_disks(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        chooser: Chooser,
+    ) -> Result<ArrivingDisks, DiskError> {
         let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
         let served = images.iter().filter_map(|it| match &it.expected {
             Expected::Served(served) => Some(served.clone()),
@@ -78,7 +95,7 @@ impl Libvirt {
         let Checked { images, targets, local } =
             self.check_images(&storage, (&mut connection, domain), images, chooser)?;
         let (images, expected) = images.into_iter().unzip();
-        let mut disks = ArrivingDisks {
+        Ok(ArrivingDisks {
             libvirt: self.clone(),
             domain: domain.clone(),
             proven: Proven::hold(images)?,
@@ -89,12 +106,7 @@ impl Libvirt {
             targets,
             local,
             reservation: None,
-        };
-        for target in &mut disks.targets {
-            let path = target.wanted.path.clone();
-            target.claim(&storage, &mut connection).map_err(DiskError::of_target(&path))?;
-        }
-        Ok(disks)
+        })
     }
 
     /// For a dry run: fails if [`Self::verify_disks`] would, once the disks in `planned` have been copied here.

@@ -19,29 +19,29 @@ use crate::disks::users::check_no_writer;
 use crate::{Libvirt, find_qemu};
 
 /// What the destination has found, once it has every image that is not copied.
-struct Examined {
-    marks: Marks,
+pub struct Examined {
+    /// Keep them until the destination has admitted the domain.
+    pub marks: Marks,
     /// Those that QEMU will open, and the places of the copies.
-    images: Vec<Image>,
-    may_miss_growth: bool,
-    unlocked: Vec<PathBuf>,
+    pub images: Vec<Image>,
+    /// Whether the destination could miss the growth of an image.
+    pub may_miss_growth: bool,
+    /// The qcow2 files whose locks do not reach the destination.
+    pub unlocked: Vec<PathBuf>,
 }
 
 impl Libvirt {
-    /// On the source: has the destination [examine](Self::examine_disks) each image that libvirt will
-    /// not copy. Says whether the destination could miss the growth of one, and lists the qcow2 files
-    /// whose locks do not reach it.
-    pub fn prove_uncopied(
+    /// On the source of a migration that libvirt makes by itself: has the destination
+    /// [examine](Self::examine_disks) each image that is not copied.
+    pub fn prove_passed_on(
         &self,
         domain: &Domain,
         order: Order<'_>,
         examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<(bool, Vec<PathBuf>), String> {
+    ) -> Result<Examined, String> {
         let mut libvirt = self.connect().map_err(text)?;
-        let mut plan = self.plan_for_caller(&mut libvirt, domain, order)?;
-        plan.images.retain(|it| !it.is_copied());
-        let examined = self.have_examined(&mut libvirt, domain, (&plan, order), None, examine)?;
-        Ok((examined.may_miss_growth, examined.unlocked))
+        let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
+        self.have_examined(&mut libvirt, domain, (&plan, order), None, examine)
     }
 
     /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles

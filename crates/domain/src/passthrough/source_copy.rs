@@ -8,6 +8,8 @@ use serde_json::json;
 
 use super::{Error, Here, Record};
 use crate::definition::{self, Stamp};
+use crate::disks::bitmap_storage::store_again;
+use crate::disks::left_behind::{note_completion, note_handover};
 use crate::job::{JOB, Job};
 use crate::workarounds::stuck_migration;
 use crate::{DomainQemu, Libvirt, resume_blocker};
@@ -114,9 +116,18 @@ impl SourceCopy {
         }
     }
 
-    /// Undoes [`Self::guard`], and resumes a guest that the migration has paused.
+    /// Keeps the domain from starting here on the disks that were copied, once it may have run elsewhere.
+    pub fn guard_disks(&self, here: Here) -> Result<(), Error> {
+        if matches!(here, Here::Postcopy | Here::PostcopyPaused | Here::Sent) {
+            note_handover(&self.domain, true)?;
+        }
+        Ok(())
+    }
+
+    /// Undoes both guards, and resumes a guest that the migration has paused.
     pub fn keep(&mut self, here: Here) -> Result<(), Error> {
-        let Self { connection, domain, record, .. } = self;
+        let Self { libvirt, connection, domain, record } = self;
+        libvirt.put_back_disks(domain)?;
         definition::put_back_autostart_once(domain)?;
         if record.autostart {
             definition::set_autostart(connection, domain, true)?;
@@ -131,13 +142,16 @@ impl SourceCopy {
         {
             connection.resume(domain)?;
         }
-        Ok(())
+        Ok(store_again(connection, domain)?)
     }
 
     /// Ends the sent copy. Its definition goes too if the caller asked, and the guest `is_elsewhere`.
     pub fn end(&mut self, is_elsewhere: bool) -> Result<(), Error> {
         let stamp = self.latest_stamp()?;
         let Self { libvirt, domain, record, .. } = self;
+        if is_elsewhere {
+            note_completion(domain);
+        }
         let undefines =
             is_elsewhere && record.undefines && definition::lock_unchanged(domain, Some(stamp))?;
         let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
@@ -154,6 +168,7 @@ impl SourceCopy {
     pub fn retire_definition(&mut self, is_spare: bool) -> Result<(), Error> {
         let latest = self.latest_stamp()?;
         let Self { connection, domain, record, .. } = self;
+        note_completion(domain);
         if record.autostart && definition::is_unchanged(domain, Some(latest))? {
             definition::set_autostart(connection, domain, false)?;
         }

@@ -42,12 +42,13 @@ fn signal(mut eventfd: File) -> io::Result<()> {
 }
 
 /// Why [`repeat`] would fail, if so.
-pub(crate) fn why_not(domain: &Domain, xml: &str) -> Option<String> {
+pub fn why_not(domain: &Domain, xml: &str) -> Option<String> {
     DomainXml::parse(xml).ok().filter(DomainXml::has_device_with_io_thread)?;
     let cause = for_each_eventfd(domain, xml, |_| Ok(())).err()?;
     Some(format!(
         "a pause can hang its disk that has an I/O thread, and decant cannot wake that disk, since \
-         {cause}; mend that, remove the `iothread`, or use `virsh migrate` while the disk is idle"
+         {cause}; mend that, remove the `iothread`, or have libvirtd itself migrate it while the \
+         disk is idle"
     ))
 }
 

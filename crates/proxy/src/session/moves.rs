@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_api::proxy::{Order, Outcome, Progress, Steer, Unserved};
 use decant_libvirt::Uuid;
-use decant_libvirt::message::Message;
+use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::Encoder;
 
 use super::{BUSY, Session};
@@ -95,6 +95,20 @@ impl Session {
                 self.reply(call, 0, Encoder::default())
             }
         }
+    }
+
+    /// QEMU's stream has no postcopy, so it ends its precopy with as long a pause as it takes.
+    pub(super) fn start_postcopy(self: &Arc<Self>, handle: &Handle, job: &Job, call: Message) {
+        const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
+        const QEMUS_MOST_MS: u64 = 2_000_000;
+        if !job.status().is_some_and(|it| it.progress.is_streamed) {
+            return self.steer(job, Steer::StartPostcopy, &call);
+        }
+        let (procedure, body) = (call.procedure, handle.domain.encode().u64(QEMUS_MOST_MS).u32(0));
+        self.ask(
+            Message { procedure: SET_MAX_DOWNTIME, body: body.finish(), ..call },
+            move |this, reply| this.caller.send(&Message { procedure, ..reply }, &[]),
+        );
     }
 
     /// The move that this caller follows by its polls, unless it knows that it is too late to abort.

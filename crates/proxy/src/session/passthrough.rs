@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use decant_api::MigrationId;
 use decant_api::proxy::{Ending, Unserved};
+use decant_libvirt::DomainXml;
 use decant_libvirt::message::{Message, Procedure};
-use decant_libvirt::xdr::Encoder;
+use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_threads::Reserved;
 
 use super::Session;
@@ -16,6 +17,20 @@ use crate::replies::Refusal;
 const CONFIRM: Procedure = Procedure::remote(307);
 
 impl Session {
+    /// Sees to it that the caller's Prepare harms nothing, since no agent hears of the move before it.
+    pub(super) fn begin(self: &Arc<Self>, handle: Handle, call: Message) {
+        self.ask(call, move |this, reply| match reply.status {
+            0 => this.serve(reply, move |this, reply| match harmless(&reply.body) {
+                Ok(body) => this.reply(&reply, 0, body),
+                Err(why) => {
+                    tracing::warn!(vm = handle.domain.name, %why, "refusing a migration");
+                    this.cancel_and_refuse(&handle, reply, why.to_string())
+                }
+            }),
+            _ => this.caller.send(&reply, &[]),
+        })
+    }
+
     pub(super) fn decline(
         self: &Arc<Self>,
         handle: &Handle,
@@ -45,8 +60,7 @@ impl Session {
             false => self.refuse(&call, Refusal::Failed, &why),
         };
         let consent = self.jobs.agent.ask_consent(id, unserved).and_then(|(terms, connection)| {
-            let paused = terms.arrives_paused.then(|| call::leave_paused(&mut call));
-            paused.transpose().map(|_| (terms, connection)).map_err(|it| it.to_string())
+            call::amend(&mut call, terms).map(|()| (terms, connection)).map_err(|it| it.to_string())
         });
         let (terms, connection) = match consent {
             Ok(consent) => consent,
@@ -108,4 +122,15 @@ impl Session {
             Message { procedure: CONFIRM, kind: Message::CALL, serial: 0, status: 0, body };
         self.ask(confirm, move |this, _| this.refuse(&call, Refusal::Failed, &why));
     }
+}
+
+/// Begin's reply, with an XML that has the destination truncate no file.
+fn harmless(begun: &[u8]) -> Result<Encoder, Box<dyn std::error::Error>> {
+    let mut from = Decoder::new(begun);
+    let (cookie, text) = (from.bytes()?, from.string()?);
+    let xml = DomainXml::parse(&text)?;
+    xml.check_may_pass_on()?;
+    Ok(Encoder::default()
+        .bytes(cookie)
+        .bytes(xml.with_appended_outputs().as_ref().unwrap_or(&text)))
 }

@@ -3,14 +3,15 @@
 use decant_api::agent::{Accepted, DomainState, GrantedArrival, GrantedDisks, IncomingDomain};
 use decant_api::disks::Finding;
 use decant_api::{Problem, ProblemKind};
-use decant_domain::{Chooser, DomainQemu, definition, overwritten_files};
-use decant_libvirt::{Connection, Domain, PauseReason, State};
+use decant_domain::passthrough::Reception;
+use decant_domain::{Chooser, DomainQemu, Libvirt, Reservation, definition, overwritten_files};
+use decant_libvirt::{Connection, Domain, PauseReason, State, Uuid};
 
 use super::departure::copies_in;
 use super::{StartError, invalid};
 use crate::commands::Agent;
 use crate::domains::handle_of;
-use crate::domains::passthrough::arrivals::{self, Announced};
+use crate::domains::passthrough::arrivals::{self, Announced, Claim};
 use crate::grant;
 use crate::inventory::Entry;
 use crate::moving::internal;
@@ -56,19 +57,17 @@ impl Agent {
                 }
             }
         };
-        let is_other = |it: &decant_libvirt::Domain| it.uuid.to_string() != request.uuid;
-        let mut files = request.overwritten_files.clone();
-        // A host with no grant learns nothing of other paths.
-        if let Some(domain) = arriving.as_ref().filter(|_| !files.is_empty()) {
-            files = overwritten_files(&mut connection, domain).map_err(internal)?;
-        }
-        // Only the request for a watch has files.
         if let Some(id) = request.watch {
             let uuid = request.uuid.parse().map_err(invalid)?;
-            let domain = arriving.clone().unwrap_or(Domain { name: request.uuid.clone(), uuid });
-            let reservation =
-                match libvirt.reserve_files(&domain, &files, is_other).map_err(internal)? {
-                    Ok(reservation) => reservation,
+            let claim = match (&request.domain, &arriving) {
+                (Some(domain), None) => admitted(Reception::admit(libvirt, domain))?,
+                (Some(domain), Some(own)) => {
+                    admitted(Reception::admit_prepared(libvirt, own, domain))?
+                }
+                (None, _) => match reserve_files(libvirt, request, uuid, arriving.as_ref())
+                    .map_err(internal)?
+                {
+                    Ok(_reservation) => Claim::Files { _reservation },
                     Err(why) => {
                         let difference = Some(why);
                         return Ok(vec![Finding {
@@ -77,10 +76,11 @@ impl Agent {
                             is_unlocked: false,
                         }]);
                     }
-                };
+                },
+            };
             let is_prepared = arriving.is_some();
             let awaits_hand_over = !is_prepared && !request.needs_no_hand_over;
-            let announced = Announced { id, uuid, is_prepared, awaits_hand_over, reservation };
+            let announced = Announced { id, uuid, is_prepared, awaits_hand_over, claim };
             arrivals::follow(libvirt, &self.config.state_dir, announced).map_err(internal)?;
             // Afterwards, so that a stop either waits for the arrival or is seen here.
             if awaits_hand_over {
@@ -142,6 +142,28 @@ impl Agent {
             never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
         })
     }
+}
+
+fn admitted(reception: Result<Reception, decant_vmm::Error>) -> Result<Claim, Problem> {
+    reception
+        .map(|it| Claim::Admitted(it.into()))
+        .map_err(|it| Problem::new(ProblemKind::Conflict, it))
+}
+
+/// For a source of the last release, which does not describe its domain.
+fn reserve_files(
+    libvirt: &Libvirt,
+    request: &GrantedDisks,
+    uuid: Uuid,
+    arriving: Option<&Domain>,
+) -> Result<Result<Reservation, String>, decant_libvirt::Error> {
+    let files = match arriving {
+        // A host with no grant learns nothing of other paths.
+        Some(domain) => overwritten_files(&mut libvirt.connect()?, domain)?,
+        None => request.overwritten_files.clone(),
+    };
+    let domain = arriving.cloned().unwrap_or(Domain { name: request.uuid.clone(), uuid });
+    libvirt.reserve_files(&domain, &files, |it| it.uuid != uuid)
 }
 
 fn take_grant(connection: &mut Connection, ticket: &str) -> Result<(), Problem> {

@@ -10,10 +10,11 @@ use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
 use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::definition::Stamp;
+use decant_domain::workarounds::interrupts;
 use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
 use decant_http::AgentClient;
-use decant_libvirt::{Domain, DomainXml};
+use decant_libvirt::{Domain, DomainXml, XmlView};
 use decant_trust::Principal;
 use decant_vmm::Vmm;
 use decant_vmm::disks::Marks;
@@ -21,6 +22,7 @@ use decant_vmm::disks::Marks;
 use super::{CannotCarry, RETRY_INTERVAL, StartError, invalid};
 use crate::commands::Agent;
 use crate::commands::disks::refusal;
+use crate::domains::passthrough::check_may_pass_on;
 use crate::domains::{handle_of, leftover};
 use crate::epochs::now_ms;
 use crate::grant;
@@ -68,7 +70,11 @@ impl Agent {
         let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
         let name = spec.name.clone();
         let _vm_lock = self.vm_locks.lock(&name);
-        let max_downtime_ms = libvirt.connect().and_then(|mut it| it.max_downtime(&domain));
+        let mut connection = libvirt.connect().map_err(internal)?;
+        let xml = connection.xml(&domain, XmlView::Live).map_err(internal)?;
+        interrupts::why_not(&domain, &xml).map_or(Ok(()), |why| Err(invalid(why)))?;
+        let max_downtime_ms = connection.max_downtime(&domain);
+        drop(connection);
         let attempt = Attempt {
             id,
             ticket: grant::new_ticket(),
@@ -91,6 +97,10 @@ impl Agent {
         let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
         match (set_up.by_engine(), &order.stream) {
             (Err(StartError::CannotCarry(CannotCarry(why))), Some(stream)) => {
+                // The stream has no postcopy, on which such a caller counts to bound a busy guest's pause.
+                if order.allows_postcopy && set_up.may_pass_on().map_err(internal)? {
+                    return Err(StartError::CannotCarry(CannotCarry(why)));
+                }
                 tracing::info!(vm = name, %why, "trying QEMU's own stream");
                 // The destination may have noted the first try.
                 set_up.attempt.epoch += 1;
@@ -125,6 +135,12 @@ impl SetUp<'_> {
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
             Ok((marks, images))
         })
+    }
+
+    fn may_pass_on(&self) -> Result<bool, decant_libvirt::Error> {
+        let Self { libvirt, domain, order, .. } = self;
+        let persistent_xml = order.persistent_xml.as_deref();
+        Ok(check_may_pass_on(&mut libvirt.connect()?, domain, persistent_xml)?.is_ok())
     }
 
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {

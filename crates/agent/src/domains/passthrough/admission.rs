@@ -1,15 +1,14 @@
 //! What must hold before the proxy may pass a call on to libvirt.
 
-use std::path::PathBuf;
-
 use decant_api::MigrationId;
-use decant_api::agent::GrantedDisks;
-use decant_api::disks::REFUSAL;
+use decant_api::agent::{GrantedDisks, PassedOn};
+use decant_api::disks::{Image, REFUSAL};
 use decant_api::proxy::{Copies, Unserved};
 use decant_domain::definition::{self, Stamp};
-use decant_domain::passthrough::{self, Passage, Record};
-use decant_domain::{Definition, DomainQemu};
-use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView};
+use decant_domain::passthrough::{self, Passage, Record, has_safe_multifd};
+use decant_domain::workarounds::interrupts;
+use decant_domain::{Definition, DomainQemu, Examined};
+use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
 
 use super::{CALL_DELAY, Passages};
 use crate::grant::VirshError;
@@ -17,6 +16,7 @@ use crate::peers::{Destination, PeerError};
 
 const GROWTH: &str = "the destination could miss the growth of a qcow2 image on FUSE";
 const CHECKPOINTS: &str = "its checkpoints would be lost";
+const DEFINED_FILE: &str = "only its definition names a file that its next start would overwrite";
 
 /// Why libvirt may not make a migration. The domain is as it was.
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +33,11 @@ pub enum Refusal {
     Disks(String),
     #[error("{0}; migrate it with `--p2p`, by TCP, TLS or ssh")]
     NotPeerToPeer(&'static str),
-    #[error("{0}: {1}")]
-    NoAgent(&'static str, PeerError),
+    #[error(
+        "its QEMU would abort if a migration with `--parallel` failed; leave that out, or add \
+         `--p2p`"
+    )]
+    UnsafeMultifd,
     #[error(
         "it has checkpoints or their bitmaps, and a qcow2 image on FUSE, where libvirt's own \
          migration can then leave the guest without its disk; delete them"
@@ -42,11 +45,8 @@ pub enum Refusal {
     BitmapsOnFuse,
     #[error("`{0}` refuses it: {1}")]
     FileInUse(String, String),
-    #[error(
-        "`{0}` did not say whose files the move would overwrite; see whether its storage hangs, and \
-         try again: {1}"
-    )]
-    FilesUnknown(String, PeerError),
+    #[error(transparent)]
+    Destination(#[from] PeerError),
     /// The domain's own files or devices forbid any migration.
     #[error("{0}")]
     Unmovable(String),
@@ -71,13 +71,29 @@ struct Admission<'a> {
     destination: String,
 }
 
+/// A call that may be passed on.
+pub(super) struct Admitted {
+    pub record: Record,
+    /// The definition that Perform's reply would carry to its caller.
+    pub definition: Option<String>,
+    /// See [`decant_api::proxy::Consent::drops_multifd`].
+    pub drops_multifd: bool,
+}
+
+/// See [`DomainXml::check_may_pass_on`]. The domain's next start counts too.
+pub fn check_may_pass_on(
+    connection: &mut Connection,
+    domain: &Domain,
+    persistent_xml: Option<&str>,
+) -> Result<Result<(), String>, decant_libvirt::Error> {
+    let (live, defined) = (connection.xml(domain, XmlView::Live)?, connection.definition(domain)?);
+    let all = [Some(&*live), defined.as_deref(), persistent_xml].into_iter().flatten();
+    let all = all.map(DomainXml::parse).collect::<Result<Vec<_>, _>>()?;
+    Ok(all.iter().try_for_each(DomainXml::check_may_pass_on))
+}
+
 impl Passages {
-    /// Gives the record, and the definition that Perform's reply would carry to its caller.
-    pub(super) fn admit(
-        &self,
-        id: MigrationId,
-        call: &Unserved,
-    ) -> Result<(Record, Option<String>), Refusal> {
+    pub(super) fn admit(&self, id: MigrationId, call: &Unserved) -> Result<Admitted, Refusal> {
         let mut connection = self.libvirt.connect()?;
         let mut active = connection.active_domains()?.into_iter();
         let domain =
@@ -92,6 +108,15 @@ impl Passages {
         {
             return Err(Refusal::Busy);
         }
+        check_may_pass_on(&mut connection, &domain, call.persistent_xml.as_deref())?
+            .map_err(Refusal::Unmovable)?;
+        let may_hang = interrupts::why_not(&domain, &connection.xml(&domain, XmlView::Live)?);
+        may_hang.map_or(Ok(()), |why| Err(Refusal::Unmovable(why)))?;
+        let drops_multifd = call.is_parallel && !has_safe_multifd(&mut connection, &domain)?;
+        // This caller has had the destination prepare for multifd already.
+        if drops_multifd && call.uri.is_none() {
+            return Err(Refusal::UnsafeMultifd);
+        }
         let destination = match &call.uri {
             Some(uri) => Some(self.peers.virsh.hostname(uri)?),
             None => call.destination.clone(),
@@ -104,7 +129,7 @@ impl Passages {
             Some(xml) => Some(xml.clone()),
             None => Some(connection.xml(&admission.domain, XmlView::Definition)?),
         };
-        Ok((record, definition))
+        Ok(Admitted { record, definition, drops_multifd })
     }
 }
 
@@ -117,7 +142,8 @@ impl Admission<'_> {
     ) -> Result<Record, Refusal> {
         let (Self { call, domain, .. }, libvirt) = (self, &self.passages.libvirt);
         let checkpoints = connection.checkpoints(domain)?;
-        let (may_miss_growth, unlocked_files) = self.prove_disks()?;
+        let Examined { marks: _marks, images, may_miss_growth, unlocked: unlocked_files } =
+            self.prove_disks()?;
         // Only the destination's agent can avert these.
         let risk = may_miss_growth.then_some(GROWTH).or(checkpoints.first().map(|_| CHECKPOINTS));
         match (&call.uri, risk) {
@@ -134,7 +160,7 @@ impl Admission<'_> {
             }
         }
         libvirt.check_no_lazy_refcounts(connection, domain)?.map_err(Refusal::Unmovable)?;
-        self.announce(id, self.overwritten_files(connection)?, risk)?;
+        self.announce(id, self.describe(connection, images)?, risk.is_some())?;
         Ok(Record {
             id,
             name: domain.name.clone(),
@@ -161,8 +187,8 @@ impl Admission<'_> {
         })
     }
 
-    /// See [`decant_domain::Libvirt::prove_uncopied`].
-    fn prove_disks(&self) -> Result<(bool, Vec<PathBuf>), Refusal> {
+    /// See [`decant_domain::Libvirt::prove_passed_on`].
+    fn prove_disks(&self) -> Result<Examined, Refusal> {
         let call = self.call;
         let definition = match call.uri {
             _ if !call.persists || call.persistent_xml.is_some() => Definition::Stays,
@@ -176,7 +202,7 @@ impl Admission<'_> {
                 .examine(self.destination(), &call.uuid, images)
                 .map_err(|it| it.to_string())
         };
-        self.passages.libvirt.prove_uncopied(&self.domain, disks, examine).map_err(Refusal::Disks)
+        self.passages.libvirt.prove_passed_on(&self.domain, disks, examine).map_err(Refusal::Disks)
     }
 
     /// So a copy that is found there later is this migration's, and not, say, this very one. A caller
@@ -190,61 +216,70 @@ impl Admission<'_> {
         }
     }
 
-    /// The files that the domain will write on the destination, now or at its next start.
-    fn overwritten_files(&self, connection: &mut Connection) -> Result<Vec<PathBuf>, Refusal> {
+    /// The domain as the destination will get it.
+    fn describe(
+        &self,
+        connection: &mut Connection,
+        images: Vec<Image>,
+    ) -> Result<PassedOn, Refusal> {
         let Self { call, domain, passages, .. } = self;
-        let xml = connection.xml(domain, XmlView::Live)?;
-        let arriving = DomainXml::parse(call.destination_xml.as_deref().unwrap_or(&xml))?;
-        let differ =
-            passages.libvirt.check_mapped_files_differ(&DomainXml::parse(&xml)?, &arriving);
-        differ.map_err(Refusal::Unmovable)?;
-        let mut files = arriving.overwritten_files();
-        let defined = match &call.persistent_xml {
+        let live = connection.xml(domain, XmlView::Live)?;
+        let named = [
+            ("destination_xml", &call.destination_xml),
+            ("destination_name", &call.destination_name),
+        ];
+        let named = named.into_iter().filter_map(|(name, it)| Some((name, it.as_deref()?.into())));
+        let xml = match call.uri {
+            // libvirt fills in the paths that the caller has left out.
+            Some(_) => {
+                connection
+                    .begin_with(domain, &Vec::from_iter(named), flags::LIVE | flags::UNSAFE)?
+                    .xml
+            }
+            // The caller's own Begin has the job. The destination asks its libvirtd instead.
+            None => call.destination_xml.as_ref().unwrap_or(&live).clone(),
+        };
+        let (here, there) = (DomainXml::parse(&live)?, DomainXml::parse(&xml)?);
+        passages.libvirt.check_mapped_files_differ(&here, &there).map_err(Refusal::Unmovable)?;
+        let definition = match &call.persistent_xml {
             None if call.persists => connection.definition(domain)?,
             xml => xml.clone(),
         };
-        if let Some(xml) = &defined {
-            files.extend(DomainXml::parse(xml)?.overwritten_files());
+        let defined = definition.as_deref().map(DomainXml::parse).transpose()?;
+        let mut later = defined.iter().flat_map(DomainXml::overwritten_files);
+        if call.uri.is_none() && later.any(|it| !there.overwritten_files().contains(&it)) {
+            return Err(Refusal::NotPeerToPeer(DEFINED_FILE));
         }
-        Ok(files)
+        let name = call.destination_name.as_ref().unwrap_or(&domain.name);
+        Ok(PassedOn {
+            xml: there.with_name(name),
+            definition: defined.map(|it| it.with_name(name)),
+            images,
+        })
     }
 
-    /// Has the destination's agent reserve `files` and [follow the arrival](super::arrivals). Where
-    /// there is none, this host compares the paths, unless there is a `risk` that needs one.
+    /// Has the destination's agent admit the domain, and [follow its arrival](super::arrivals).
     fn announce(
         &self,
         id: MigrationId,
-        files: Vec<PathBuf>,
-        risk: Option<&'static str>,
+        domain: PassedOn,
+        needs_hand_over: bool,
     ) -> Result<(), Refusal> {
-        let Self { call, domain, passages, .. } = self;
-        let in_use = |why| Refusal::FileInUse(self.destination.clone(), why);
+        let mut overwritten_files = Vec::new();
+        for xml in domain.definition.iter().chain([&domain.xml]) {
+            overwritten_files.extend(DomainXml::parse(xml)?.overwritten_files());
+        }
         let request = GrantedDisks {
             watch: Some(id),
-            overwritten_files: files.clone(),
-            needs_no_hand_over: risk.is_none(),
-            uuid: call.uuid.clone(),
+            overwritten_files,
+            domain: Some(domain),
+            needs_no_hand_over: !needs_hand_over,
+            uuid: self.call.uuid.clone(),
             ..GrantedDisks::default()
         };
-        let error = match (passages.peers.ask_of_files(self.destination(), request), risk) {
-            (Ok(findings), _) => {
-                let difference = findings.into_iter().find_map(|it| it.difference);
-                return difference.map(in_use).map_or(Ok(()), Err);
-            }
-            // An agent closes a host's connection after 10 s, sooner than it gives up on its storage.
-            (Err(error), _) if error.was_cut_short() && !files.is_empty() => {
-                return Err(Refusal::FilesUnknown(self.destination.clone(), error));
-            }
-            (Err(error), Some(risk)) => return Err(Refusal::NoAgent(risk, error)),
-            (Err(error), None) => error,
-        };
-        if let Some(uri) = call.uri.as_ref().filter(|_| !files.is_empty()) {
-            let domains = passages.peers.virsh.domains(uri)?;
-            let is_other = |it: &Domain| it.uuid != domain.uuid;
-            passages.libvirt.check_unowned_among(&files, is_other, &domains).map_err(in_use)?;
-        }
-        tracing::warn!(vm = domain.name, %error, "if Finish fails, the guest will be held");
-        Ok(())
+        let findings = self.passages.peers.ask_of_files(self.destination(), request)?;
+        let difference = findings.into_iter().find_map(|it| it.difference);
+        difference.map_or(Ok(()), |why| Err(Refusal::FileInUse(self.destination.clone(), why)))
     }
 
     fn destination(&self) -> Destination<'_> {

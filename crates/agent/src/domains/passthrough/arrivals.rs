@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
 use decant_domain::passthrough::ArrivalStage::{self, Expecting, MayHaveRun, NeverRan, Receiving};
+use decant_domain::passthrough::Reception;
 use decant_domain::{Libvirt, Reservation};
 use decant_libvirt::{Connection, Lifecycle, Uuid};
 use decant_threads::Reserved;
@@ -42,8 +43,16 @@ pub struct Announced {
     pub is_prepared: bool,
     /// See [`Arrival::awaits_hand_over`].
     pub awaits_hand_over: bool,
-    /// Keeps other arrivals off the domain's UEFI variables and logs.
-    pub reservation: Reservation,
+    pub claim: Claim,
+}
+
+/// What keeps other arrivals off the domain's files.
+pub enum Claim {
+    Admitted(Box<Reception>),
+    /// A source of the last release names only the files other than disks.
+    Files {
+        _reservation: Reservation,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,7 +69,7 @@ pub enum Error {
 
 /// Follows the domain's events from now on.
 pub fn follow(libvirt: &Libvirt, state_dir: &Path, announced: Announced) -> Result<(), Error> {
-    let Announced { id, uuid, is_prepared, awaits_hand_over, reservation } = announced;
+    let Announced { id, uuid, is_prepared, awaits_hand_over, claim } = announced;
     let (thread, mut connection) = (Reserved::new("arrival")?, libvirt.connect()?);
     connection.follow(uuid);
     connection.subscribe()?;
@@ -74,7 +83,7 @@ pub fn follow(libvirt: &Libvirt, state_dir: &Path, announced: Announced) -> Resu
     let stage = if is_prepared { Receiving } else { Expecting };
     arrivals.insert(uuid, Arrival { id, stage, since: Instant::now(), awaits_hand_over });
     let unused = unused(state_dir);
-    thread.run(move || run(connection, (id, uuid), &unused, reservation));
+    thread.run(move || run(connection, (id, uuid), &unused, claim));
     Ok(())
 }
 
@@ -122,9 +131,9 @@ fn run(
     mut connection: Connection,
     (id, uuid): (MigrationId, Uuid),
     unused: &History,
-    reservation: Reservation,
+    claim: Claim,
 ) {
-    let mut reservation = Some(reservation);
+    let mut claim = Some(claim);
     loop {
         let events = next_events(&mut connection, uuid);
         let mut arrivals = ARRIVALS.lock();
@@ -138,7 +147,7 @@ fn run(
                 unused.set(id, stage == NeverRan);
             }
             (arrival.stage, arrival.since) = (stage, Instant::now());
-            reservation.take_if(|_| matches!(stage, NeverRan | MayHaveRun));
+            claim.take_if(|_| matches!(stage, NeverRan | MayHaveRun));
             CHANGED.notify_all();
         }
         let is_over = match stage {
@@ -149,6 +158,10 @@ fn run(
         if is_over || events.is_err() {
             arrivals.remove(&uuid);
             return;
+        }
+        drop(arrivals);
+        if let (Receiving, Some(Claim::Admitted(reception))) = (stage, &mut claim) {
+            reception.guard(&mut connection);
         }
     }
 }

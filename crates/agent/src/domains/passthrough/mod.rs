@@ -17,7 +17,8 @@ use decant_domain::passthrough::{Answer, Error, Here, Passage, Record, SourceCop
 use decant_libvirt::perform_cookie;
 use parking_lot::{Condvar, Mutex};
 
-pub use self::admission::Refusal;
+use self::admission::Admitted;
+pub use self::admission::{Refusal, check_may_pass_on};
 use self::history::History;
 use super::leftover;
 use crate::peers::Peers;
@@ -84,8 +85,8 @@ impl Passages {
         self: &Arc<Self>,
         id: MigrationId,
         call: &Unserved,
-    ) -> Result<Arc<OpenPassage>, Refusal> {
-        let (record, definition) = self.admit(id, call)?;
+    ) -> Result<(Arc<OpenPassage>, Consent), Refusal> {
+        let Admitted { record, definition, drops_multifd } = self.admit(id, call)?;
         let mut copy = SourceCopy::open(&self.libvirt, &record)?;
         let (domain, passage) = (record.domain()?, Passage::new(record.terms()));
         let mut all = self.all.lock();
@@ -100,7 +101,8 @@ impl Passages {
         let guarded = copy.guard();
         runner::spawn(self, open.clone(), Some(copy));
         guarded.inspect_err(|_| drop(open.conclude(false)))?;
-        Ok(open)
+        let consent = Consent { arrives_paused: open.record.arrives_paused, drops_multifd };
+        Ok((open, consent))
     }
 
     /// Takes libvirt's reply, and waits until it is clear what the caller is to be told.
@@ -238,11 +240,6 @@ impl OpenPassage {
     ) -> Arc<Self> {
         let status = Status { passage, is_call_open, stuck_since: None }.into();
         Arc::new(Self { record, definition, status, changed: Condvar::new() })
-    }
-
-    /// What the proxy must do to the call.
-    pub fn consent(&self) -> Consent {
-        Consent { arrives_paused: self.record.arrives_paused }
     }
 
     /// The proxy has passed on libvirt's reply, or never will.

@@ -166,7 +166,7 @@ impl Runner {
             self.open.status.lock().passage.on_gap(false);
         }
         self.take_events(copy);
-        Ok(self.if_latest(|_| here).unwrap_or(Here::Replaced))
+        self.if_latest(|_| copy.guard_disks(here).map(|()| here)).unwrap_or(Ok(Here::Replaced))
     }
 
     /// Does `work` unless a later passage has the domain, and keeps one from beginning meanwhile.
