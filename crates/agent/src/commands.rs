@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 pub use self::proxied::StartError;
 use crate::config::Config;
-use crate::domains::{Engines, FormerMoves, StartLock};
+use crate::domains::{Engines, FormerMoves, ShutDown, StartLock};
 use crate::epochs::{is_impossible, now_ms};
 use crate::files::{VmDir, is_full};
 use crate::host::HostState;
@@ -70,6 +70,7 @@ pub struct Agent {
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub start_lock: StartLock,
+    shut_down: ShutDown,
     pub totals: Mutex<Totals>,
     pub gate: Arc<FenceGate>,
     pub changes: watch::Sender<()>,
@@ -95,6 +96,7 @@ impl Agent {
             facts: facts.unwrap_or_default().into(),
             strangers: Strangers::new(&config),
             is_stopping: false.into(),
+            shut_down: config.vmm.libvirt.as_ref().map(|_| ShutDown::recover()).unwrap_or_default(),
             start_lock: config
                 .vmm
                 .libvirt
@@ -172,6 +174,7 @@ impl Agent {
         let mut watermark = self.gate.watermark();
         let (scanned_us, refuses_starts) =
             (*self.scanned_us.lock(), self.start_lock.refuses_starts());
+        let was_drained = self.start_lock.was_drained();
         // Migrations are read next, so that no VM's state lags behind its migration's.
         let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let booting = self.booting.lock().clone();
@@ -210,6 +213,8 @@ impl Agent {
             can_fall_back,
             engine_refusals,
             refuses_starts,
+            was_drained,
+            shut_down: self.shut_down.list(),
             is_shutdown_scheduled: crate::shutdown::is_scheduled(),
             cloud: self.cloud.lock().clone(),
             traits: Some(facts.traits),

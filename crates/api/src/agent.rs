@@ -77,6 +77,14 @@ pub struct Report {
     /// Whether libvirt refuses to start domains here. Absent if the agent cannot make it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refuses_starts: Option<bool>,
+    /// Whether a controller has drained the host, and none has opened it since. It outlasts a reboot.
+    /// Absent from f0f1ece6, and if the agent has no libvirt or cannot keep the record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_drained: Option<bool>,
+    /// The names, by UUID, of the domains that a controller has had shut down, and has neither started
+    /// nor given up since. It outlasts a reboot. Absent from f0f1ece6, and if the agent cannot tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shut_down: Option<BTreeMap<String, String>>,
     /// Whether `shutdown` has been told to reboot the host, or to switch it off, at some later time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shutdown_scheduled: bool,
@@ -130,6 +138,17 @@ pub struct Definitions {
     pub shut_off: Vec<String>,
     /// Those that run, and would be gone after a shutdown.
     pub transient: Vec<String>,
+    /// Why one that does not run keeps the host from being drained, and what to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain_blocker: Option<String>,
+}
+
+/// Why Nova's suspended `servers` keep their host from being drained.
+pub fn why_suspended(servers: &str) -> String {
+    format!(
+        "a server is suspended there, and Nova would delete its saved RAM if a drained host refused \
+         its resume; say `openstack server resume {servers}`, and the drain moves it"
+    )
 }
 
 /// One of the doctor's checks that a host has failed.
@@ -189,6 +208,7 @@ impl Delta {
             features: new.features.clone(),
             engine_refusals: new.engine_refusals.clone(),
             cloud: new.cloud.clone(),
+            shut_down: new.shut_down.clone(),
             traits: new.traits.as_ref().filter(|_| new.traits != old.traits).cloned(),
             needs: new.needs.as_ref().filter(|_| new.needs != old.needs).cloned(),
             definitions: new

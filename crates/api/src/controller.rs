@@ -61,6 +61,17 @@ pub struct Host {
     pub vms: usize,
     /// The host's drain, from the request until the host is uncordoned.
     pub drain: Option<Drain>,
+    /// Tells that drain from any other of the host's. A rollout's has that rollout's `started_ms`.
+    /// Absent if a controller of f0f1ece6 has had the drain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain_id: Option<u64>,
+    /// Why the host may reboot at any moment, whatever runs on it. It takes no VM meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_reboot: Option<String>,
+    /// Whether the host has shown that the store was lost or put back. No VM is booted, and no domain
+    /// is shut down or started, until the list of hosts is confirmed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_confirm: bool,
     /// The domains that are shut off, and that this drain leaves defined on the host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shut_off: Vec<String>,

@@ -1,4 +1,4 @@
-//! The manual's links, in the repository and as the package has it.
+//! The manual's links, in the repository and as the package has it; and the runbook's commands.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -56,4 +56,41 @@ fn every_link_in_the_packages_manual_stays_inside_it() {
     assert!(status.unwrap().success());
     assert!(copy.path().join("README.md").exists());
     assert_eq!(broken_links(&pages_in(copy.path())), [""; 0]);
+}
+
+#[test]
+fn the_runbooks_upgrades_install_a_kernel_that_is_a_new_package() {
+    let host = tempfile::tempdir().unwrap();
+    let path = host.path().display();
+    let kernel = |version: u8, more: &str| {
+        let rest = format!("Version: {version}\nArchitecture: all\n{more}\n\n");
+        format!("Package: linux-{version}\n{rest}Package: linux\nDepends: linux-{version}\n{rest}")
+    };
+    for (file, text) in [
+        ("var/lib/dpkg/status", kernel(1, "Status: install ok installed")),
+        ("mirror/Packages", kernel(2, "Filename: linux.deb\nSize: 1")),
+        ("etc/apt/sources.list", format!("deb [trusted=yes] file:{path}/mirror ./\n")),
+        ("apt.conf", format!("Dir \"{path}\"; Dir::State::status \"{path}/var/lib/dpkg/status\";")),
+        ("var/lib/apt/lists/lock", String::new()),
+        ("var/cache/apt/archives/lock", String::new()),
+    ] {
+        let file = host.path().join(file);
+        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, text)).unwrap();
+    }
+    let apt = |words: &str| {
+        let mut apt = Command::new("apt-get");
+        apt.args(words.split_whitespace()).env("APT_CONFIG", host.path().join("apt.conf"));
+        let output = apt.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    apt("update");
+    let runbook = fs::read_to_string(root().join("docs/runbook.md")).unwrap();
+    let commands =
+        runbook.split("apt-get ").skip(1).filter_map(|it| it.split(['&', '\'', '\n']).next());
+    let upgrades = Vec::from_iter(commands.filter(|it| it.contains("upgrade")));
+    assert!(!upgrades.is_empty());
+    for upgrade in upgrades {
+        assert!(apt(&format!("--simulate {upgrade}")).contains("Inst linux-2 "), "{upgrade}");
+    }
 }

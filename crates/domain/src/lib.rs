@@ -28,6 +28,7 @@ mod shutdown;
 mod source;
 mod steps;
 mod survey;
+pub mod suspended;
 mod traits;
 mod veto;
 pub mod workarounds;

@@ -9,7 +9,7 @@ use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, 
 use decant_domain::definition::Stamp;
 use decant_domain::{
     Arrival, Chooser, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy,
-    resume_old_copy, workarounds::interrupts,
+    resume_old_copy, suspended, workarounds::interrupts,
 };
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
@@ -143,13 +143,23 @@ impl Agent {
         leftovers.iter().filter(|(_, name)| !is_in_hand(inventory, name)).map(|it| it.0).collect()
     }
 
-    /// Fails unless the host has no domain. libvirt lists one that is starting before it asks the hook.
+    /// Fails unless the host has no domain, or was drained before and reports each that its boot has
+    /// started. libvirt lists one that is starting before it asks the hook.
     pub fn refuse_starts(&self) -> Result<(), Problem> {
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
+        let was_drained = self.start_lock.was_drained() == Some(true);
         self.start_lock.take(|| {
-            let is_empty = connection.active_domains().map_err(internal)?.is_empty()
-                && self.host.lock().inventory.entries.values().all(Entry::has_failed);
-            is_empty.then_some(()).ok_or(Problem::new(ProblemKind::Conflict, "it is not empty"))
+            let active = connection.active_domains().map_err(internal)?;
+            let entries = self.host.lock().inventory.entries.clone();
+            let is_reported = |name| entries.get(name).is_some_and(|it| !it.has_failed());
+            if !(active.iter().all(|it| is_reported(&it.name))
+                && (was_drained || entries.values().all(Entry::has_failed)))
+            {
+                return Err(Problem::new(ProblemKind::Conflict, "it is not empty"));
+            }
+            let inactive = connection.inactive_domains().map_err(internal)?;
+            let blocker = suspended::drain_blocker(&mut connection, &inactive).map_err(internal)?;
+            blocker.map_or(Ok(()), |why| Err(Problem::new(ProblemKind::Conflict, why)))
         })
     }
 

@@ -17,6 +17,7 @@ impl Agent {
     /// Its autostart is off meanwhile, since by the next boot it may run on another host.
     pub fn shut_down_domain(&self, uuid: &str) -> Result<(), Problem> {
         self.switch_domain(uuid, |libvirt, domain, is_active| {
+            self.shut_down.add(uuid, &domain.name).map_err(internal)?;
             suspend_autostart(libvirt, domain).map_err(internal)?;
             if is_active { libvirt.shut_down(domain).map_err(internal) } else { Ok(()) }
         })
@@ -35,7 +36,8 @@ impl Agent {
                 }
                 libvirt.start(domain).map_err(internal)?;
             }
-            resume_autostart(libvirt, domain).map_err(internal)
+            resume_autostart(libvirt, domain).map_err(internal)?;
+            self.shut_down.remove(uuid).map_err(internal)
         })
     }
 

@@ -9,6 +9,7 @@ mod engines;
 pub mod former_moves;
 pub mod leftover;
 pub mod passthrough;
+mod shut_down;
 mod start_lock;
 
 use decant_api::{Problem, ProblemKind, VmSpec};
@@ -17,6 +18,7 @@ use decant_libvirt::Domain;
 pub use self::domain_move::DomainMove;
 pub use self::engines::Engines;
 pub use self::former_moves::FormerMoves;
+pub use self::shut_down::ShutDown;
 pub use self::start_lock::StartLock;
 
 /// libvirt's handle on a VM that is a domain.

@@ -2,34 +2,43 @@
 //!
 //! The package gives libvirt a hook, which refuses a start while [`LOCK`] exists. The file outlives
 //! the agent, since whoever has heard `drained` may reboot the host while no agent runs.
+//!
+//! [`RECORD`] outlives that reboot too. A patch may reboot the host again, and a controller whose
+//! store was put back has no other way to know.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use parking_lot::Mutex;
 
 const HOOK: &str = "/etc/libvirt/hooks/qemu.d/decant";
 const LOCK: &str = "/run/libvirt/decant-drained";
+const RECORD: &str = "/var/lib/libvirt/decant-drained";
 
 #[derive(Default)]
-pub struct StartLock(Mutex<State>);
+pub struct StartLock {
+    state: Mutex<State>,
+    /// Held while the files are changed, which a report must not wait for.
+    change: Mutex<()>,
+}
 
 #[derive(Default)]
 struct State {
     has_hook: bool,
     /// A full `/run` must not keep a host from being drained.
     has_failed: bool,
-    file: Option<File>,
-    /// Whether the host has been found empty since the file was locked.
+    /// [`LOCK`] exists, and no start has got past it.
     is_in_force: bool,
+    was_drained: Option<bool>,
 }
 
 impl StartLock {
     /// Takes over an earlier agent's lock, so that a controller can lift it.
     pub fn recover() -> Self {
-        let this = Self(State { is_in_force: true, ..State::default() }.into());
+        let was_drained = fs::exists(RECORD).ok();
+        let state = State { is_in_force: true, was_drained, ..State::default() }.into();
+        let this = Self { state, ..Self::default() };
         this.refresh();
         this
     }
@@ -37,44 +46,56 @@ impl StartLock {
     /// Looks at the files, so that a report need not.
     pub fn refresh(&self) {
         let has_hook = Path::new(HOOK).exists();
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.has_hook = has_hook;
-        if !Path::new(LOCK).exists() {
-            (state.file, state.is_in_force) = (None, false);
-        }
+        state.is_in_force &= Path::new(LOCK).exists();
     }
 
     /// See [`decant_api::agent::Report::refuses_starts`].
     pub fn refuses_starts(&self) -> Option<bool> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         (state.is_in_force || state.has_hook && !state.has_failed).then_some(state.is_in_force)
     }
 
-    /// Locks, and then has `check_empty` look for a start that has passed the hook already.
-    pub fn take<E>(&self, check_empty: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
-        let mut state = self.0.lock();
-        if state.file.is_none() {
-            let warn = |error: &_| tracing::warn!(%error, "cannot lock {LOCK}, so `virsh` can start domains");
-            state.file = lock().inspect_err(warn).ok();
-            state.has_failed = state.file.is_none();
+    /// See [`decant_api::agent::Report::was_drained`].
+    pub fn was_drained(&self) -> Option<bool> {
+        self.state.lock().was_drained
+    }
+
+    /// Locks if `check` allows it, and has that look again for a start that has passed the hook already.
+    pub fn take<E>(&self, mut check: impl FnMut() -> Result<(), E>) -> Result<(), E> {
+        check()?;
+        let warn = |error: &_| tracing::warn!(%error, "cannot create {LOCK}, so `virsh` can start domains");
+        let has_hook = self.state.lock().has_hook;
+        let has_failed = has_hook && File::create(LOCK).inspect_err(warn).is_err();
+        let checked = check();
+        let _change = self.change.lock();
+        if checked.is_err() && !self.state.lock().is_in_force {
+            _ = fs::remove_file(LOCK);
         }
-        drop(state);
-        check_empty().inspect_err(|_| self.release())?;
-        let mut state = self.0.lock();
-        state.is_in_force = state.file.is_some();
+        checked?;
+        let warn = |error: &_| tracing::warn!(%error, "cannot create {RECORD}");
+        let was_drained = record().inspect_err(warn).is_ok().then_some(true);
+        let is_in_force = Path::new(LOCK).exists();
+        *self.state.lock() = State { has_hook, has_failed, is_in_force, was_drained };
         Ok(())
     }
 
     pub fn release(&self) {
-        let mut state = self.0.lock();
-        if std::mem::take(&mut state.is_in_force) | state.file.take().is_some() {
+        let _change = self.change.lock();
+        let State { has_hook, is_in_force, was_drained, .. } = *self.state.lock();
+        if has_hook || is_in_force {
             _ = fs::remove_file(LOCK);
+            self.state.lock().is_in_force = false;
+        }
+        if was_drained == Some(true) {
+            _ = fs::remove_file(RECORD);
+            self.state.lock().was_drained = fs::exists(RECORD).ok().filter(|is_left| !is_left);
         }
     }
 }
 
-/// The hook of 39a7c91, which an operator may have edited and kept, refuses only while the file is locked.
-fn lock() -> io::Result<File> {
-    let file = File::options().append(true).create(true).mode(0o600).open(LOCK)?;
-    file.lock().map(|()| file)
+fn record() -> io::Result<()> {
+    File::create(RECORD)?;
+    File::open(Path::new(RECORD).parent().expect("it is in a directory"))?.sync_all()
 }

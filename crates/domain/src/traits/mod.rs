@@ -185,9 +185,15 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
     let names = |domains: Vec<Domain>| {
         Vec::from_iter(BTreeSet::from_iter(domains.into_iter().map(|it| it.name)))
     };
-    let mut shut_off = names(libvirt.inactive_domains().ok()?);
+    let inactive = libvirt.inactive_domains().ok()?;
+    let drain_blocker = crate::suspended::drain_blocker(libvirt, &inactive).ok()?;
+    let mut shut_off = names(inactive);
     shut_off.retain(|it| it != crate::workarounds::definition_probe::NAME);
-    Some(Definitions { shut_off, transient: names(libvirt.transient_domains().ok()?) })
+    Some(Definitions {
+        shut_off,
+        transient: names(libvirt.transient_domains().ok()?),
+        drain_blocker,
+    })
 }
 
 fn traits_of_host(settings: &Libvirt, capabilities: &Capabilities) -> Traits {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use decant_api::controller::Blocker;
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -59,8 +60,22 @@ impl Leader {
     }
 
     async fn survey(&self, nova: &Nova, survey: Survey) {
-        let servers = nova.servers_at(&survey.nova_host).await.map_err(|it| it.to_string());
+        let servers = nova.servers_at(&survey.nova_host, &survey.expected).await;
+        let servers = servers.map_err(|it| it.to_string());
         self.update(|fleet| fleet.handle_survey(&survey, servers));
+    }
+
+    /// For a dry run: the blockers that only a list of a compute host's servers shows.
+    pub(super) async fn parked_servers(&self, name: &str) -> Vec<Blocker> {
+        let Some((nova, host)) = self.setup.nova.as_ref().zip(self.read(|it| it.nova_host(name)))
+        else {
+            return Vec::new();
+        };
+        let reasons = match nova.servers_at(&host, &[]).await {
+            Ok(servers) => servers.iter().filter_map(|it| it.why_parked(&host)).collect(),
+            Err(error) => vec![error.to_string()],
+        };
+        reasons.into_iter().map(|reason| Blocker { vm: None, reason }).collect()
     }
 
     pub(super) async fn keep_asking_nova(self: Arc<Self>, nova: Arc<Nova>) {

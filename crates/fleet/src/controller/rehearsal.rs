@@ -79,6 +79,9 @@ impl Leader {
                 continue;
             }
             plan.moves.iter_mut().for_each(|it| it.doubt = inquiry.doubt(&question(it)));
+            let parked = self.parked_servers(host).await.into_iter();
+            let parked = Vec::from_iter(parked.filter(|it| !plan.blockers.contains(it)));
+            plan.blockers.extend(parked);
             return Ok(DrainPlan { refusals: inquiry.into_refusals(), ..plan });
         }
     }

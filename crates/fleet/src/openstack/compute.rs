@@ -17,9 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(600);
 /// A crash leaves a migration `running` for ever. One that is under way is updated every few seconds.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1800);
-/// The statuses of a migration that will start no domain.
-const ENDED: [&str; 8] =
-    ["completed", "done", "finished", "confirmed", "reverted", "cancelled", "failed", "error"];
+/// The statuses of a migration that will start no domain. One that is `finished` may yet be reverted.
+const ENDED: [&str; 7] =
+    ["completed", "done", "confirmed", "reverted", "cancelled", "failed", "error"];
 
 /// One region's Nova.
 pub struct Nova(Session);
@@ -74,37 +74,81 @@ impl Nova {
             .map(drop)
     }
 
-    /// The servers that are on a host, or on their way to or from it.
-    pub async fn servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {
+    /// The servers that are on a host, or on their way to or from it. `expected` has the IDs of some
+    /// that were there.
+    ///
+    /// Nova's lists leave out a cell that is down, and do not say so. So an answer that would let the
+    /// host be drained must come twice, and each server that has left the list is asked for by its ID.
+    pub async fn servers_at(
+        &self,
+        host: &str,
+        expected: &[String],
+    ) -> Result<Vec<NovaServer>, Error> {
+        let mut servers = self.list_servers_at(host).await?;
+        if servers.iter().all(NovaServer::is_idle) {
+            servers = self.list_servers_at(host).await?;
+        }
+        for id in expected {
+            if servers.iter().all(|it| it.id != *id) {
+                let server = self.server(id).await?;
+                servers.extend(server.filter(|it| it.host == host || it.is_unconfirmed()));
+            }
+        }
+        Ok(servers)
+    }
+
+    async fn list_servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {
         // Migrations come first, so that a server that arrives meanwhile is in one list or the other.
-        let migrations = self.get(&["os-migrations"], &[("host", host)]).await?;
-        let open = list(&migrations, "migrations")?.iter();
-        let open = open.filter(|it| ENDED.iter().all(|ended| it["status"] != *ended));
+        let query = [("host", host)];
+        let migrations = self.pages(&["os-migrations"], &query, ["migrations", "uuid"]).await?;
+        let open = migrations.iter().filter(|it| ENDED.iter().all(|ended| it["status"] != *ended));
         let mut servers: Vec<NovaServer> = Vec::new();
         for migration in open {
             let id = text(&migration["instance_uuid"]).unwrap_or_default();
             let Some(mut server) = self.server(&id).await? else { continue };
+            let awaits_tenant = migration["status"] == "finished";
             // The destination ends the server's task, and the source then has more to do.
             if migration["source_compute"] == host
                 && server.host != host
-                && !is_abandoned(migration)
+                && !(awaits_tenant || is_abandoned(migration))
             {
                 server.task.get_or_insert("post-migrating".into());
             }
-            servers.extend(server.task.is_some().then_some(server));
+            if server.task.is_some() || awaits_tenant && server.is_unconfirmed() {
+                servers.push(server);
+            }
         }
-        let mut marker: Option<String> = None;
+        let query = [("all_tenants", "1"), ("host", host)];
+        for listed in self.pages(&["servers", "detail"], &query, ["servers", "id"]).await? {
+            let server = server(&listed)?;
+            if server.host == host && servers.iter().all(|known| known.id != server.id) {
+                servers.push(server);
+            }
+        }
+        if self.services_where(&[COMPUTE, ("host", host)]).await?.iter().all(|it| it.host != host) {
+            let cause = format!("it leaves out the host `{host}`, as when its cell is down");
+            return Err(Error::Unusable { service: "Nova", cause });
+        }
+        Ok(servers)
+    }
+
+    /// Every page of the list `key`, whose items are known by their `id_key`.
+    async fn pages(
+        &self,
+        path: &[&str],
+        query: &[(&str, &str)],
+        [key, id_key]: [&str; 2],
+    ) -> Result<Vec<Value>, Error> {
+        let (mut all, mut marker) = (Vec::new(), None::<String>);
         loop {
-            let mut query = vec![("all_tenants", "1"), ("host", host)];
+            let mut query = query.to_vec();
             query.extend(marker.as_deref().map(|it| ("marker", it)));
-            let answer = self.get(&["servers", "detail"], &query).await?;
-            let page: Result<Vec<_>, _> = list(&answer, "servers")?.iter().map(server).collect();
-            let mut page = page?;
-            let last = page.last().map(|it| it.id.clone());
-            page.retain(|it| it.host == host && servers.iter().all(|known| known.id != it.id));
-            servers.extend(page);
-            if answer["servers_links"].is_null() || last.is_none() || last == marker {
-                return Ok(servers);
+            let answer = self.get(path, &query).await?;
+            let page = list(&answer, key)?;
+            let last = page.last().and_then(|it| text(&it[id_key]));
+            all.extend_from_slice(page);
+            if answer[format!("{key}_links")].is_null() || last.is_none() || last == marker {
+                return Ok(all);
             }
             marker = last;
         }
@@ -139,6 +183,7 @@ impl Nova {
     pub async fn live_migrate(&self, order: &LiveMigration) -> Result<(), NotMoved> {
         let LiveMigration { server: id, nova_hosts: [source, destination], .. } = order;
         let body = json!({ "os-migrateLive": { "host": destination, "block_migration": "auto" } });
+        self.0.renew_token().await.map_err(not_moved)?;
         let asked = self.0.call(Method::POST, &["servers", id, "action"], &[], Some(body)).await;
         let doubt = match asked {
             // Nova may have taken the request, so the server's record must tell.
@@ -154,7 +199,7 @@ impl Nova {
                 Ok(Some(it)) if it.host == *source => {
                     return Err(match doubt {
                         Some(error) => not_moved(error),
-                        None => NotMoved::Destination(self.why_stayed(id, destination).await),
+                        None => NotMoved::Destination(self.why_stayed(order).await),
                     });
                 }
                 Ok(_) => return Ok(()),
@@ -165,18 +210,25 @@ impl Nova {
     }
 
     /// Nova accepts a request before it checks it, and gives the cause only in the server's events.
-    async fn why_stayed(&self, id: &str, destination: &str) -> String {
+    async fn why_stayed(&self, order: &LiveMigration) -> String {
+        let LiveMigration { server: id, nova_hosts: [source, destination], .. } = order;
         let cause = async {
             let actions = self.get(&["servers", id, "os-instance-actions"], &[]).await.ok()?;
             let action =
                 items(&actions["instanceActions"]).find(|it| it["action"] == "live-migration");
             let request = text(&action?["request_id"])?;
-            let action =
-                self.get(&["servers", id, "os-instance-actions", &request], &[]).await.ok()?;
+            let action = self.get(&["servers", id, "os-instance-actions", &request], &[]).await;
+            let action = action.unwrap_or_default();
             // The latest event comes first, and the earliest failure is the cause.
             let failed =
                 items(&action["instanceAction"]["events"]).filter(|it| it["result"] == "Error");
-            let step = text(&failed.last()?["event"])?;
+            // The call to libvirt is in no event.
+            let Some(step) = failed.last().and_then(|it| text(&it["event"])) else {
+                return Some(format!(
+                    ": no step of Nova's failed, so the migration itself was refused, failed or \
+                     aborted; search the log of nova-compute on `{source}` for {request}"
+                ));
+            };
             let meaning = match &*step {
                 "conductor_live_migrate_instance" => ", as when its scheduler refuses the host",
                 "compute_check_can_live_migrate_destination" => ", as when the CPUs differ",

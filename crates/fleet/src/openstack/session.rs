@@ -20,6 +20,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// Keystone can lock an account after a few failures, so credentials that it has refused are not sent
 /// again for this long, unless the file changes.
 const REFUSAL_INTERVAL: Duration = Duration::from_secs(600);
+/// Moves that are asked for within this time share a token.
+const FRESH_FOR: Duration = Duration::from_secs(2);
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 pub(super) struct Session {
@@ -37,6 +39,7 @@ struct Login {
     http: Client,
     token: HeaderValue,
     nova: Url,
+    issued: Instant,
 }
 
 impl Session {
@@ -79,6 +82,12 @@ impl Session {
         answer.map(|(_, body)| body)
     }
 
+    /// Gets a token with its whole life ahead. Nova uses its caller's until a migration has ended.
+    pub async fn renew_token(&self) -> Result<(), Error> {
+        self.state.lock().await.login.take_if(|it| it.issued.elapsed() > FRESH_FOR);
+        self.login().await.map(drop)
+    }
+
     async fn forget(&self, login: &Arc<Login>) {
         self.state.lock().await.login.take_if(|it| Arc::ptr_eq(it, login));
     }
@@ -110,7 +119,7 @@ impl Session {
         let mut token = headers.remove("X-Subject-Token").ok_or_else(no_token)?;
         token.set_sensitive(true);
         let nova = find_nova(&cloud, &answer["token"]["catalog"])?;
-        Ok(state.login.insert(Login { http, token, nova }.into()).clone())
+        Ok(state.login.insert(Login { http, token, nova, issued: Instant::now() }.into()).clone())
     }
 }
 

@@ -16,7 +16,8 @@ fn site(edit: fn(&mut Report)) -> (Intent, Vec<Report>) {
     let settings =
         DomainSettings { uuid: "1".into(), engine: None, why: Some("it has a GPU".into()) };
     reports[0].vms[1].spec = settings.into_spec("gpu", 6);
-    reports[0].definitions = Some(Definitions { shut_off: vec!["old".into()], transient: vec![] });
+    reports[0].definitions =
+        Some(Definitions { shut_off: vec!["old".into()], ..Definitions::default() });
     reports[1].vmms.push(decant_api::LIBVIRT.into());
     reports[1].definitions = Some(Definitions::default());
     edit(&mut reports[0]);

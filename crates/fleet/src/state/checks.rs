@@ -110,7 +110,7 @@ impl Fleet {
     /// The host stays out until then, so that a patch which keeps domains from starting does not spread.
     fn return_once_restarted(&mut self, name: &str) {
         let host = &self.hosts[name];
-        if host.unstarted().next().is_some() && !host.has_drain() {
+        if host.unstarted().next().is_some() && !host.has_drain() && host.may_reboot().is_none() {
             return;
         }
         let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));

@@ -1,6 +1,7 @@
 //! What Nova has said of one compute host.
 
 use decant_api::VmSpec;
+use decant_api::agent::why_suspended;
 use decant_api::controller::{Blocker, ComputeService, ComputeStatus};
 
 use crate::planner::{Mobility, NovaHost};
@@ -64,6 +65,32 @@ impl NovaServer {
         })
     }
 
+    /// Whether a host's reboot, and its refusal to start the server, would cost the server nothing.
+    pub fn is_idle(&self) -> bool {
+        !(self.should_run() || self.is_busy() || self.status == "SUSPENDED")
+    }
+
+    /// Whether its tenant may yet revert its resize or cold migration, which starts it on its old host.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.status == "VERIFY_RESIZE"
+    }
+
+    /// Why it keeps Nova's `host` from being drained, though it does not run there: its tenant may have
+    /// it started there at any time, and it would not outlive a refusal.
+    pub fn why_parked(&self, host: &str) -> Option<String> {
+        let id = &self.id;
+        match self.host == host {
+            _ if self.is_busy() => None,
+            true => (self.status == "SUSPENDED").then(|| why_suspended(id)),
+            false => self.is_unconfirmed().then(|| {
+                format!(
+                    "server {id} has left in a resize that is not confirmed, and a revert would \
+                     start it here again; say `openstack server resize confirm {id}`"
+                )
+            }),
+        }
+    }
+
     fn should_run(&self) -> bool {
         matches!(&*self.status, "ACTIVE" | "PAUSED" | "RESCUE" | "VERIFY_RESIZE")
     }
@@ -98,7 +125,7 @@ impl Failures {
         });
     }
 
-    fn cause(&self) -> Option<&str> {
+    pub fn cause(&self) -> Option<&str> {
         (self.count >= FAILURES_TO_BLOCK).then_some(&self.last)
     }
 }
@@ -111,6 +138,10 @@ pub(super) struct ComputeHost {
     pub servers: Option<Vec<NovaServer>>,
     /// The host had no domain when they were listed. Only then can they show a wrong record.
     pub was_empty: bool,
+    /// The IDs of those that were not idle, in the last list that Nova gave.
+    pub expected: Vec<String>,
+    /// Why a server that does not run here [keeps the host](NovaServer::why_parked) from being drained.
+    pub parked: Option<String>,
     /// Nova has long had a task under way, and nothing has moved.
     pub is_stuck: bool,
     pub listing: Failures,
@@ -132,8 +163,8 @@ impl ComputeHost {
 
     /// Whether Nova runs nothing here, is doing nothing here, and will put nothing here.
     pub fn is_clear(&self) -> bool {
-        let is_idle = |it: &NovaServer| !(it.should_run() || it.is_busy());
-        self.servers.as_ref().is_some_and(|servers| servers.iter().all(is_idle))
+        // A domain that has ended since the list was made may be in a reboot.
+        self.was_empty && self.servers.as_ref().is_some_and(|it| it.iter().all(NovaServer::is_idle))
     }
 
     fn server(&self, spec: &VmSpec) -> Option<&NovaServer> {
@@ -155,7 +186,9 @@ impl ComputeHost {
     /// Why one of Nova's domains cannot leave.
     pub fn refusal(&self, spec: &VmSpec) -> Option<String> {
         let of_server = |it: &NovaServer| it.refusal().or_else(|| self.why_stuck(it));
-        self.trouble().map(String::from).or_else(|| of_server(self.server(spec)?))
+        let is_down = self.service.as_ref().is_some_and(|it| !it.is_up);
+        let of_host = self.trouble().or(is_down.then_some("its host's compute service is down"));
+        of_host.map(String::from).or_else(|| of_server(self.server(spec)?))
     }
 
     fn why_stuck(&self, server: &NovaServer) -> Option<String> {
@@ -179,6 +212,7 @@ impl ComputeHost {
         };
         let of_servers = self.servers.iter().flatten().filter_map(|it| match it.is_busy() {
             true => self.why_stuck(it),
+            false if self.parked.is_some() && it.is_unconfirmed() => None,
             false => (self.was_empty && it.should_run()).then(|| wrong_record(it)),
         });
         let reasons = self.trouble().map(String::from).into_iter().chain(of_servers);

@@ -5,7 +5,7 @@ use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
 use decant_api::rollout::Unmovable;
 
 use super::moves::MoveRecord;
-use super::{Error, Fleet, HostRecord, nova};
+use super::{Error, Fleet, HostRecord};
 use crate::planner::{self, Refusals, Snapshot};
 
 impl Fleet {
@@ -18,23 +18,22 @@ impl Fleet {
 
     /// Opens a host, and ends its drain. Moves under way go on.
     pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
-        if self.known(name)?.is_out() {
-            return Err(Error::InRollout(name.into()));
-        }
-        self.check_no_hook(name)?;
+        self.check_can_open(name)?;
         self.end_consolidation(name);
         self.amend(name, |intent| {
             intent.set_cordon(false);
-            (intent.may_shut_down, intent.has_bad_patch) = (false, false);
+            (intent.drain, intent.drain_id) = (false, None);
+            (intent.may_shut_down, intent.max_brownout_ms) = (false, None);
             // The operator thus vouches that it is not about to reboot, whatever the store has missed.
-            (intent.drain, intent.max_brownout_ms, intent.outdated) = (false, None, false)
+            (intent.has_bad_patch, intent.closed_by_old_store, intent.outdated) =
+                Default::default();
         });
         Ok(())
     }
 
-    /// Whether a host that answers has libvirt refuse to start domains.
+    /// Whether a host that answers has any part of its start lock set.
     pub fn refuses_starts(&self, name: &str) -> bool {
-        self.hosts.get(name).is_some_and(|it| it.reachable && it.refuses_starts() == Some(true))
+        self.hosts.get(name).is_some_and(|it| it.reachable && it.has_lock_part(true))
     }
 
     /// Cordons a host and empties it. Asking again retries at once whatever had failed.
@@ -51,9 +50,10 @@ impl Fleet {
         }
         self.known(name)?;
         let start = self.bookmark(self.time_of_day_ms());
+        let id = self.draw_id();
         self.amend(name, |intent| {
             if !intent.drain {
-                intent.drain_start = Some(start);
+                (intent.drain_start, intent.drain_id) = (Some(start), Some(id));
             }
             intent.set_cordon(true);
             (intent.drain, intent.is_consolidating) = (true, false);
@@ -88,13 +88,22 @@ impl Fleet {
         if let Some(host) = snapshot.hosts.iter_mut().find(|it| it.name == name) {
             host.occupancy = self.with_departures(name, &self.hosts[name], true);
         }
-        let unlisted = self.known(name)?.unlisted();
+        let host = self.known(name)?;
         let mut plan = planner::preview(snapshot, &self.plan.reservations, name);
-        let blocker = unlisted.map(|reason| Blocker { vm: None, reason: reason.into() });
-        let blocker = blocker.filter(|it| !plan.blockers.contains(it));
-        plan.blockers.extend(blocker);
-        plan.blockers.extend(nova::blockers_of_dry_run(&self.hosts[name]));
+        for reason in host.unlisted().into_iter().chain(host.why_no_start_lock()) {
+            let blocker = Some(Blocker { vm: None, reason: reason.into() });
+            plan.blockers.extend(blocker.filter(|it| !plan.blockers.contains(it)));
+        }
+        plan.blockers.extend(self.blockers_of_dry_run(&self.hosts[name]));
         Ok(plan)
+    }
+
+    /// See [`Host::drain_id`](decant_api::controller::Host::drain_id).
+    pub(super) fn drain_id(&self, host: &HostRecord) -> Option<u64> {
+        match host.intent.drain {
+            true => host.intent.drain_id,
+            false => self.rollout_started_ms().filter(|_| host.has_drain()),
+        }
     }
 
     pub(super) fn drain_progress(&self, name: &str, host: &HostRecord) -> Drain {
@@ -104,7 +113,7 @@ impl Fleet {
                 let advice = self.room_advice.clone().map(|reason| Blocker { vm: None, reason });
                 Drain::Blocked { blockers: blockers.iter().cloned().chain(advice).collect() }
             }
-            None => match nova::blockers_of_empty(host) {
+            None => match self.blockers_of_empty(host) {
                 blockers if blockers.is_empty() => Drain::Draining,
                 blockers => Drain::Blocked { blockers },
             },
@@ -128,8 +137,8 @@ impl Fleet {
         };
         cordon_saved
             && host.is_empty()
-            && self.is_clear_in_nova(host)
-            && host.refuses_starts() != Some(false)
+            && self.can_lock(host)
+            && !host.has_lock_part(false)
             && !self.moves.open_at(name).any(needs_pages)
     }
 }

@@ -60,10 +60,14 @@ impl Fleet {
         self.hooks = hooks;
     }
 
+    /// A random ID. It is below 2^52, so that any reader of JSON keeps it exact.
+    pub(super) fn draw_id(&mut self) -> u64 {
+        self.random.random::<u64>() >> 12
+    }
+
     /// Makes a run of a hook [due](Self::take_due_hooks), and gives its ID.
     pub(super) fn order_hook(&mut self, host: &str, is_install: bool) -> u64 {
-        // Below 2^52, so that any reader of JSON keeps it exact.
-        let id = self.random.random::<u64>() >> 12;
+        let id = self.draw_id();
         let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
         self.due_hooks.push(HookRun { id, host: host.into(), rollout_ms, is_install });
         id

@@ -132,7 +132,8 @@ pub(super) struct PowerOrders {
 }
 
 impl HostRecord {
-    pub fn new(intent: HostIntent) -> Self {
+    pub fn new(mut intent: HostIntent) -> Self {
+        intent.has_bad_patch |= intent.has_unmarked_bad_patch();
         let (report, listed, expected, unconfirmed, departing) = Default::default();
         Self {
             intent,
@@ -200,8 +201,8 @@ impl HostRecord {
                  hangs; that agent's log says why",
             ));
         }
-        if let Some(overdue) = &self.power.overdue {
-            return Some(overdue);
+        if let Some(reason) = self.power.overdue.as_deref().or(self.why_no_start_lock()) {
+            return Some(reason);
         }
         let has_failing_vm =
             || self.is_in_motion() || self.live_copies().any(|vm| !backoff.of(&vm.spec).is_empty());
@@ -223,6 +224,8 @@ impl HostRecord {
             || report.can_fall_back != last.can_fall_back
             || report.engine_refusals != last.engine_refusals
             || report.refuses_starts != last.refuses_starts
+            || report.was_drained != last.was_drained
+            || report.shut_down != last.shut_down
             || report.is_shutdown_scheduled != last.is_shutdown_scheduled
             || report.cloud != last.cloud
             || report.traits.is_some()
@@ -349,6 +352,7 @@ impl HostRecord {
             | HostIntent { is_consolidating: true, .. }
             | HostIntent { rollout_step: Some(RolloutStep::Draining), .. } => Service::Draining,
             _ if self.intent.cordoned || self.is_patching() => Service::Cordoned,
+            _ if self.may_reboot().is_some() => Service::Cordoned,
             // Its room is kept for the domains that it must start.
             _ if self.unstarted().next().is_some() => Service::Cordoned,
             _ => Service::Open,
@@ -363,16 +367,6 @@ impl HostRecord {
     /// See [`Report::refuses_starts`].
     pub fn refuses_starts(&self) -> Option<bool> {
         self.report.as_ref()?.refuses_starts
-    }
-
-    /// Whether libvirt is to begin or to cease refusing starts, if either is due. While a drain has VMs
-    /// left, an operator may have to restart one.
-    pub fn start_lock_change(&self) -> Option<bool> {
-        let may_reboot = self.has_drain() || self.is_patching() && !self.has_passed_checks();
-        match self.refuses_starts()? {
-            false => (may_reboot && self.is_empty()).then_some(true),
-            true => (!may_reboot || self.occupants().next().is_some()).then_some(false),
-        }
     }
 
     /// Whether a VM cannot move, and could be shut down and started again. A cloud would start its own.

@@ -278,10 +278,17 @@ pub struct HostIntent {
     /// itself, or one that was taken over could draw in every VM.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity_mib: Option<u64>,
+    /// Whether Nova has listed a compute service for the host since that was last added. `None` until
+    /// Nova has answered. A later list proves nothing, since it leaves out each cell that is down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_compute_service: Option<bool>,
     /// The host takes no further VMs.
     pub cordoned: bool,
     /// The host's VMs must leave.
     pub drain: bool,
+    /// Tells that drain from any other of the host's. A controller of f0f1ece6 drops it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain_id: Option<u64>,
     /// When an operator last began a drain of the host. It lasts until the next rollout starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drain_start: Option<Bookmark>,
@@ -325,6 +332,9 @@ pub struct HostIntent {
     /// The host failed once its patch had begun, and has been neither uncordoned nor patched since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_bad_patch: bool,
+    /// The host may have been drained in a part of the store that is lost, and has not been uncordoned since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closed_by_old_store: bool,
     /// The [`HookRun::id`](super::HookRun::id) of an install hook that has not been heard to end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub install_run: Option<u64>,
@@ -334,6 +344,9 @@ pub struct HostIntent {
     /// The names, by UUID, of the domains that may have been asked to shut down, and must run again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub to_restart: BTreeMap<String, String>,
+    /// `to_restart` is from an old copy of the store, and the host has yet to give its own list.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_outdated_restarts: bool,
     /// The UUIDs of those that have been seen shut off since they were last asked.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub seen_off: BTreeSet<String>,
@@ -360,8 +373,10 @@ impl HostIntent {
             rack,
             labels: Labels::new(),
             capacity_mib: None,
+            has_compute_service: None,
             cordoned: false,
             drain: false,
+            drain_id: None,
             drain_start: None,
             is_consolidating: false,
             max_brownout_ms: None,
@@ -375,9 +390,11 @@ impl HostIntent {
             is_handover_unchecked: false,
             cordoned_by_failure: false,
             has_bad_patch: false,
+            closed_by_old_store: false,
             install_run: None,
             may_shut_down: false,
             to_restart: BTreeMap::new(),
+            has_outdated_restarts: false,
             seen_off: BTreeSet::new(),
             turn: Turn::default(),
         }
@@ -390,6 +407,14 @@ impl HostIntent {
             || is_canary && (installed_ms.is_some() || self.install_run.is_some());
         self.cordoned_by_failure |= !self.cordoned;
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
+    }
+
+    /// Whether the host failed its patch under 39a7c91, which stored neither `has_bad_patch` nor the
+    /// turn's times. Only the cause tells that from a later release's failure before the host's turn.
+    pub(super) fn has_unmarked_bad_patch(&self) -> bool {
+        let Some(RolloutStep::Failed { reason }) = &self.rollout_step else { return false };
+        let is_before_turn = ["it was not patched", "install"].iter().any(|it| reason.contains(it));
+        self.cordoned && is_unstarted(&self.turn) && !is_before_turn
     }
 
     /// Sets the cordon, which no rollout then lifts.

@@ -48,6 +48,9 @@ mod quota;
 #[cfg(test)]
 mod random_tests;
 mod rebalance;
+#[cfg(test)]
+mod reboot_tests;
+mod reboots;
 mod registry;
 mod repairs;
 mod report;

@@ -18,7 +18,7 @@ use decant_api::{
 
 use super::compute_host::{ComputeHost, Failures, NovaServer, NovaService, UNANSWERED, is_novas};
 use super::{Fleet, HostRecord, Intent};
-use crate::planner::Service;
+use crate::planner::{Patch, Service};
 
 /// How long Nova may have a task on a draining host, with no move and no other change, before the
 /// drain is blocked for it.
@@ -30,6 +30,8 @@ pub(super) struct Nova {
     due: Vec<LiveMigration>,
     /// When something last happened on each host that is surveyed.
     progress_ms: HashMap<String, u64>,
+    /// Of the list of services.
+    listing: Failures,
 }
 
 /// A compute service to disable or enable.
@@ -49,9 +51,13 @@ pub struct Survey {
     host: String,
     /// Nova's name for the host.
     pub nova_host: String,
+    /// The IDs of the servers that must not pass for gone, only because a list lacks them.
+    pub expected: Vec<String>,
     /// See [`HostRecord::live_migrations_ended`].
     ended: u64,
     was_empty: bool,
+    /// The host was closed in Nova, so no further server could be sent there.
+    was_closed: bool,
 }
 
 /// A move to ask of Nova. Answer with [`Fleet::finish_live_migration`].
@@ -85,9 +91,11 @@ pub enum NotMoved {
 }
 
 impl HostRecord {
-    /// Whether the host may be called drained, and Nova's view of it therefore counts.
+    /// Whether the host may be called drained, or be locked, and Nova's view of it therefore counts.
     fn needs_survey(&self) -> bool {
-        self.has_drain() || self.is_handover_untold()
+        self.has_drain()
+            || self.is_handover_untold()
+            || self.may_reboot().is_some() && self.has_lock_part(false) && self.is_empty()
     }
 
     fn nova_service(&self) -> Option<&NovaService> {
@@ -95,7 +103,8 @@ impl HostRecord {
     }
 
     fn may_be_novas(&self) -> bool {
-        self.nova_service().is_some() || self.report.as_ref().is_some_and(|it| it.cloud.is_some())
+        self.intent.has_compute_service == Some(true)
+            || self.report.as_ref().is_some_and(|it| it.cloud.is_some())
     }
 }
 
@@ -113,17 +122,24 @@ impl Fleet {
         }
         let services_of =
             |name: &str| by_name.get(&short_name(name)).map_or(&[][..], Vec::as_slice);
-        let hosts = self.hosts.iter().filter(|(name, host)| {
-            host.compute.is_some() || host.may_be_novas() || !services_of(name).is_empty()
-        });
+        self.nova.iter_mut().for_each(|it| it.listing.note(listed.as_ref().err()));
+        for name in
+            self.hosts_where(|it| listed.is_ok() && it.intent.has_compute_service != Some(true))
+        {
+            // Nothing need wait for this to be saved: a leader that lacks it asks Nova again.
+            let last_change = self.hosts[&name].last_change;
+            self.amend(&name, |it| it.has_compute_service = Some(!services_of(&name).is_empty()));
+            self.host_mut(&name).last_change = last_change;
+        }
         let mut switches = Vec::new();
-        for name in Vec::from_iter(hosts.map(|(name, _)| name.clone())) {
+        for name in self.hosts_where(|host| host.compute.is_some() || host.may_be_novas()) {
             let (host, alike) = (&self.hosts[&name], services_of(&name));
             if alike.is_empty() && !host.may_be_novas() {
                 self.host_mut(&name).compute = None;
                 continue;
             }
-            let needs_survey = host.needs_survey();
+            let (needs_survey, awaits_turn) =
+                (host.needs_survey(), self.patch_status(&name, host) == Patch::Due);
             self.amend_compute(&name, |it| {
                 it.listing.note(listed.as_ref().err());
                 if listed.is_ok() {
@@ -133,6 +149,9 @@ impl Fleet {
                 let is_disabled = it.service.as_ref().is_some_and(NovaService::stays_disabled);
                 if !(listed.is_ok() && is_disabled && needs_survey) {
                     (it.servers, it.surveying) = Default::default();
+                }
+                if !(needs_survey || awaits_turn && it.parked.is_some()) {
+                    (it.expected, it.parked) = Default::default();
                 }
             });
             match self.due_switch(&name, &self.hosts[&name]) {
@@ -166,29 +185,44 @@ impl Fleet {
         self.amend_compute(&switch.host, |it| it.switching.note(error.as_ref()));
     }
 
-    /// The draining hosts whose services are disabled.
+    /// The draining hosts whose services are disabled, and the hosts that a server keeps from their
+    /// turn in a rollout.
     pub fn due_surveys(&self) -> Vec<Survey> {
-        let hosts = self.hosts.iter().filter(|(_, host)| host.needs_survey());
         let survey = |(name, host): (&String, &HostRecord)| {
-            let nova_host = host.nova_service().filter(|it| it.stays_disabled())?.host.clone();
-            Some(Survey {
+            let (compute, service) = (host.compute.as_ref()?, host.nova_service()?);
+            let was_closed = host.needs_survey() && service.stays_disabled();
+            (was_closed || compute.parked.is_some()).then(|| Survey {
                 host: name.clone(),
-                nova_host,
+                nova_host: service.host.clone(),
+                expected: compute.expected.clone(),
                 ended: host.live_migrations_ended,
                 was_empty: host.is_empty(),
+                was_closed,
             })
         };
-        hosts.filter_map(survey).collect()
+        self.hosts.iter().filter_map(survey).collect()
     }
 
     /// Takes in the servers that Nova has on a host, or is moving to or from it.
     pub fn handle_survey(&mut self, survey: &Survey, servers: Result<Vec<NovaServer>, String>) {
         if self.hosts.get(&survey.host).is_some_and(|it| it.live_migrations_ended == survey.ended) {
             self.amend_compute(&survey.host, |it| {
-                it.surveying.note(servers.as_ref().err());
-                (it.servers, it.was_empty) = (servers.ok(), survey.was_empty);
+                if let Ok(servers) = &servers {
+                    let active = servers.iter().filter(|it| !it.is_idle());
+                    it.expected = active.map(|it| it.id.clone()).collect();
+                    it.parked = servers.iter().find_map(|it| it.why_parked(&survey.nova_host));
+                }
+                if survey.was_closed {
+                    it.surveying.note(servers.as_ref().err());
+                    (it.servers, it.was_empty) = (servers.ok(), survey.was_empty);
+                }
             });
         }
+    }
+
+    /// Nova's name for a host, if it has listed one.
+    pub fn nova_host(&self, name: &str) -> Option<String> {
+        Some(self.hosts.get(name)?.nova_service()?.host.clone())
     }
 
     /// Whether something waits for the driver's next round. What is blocked does not, or Nova would
@@ -198,7 +232,7 @@ impl Fleet {
             |it: &HostRecord| it.compute.as_ref().is_some_and(|it| it.trouble().is_some());
         self.hosts.iter().filter(|(_, host)| !has_trouble(host)).any(|(name, host)| {
             let is_blocked =
-                || self.plan.blocked.contains_key(name) || !blockers_of_empty(host).is_empty();
+                || self.plan.blocked.contains_key(name) || !self.blockers_of_empty(host).is_empty();
             host.needs_survey() && !self.is_clear_in_nova(host) && !is_blocked()
                 || host.compute.as_ref().is_some_and(|it| **it == ComputeHost::default())
                 || self.due_switch(name, host).is_some()
@@ -314,7 +348,31 @@ impl Fleet {
     pub(super) fn is_clear_in_nova(&self, host: &HostRecord) -> bool {
         match &host.compute {
             Some(compute) => compute.is_clear(),
-            None => self.nova.is_none() || !host.may_be_novas(),
+            None if self.nova.is_none() => true,
+            None => host.intent.has_compute_service.is_some() && !host.may_be_novas(),
+        }
+    }
+
+    /// What Nova has against the drain of a host that has no domain.
+    pub(super) fn blockers_of_empty(&self, host: &HostRecord) -> Vec<Blocker> {
+        match (&host.compute, &self.nova) {
+            (Some(compute), _) if host.is_empty() => compute.blockers(),
+            (None, Some(nova)) if host.is_empty() && !self.is_clear_in_nova(host) => {
+                Vec::from_iter(
+                    nova.listing.cause().map(|it| Blocker { vm: None, reason: it.into() }),
+                )
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The same for a dry run, which cannot wait for Nova's first answer.
+    pub(super) fn blockers_of_dry_run(&self, host: &HostRecord) -> Vec<Blocker> {
+        match &host.compute {
+            Some(it) if it.service.is_none() && it.trouble().is_none() => {
+                vec![Blocker { vm: None, reason: UNANSWERED.into() }]
+            }
+            _ => self.blockers_of_empty(host),
         }
     }
 
@@ -358,21 +416,6 @@ impl Fleet {
     }
 }
 
-/// What Nova has against the drain of a host that has no domain.
-pub(super) fn blockers_of_empty(host: &HostRecord) -> Vec<Blocker> {
-    host.compute.as_ref().filter(|_| host.is_empty()).map_or(Vec::new(), |it| it.blockers())
-}
-
-/// The same for a dry run, which cannot wait for Nova's first answer.
-pub(super) fn blockers_of_dry_run(host: &HostRecord) -> Vec<Blocker> {
-    match &host.compute {
-        Some(it) if it.service.is_none() && it.trouble().is_none() => {
-            vec![Blocker { vm: None, reason: UNANSWERED.into() }]
-        }
-        _ => blockers_of_empty(host),
-    }
-}
-
 fn short_name(host: &str) -> String {
     host.split('.').next().unwrap_or(host).to_lowercase()
 }
@@ -385,7 +428,8 @@ fn identify(name: &str, alike: &[&NovaService]) -> Result<NovaService, String> {
         ([service], _) | (_, [service]) => Ok((*service).clone()),
         ([], _) => Err(format!(
             "Nova has no compute service on a host called `{name}`; the agent's `name` must be that \
-             in `openstack compute service list`, up to its first dot"
+             in `openstack compute service list`, up to its first dot, and its cell must be up. If it has \
+             left the cloud, `decant host add` it again"
         )),
         ([first, second, ..], _) => Err(format!(
             "`{name}` may be Nova's `{}` or `{}`, so neither is touched",

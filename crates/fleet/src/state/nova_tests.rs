@@ -2,6 +2,7 @@
 
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
+use decant_api::rollout::{Stage, StartRollout};
 use decant_api::{DomainSettings, Vm, VmState};
 
 use super::script::Script;
@@ -152,6 +153,7 @@ fn a_blocker_says_why_nova_has_no_use_for_a_host() {
         ([a.clone(), service("b", Some("bad DIMM"))], "disabled, and not by decant"),
         ([a.clone(), NovaService { is_up: false, ..b.clone() }], "compute service is down"),
         ([a.clone(), NovaService { zone: "far".into(), ..b.clone() }], "availability zone `far`"),
+        ([NovaService { is_up: false, ..a.clone() }, b.clone()], "host's compute service is down"),
         ([service("x", None), b], "no compute service on a host called `a`"),
         ([a, service("a.other", None)], "may be Nova's `a.example` or `a.other.example`"),
     ] {
@@ -159,4 +161,84 @@ fn a_blocker_says_why_nova_has_no_use_for_a_host() {
         assert_eq!(script.fleet.handle_services(Ok(services.into())), []);
         assert!(script.blocker().contains(words), "{}", script.blocker());
     }
+}
+
+/// Whether `a`, which has no domain and has libvirt's hook, is to refuse starts.
+fn locks(script: &mut Script) -> bool {
+    let report = Report { refuses_starts: Some(false), ..script.report("a", None, None) };
+    script.fleet.handle_report(report);
+    script.fleet.start_lock_change(&script.fleet.hosts["a"]) == Some(true)
+}
+
+#[test]
+fn libvirt_refuses_no_start_while_nova_may_be_rebooting_a_server() {
+    let mut script = draining("a");
+    lists(&mut script, OURS);
+    surveys(&mut script, server("SHUTOFF", None));
+    assert!(!locks(&mut script), "that list is from before the domain ended");
+    surveys(&mut script, server("HARD_REBOOT", Some("reboot_started_hard")));
+    assert!(!locks(&mut script));
+    surveys(&mut script, server("SHUTOFF", None));
+    assert!(locks(&mut script));
+}
+
+fn parked_servers() -> [(Vec<NovaServer>, &'static str); 2] {
+    let resized =
+        NovaServer { host: "b.example".into(), ..server("VERIFY_RESIZE", None).remove(0) };
+    [(server("SUSPENDED", None), "server resume 1"), (vec![resized], "resize confirm 1")]
+}
+
+#[test]
+fn a_suspended_server_or_an_unconfirmed_resize_blocks_the_drain_and_may_still_start() {
+    for (servers, advice) in parked_servers() {
+        let mut script = draining("b");
+        lists(&mut script, OURS);
+        surveys(&mut script, servers);
+        assert!(script.blocker().contains(advice), "{}", script.blocker());
+        assert!(!locks(&mut script));
+        surveys(&mut script, vec![]);
+        assert!(locks(&mut script));
+    }
+}
+
+#[test]
+fn a_rollout_gives_a_host_no_further_turn_until_its_parked_server_is_gone() {
+    for (servers, advice) in parked_servers() {
+        let mut script = draining("b");
+        script.fleet.uncordon("a").unwrap();
+        let request = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
+        script.fleet.start_rollout(request, 0).unwrap();
+        script.step();
+        lists(&mut script, OURS);
+        surveys(&mut script, servers);
+        for _ in 0..3 {
+            script.now_ms += 60_000;
+            script.step();
+        }
+        lists(&mut script, None);
+        script.step();
+        let stage = |script: &Script| script.fleet.rollout().unwrap().hosts.remove(0).stage;
+        assert!(
+            matches!(stage(&script), Stage::Waiting { blockers } if blockers[0].reason.contains(advice))
+        );
+        surveys(&mut script, vec![]);
+        script.step();
+        assert_eq!(stage(&script), Stage::Draining);
+    }
+}
+
+#[test]
+fn a_compute_host_that_only_nova_knows_for_one_is_not_drained_while_nova_leaves_it_out() {
+    let mut script = Script::without_the_vm();
+    script.fleet.use_nova();
+    script.drain("a");
+    (0..3).for_each(|_| _ = script.fleet.handle_services(Err("it timed out".into())));
+    assert_eq!(script.blocker(), "it timed out");
+    lists(&mut script, None);
+
+    let mut script = script.with_a_new_controller();
+    script.fleet.use_nova();
+    ["a", "b"].into_iter().for_each(|host| script.says(host, None, None));
+    script.fleet.handle_services(Ok(vec![]));
+    assert!(script.blocker().contains("its cell must be up"));
 }

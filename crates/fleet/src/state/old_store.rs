@@ -31,6 +31,8 @@ impl Fleet {
             let is_unheard = self.hosts[&name].report.is_none();
             self.amend(&name, |it| {
                 (it.outdated, it.has_outdated_vms) = (true, is_unheard);
+                // The copy's drain may have ended long ago, and its leave to shut down with it.
+                (it.has_outdated_restarts, it.may_shut_down) = (true, false);
                 // A run that was withdrawn may have been replaced since.
                 (it.hook_run, it.is_handover_unchecked) = (None, false);
             });
@@ -59,23 +61,28 @@ impl Fleet {
         }
     }
 
-    /// Judges an outdated host, if it answers. One that was called drained is empty, so each that is
-    /// empty is cordoned. Its hook may have been run too, so the rollout runs none.
+    /// Judges an outdated host, if it answers. Each that is empty is cordoned, and so is each that may
+    /// have been drained: a reboot may have started domains there. Its hook may have been run too, so
+    /// the rollout runs none.
     pub(super) fn close_if_it_may_reboot(&mut self, name: &str) {
         let host = &self.hosts[name];
         if !(host.intent.outdated && host.reachable) {
             return;
         }
-        let is_empty = host.live_copies().next().is_none();
+        // An agent that keeps no record has had only a controller start its other VMs.
+        let was_drained = (host.was_drained())
+            .unwrap_or_else(|| host.live_copies().all(|it| it.spec.domain().is_some()));
+        let is_closed = was_drained || host.live_copies().next().is_none();
         let awaits_hook = self.patch_status(name, host) != Patch::Done && !host.is_patching();
         self.amend(name, |intent| {
             intent.outdated = false;
-            if is_empty {
+            intent.closed_by_old_store |= was_drained;
+            if is_closed {
                 intent.set_cordon(true);
             }
-            if is_empty && awaits_hook {
-                let reason = "the store is old, and it may have been handed over since; \
-                              make sure that it is not about to reboot, then uncordon it";
+            if is_closed && awaits_hook {
+                let reason = "the store is old, and it may have been handed over since, so it was \
+                              not patched; make sure that it is not about to reboot, then uncordon it";
                 intent.rollout_step = Some(RolloutStep::Failed { reason: reason.into() });
             }
         });

@@ -63,7 +63,7 @@ impl Fleet {
             })
         });
         let locks = (self.hosts.iter()).filter_map(|(name, host)| {
-            Some((name, Repair::RefuseStarts(host.start_lock_change()?)))
+            Some((name, Repair::RefuseStarts(self.start_lock_change(host)?)))
         });
         let mut under_way: HashMap<&str, usize> = HashMap::new();
         for order in &self.repairing {

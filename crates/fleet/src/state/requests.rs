@@ -82,6 +82,8 @@ pub enum Error {
          make sure that nothing of the hook is left and say `decant rollout done {0}`"
     )]
     UnfinishedHook(String),
+    #[error("host `{0}` may reboot: {1}")]
+    MayReboot(String, String),
     #[error(
         "the agent of host `{0}` says that the store was lost or put back, so a host that is not \
          listed may have this VM; add every host, then say `decant host confirm`"
@@ -148,7 +150,7 @@ impl Fleet {
         if self.hosts.contains_key(name) {
             self.amend(name, |it| {
                 (it.address, it.migration_address) = (address, migration_address);
-                (it.rack, it.capacity_mib) = (rack, None);
+                (it.rack, it.capacity_mib, it.has_compute_service) = (rack, None, None);
             });
         } else {
             let outdated = !self.witnesses.is_empty();

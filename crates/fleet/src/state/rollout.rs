@@ -45,7 +45,7 @@ impl Fleet {
         self.check_no_rollout()?;
         check_policy(&policy)?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
-        hosts.iter().try_for_each(|name| self.check_no_hook(name))?;
+        hosts.iter().try_for_each(|name| self.check_can_patch(name))?;
         let Checks { kernel, skip_patched, .. } = &policy.checks;
         let has_patch = |name: &String| {
             let host = &self.hosts[name];

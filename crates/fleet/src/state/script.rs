@@ -77,6 +77,8 @@ impl Script {
             unlisted: None,
             can_fall_back: false,
             refuses_starts: None,
+            was_drained: None,
+            shut_down: None,
             is_shutdown_scheduled: false,
             cloud: None,
             traits: None,

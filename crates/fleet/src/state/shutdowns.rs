@@ -13,7 +13,7 @@ use decant_api::rollout::{State, Unmovable};
 
 use super::host::PowerOrders;
 use super::names::{Target, is_alive};
-use super::{Fleet, HostIntent, HostRecord, Order, Repair, RolloutStep};
+use super::{Fleet, HostRecord, Order, Repair, RolloutStep};
 use crate::planner::{self, Patch};
 
 /// How long a guest may take to shut down.
@@ -52,12 +52,9 @@ impl Fleet {
 
     /// Not on a host that may reboot, or whose patch has failed; nor on the word of an old store.
     pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
-        let HostIntent { unfinished_hook, has_bad_patch, turn, .. } = &host.intent;
-        let is_in_patch = host.is_patching()
-            || unfinished_hook.is_some()
-            || turn.is_canary && host.is_installing();
-        let is_sound = host.has_passed_checks() || !(is_in_patch || *has_bad_patch);
-        is_sound && !host.has_drain() && self.witnesses.is_empty()
+        let has_untried_patch = host.intent.turn.is_canary && host.is_installing();
+        !(host.may_reboot().is_some() || has_untried_patch || host.has_drain())
+            && self.witnesses.is_empty()
     }
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {

@@ -82,6 +82,7 @@ pub(super) fn validate(
         traits,
         needs,
         definitions,
+        shut_down,
         free_disk,
         untidy,
         engine_refusals,
@@ -92,7 +93,12 @@ pub(super) fn validate(
     engine_refusals.truncate(MAX_ITEMS);
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;
-    unlisted.iter_mut().chain(cloud).for_each(make_printable);
+    let drain_blocker = definitions.iter_mut().flat_map(|it| &mut it.drain_blocker);
+    unlisted.iter_mut().chain(cloud).chain(drain_blocker).for_each(make_printable);
+    if shut_down.as_ref().is_some_and(|it| it.len() > MAX_VMS) {
+        return Err(ReportError::TooMany(MAX_VMS, "domains that were shut down"));
+    }
+    check_names(shut_down.iter().flatten().flat_map(|(uuid, name)| [uuid, name]))?;
     traits.iter_mut().for_each(bound_traits);
     needs.iter_mut().for_each(bound_needs);
     for names in definitions.iter_mut().flat_map(|it| [&mut it.shut_off, &mut it.transient]) {

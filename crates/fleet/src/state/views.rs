@@ -139,6 +139,8 @@ impl Fleet {
                 vms,
                 watermark: Watermark::default(),
                 refuses_starts: None,
+                was_drained: None,
+                shut_down: None,
                 ..host.report.clone()?
             })
         });
@@ -178,6 +180,9 @@ impl Fleet {
                 .collect(),
             to_restart: host.unstarted().map(|(_, name)| name.clone()).collect(),
             drain: host.has_drain().then(|| self.drain_progress(name, host)),
+            drain_id: self.drain_id(host),
+            may_reboot: host.may_reboot().map(|it| it.to_string()),
+            needs_confirm: self.is_witness(name),
         }
     }
 }

@@ -44,6 +44,12 @@ pub struct Cloud {
     pub down: Option<&'static str>,
     /// Host `a` has yet to finish its part of server `2`'s migration.
     pub is_tidying: bool,
+    /// Server `1` has left `a` in a resize, long ago.
+    pub has_resize: bool,
+    /// The cell is down for so many more calls.
+    pub cell_outage: usize,
+    /// A migration that fails has no failed step, as when libvirt has refused it.
+    pub fails_in_libvirt: bool,
     pub forbids_switches: bool,
     /// Someone disables the service of `c`, just after the next list of all has been made.
     pub is_c_about_to_be_disabled: bool,
@@ -149,7 +155,13 @@ impl Cloud {
         body: &Value,
     ) -> Response {
         let is_listing = path == ["os-services"] && !query.contains_key("host");
+        let is_cell_down = self.cell_outage > 0;
+        self.cell_outage -= usize::from(is_cell_down);
         let answer = match (method, path) {
+            (_, ["os-services" | "os-migrations"] | ["servers", "detail"]) if is_cell_down => {
+                json!({ "services": [], "migrations": [], "servers": [] })
+            }
+            _ if is_cell_down => return refusal(500, "Cell one is not responding."),
             _ if is_listing && self.refuses_listings => return refusal(503, "Try again."),
             ("GET", ["os-services"]) => json!({ "services": HOSTS.map(|host| json!({
                 "id": host, "host": format!("{host}.example"), "zone": "nova",
@@ -174,7 +186,15 @@ impl Cloud {
                 let mut all =
                     Vec::from(["deleted", "1"].map(|id| running(id, SystemTime::UNIX_EPOCH)));
                 all.extend(self.is_tidying.then(|| running("2", SystemTime::now())));
-                json!({ "migrations": all })
+                let mut resize = running("1", SystemTime::UNIX_EPOCH);
+                resize["status"] = "finished".into();
+                all.extend(self.has_resize.then_some(resize));
+                // Two migrations a page.
+                all.iter_mut().enumerate().for_each(|(at, it)| it["uuid"] = at.to_string().into());
+                let first = query.get("marker").map_or(0, |it| it.parse::<usize>().unwrap() + 1);
+                let links = (all.len() > first + 2).then(|| json!([{ "rel": "next" }]));
+                let page = Vec::from_iter(all.into_iter().skip(first).take(2));
+                json!({ "migrations": page, "migrations_links": links })
             }
             // One server a page.
             ("GET", ["servers", "detail"]) => {
@@ -197,8 +217,8 @@ impl Cloud {
                 json!({ "instanceActions": [{ "action": "live-migration", "request_id": "req-7" }] })
             }
             ("GET", ["servers", _, "os-instance-actions", "req-7"]) => {
-                let event =
-                    json!({ "event": "conductor_live_migrate_instance", "result": "Error" });
+                let result = if self.fails_in_libvirt { "Success" } else { "Error" };
+                let event = json!({ "event": "conductor_live_migrate_instance", "result": result });
                 json!({ "instanceAction": { "events": [event] } })
             }
             ("POST", ["servers", id, "action"]) => {

@@ -10,7 +10,7 @@ use decant_api::controller::{AddHost, ComputeStatus, Drain, MigrateVm};
 use decant_api::rollout::{Policy, StartRollout, State};
 use decant_fleet::controller::{Config, Controller};
 use decant_fleet::openstack::{self, Nova};
-use decant_fleet::state::DISABLED_REASON;
+use decant_fleet::state::{DISABLED_REASON, LiveMigration};
 use decant_http::ControllerClient;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
@@ -93,6 +93,13 @@ impl Site {
     }
 }
 
+/// A client of a cloud, with no controller. It needs the directory.
+async fn client() -> (Shared, Nova, TempDir) {
+    let (cloud, directory) = (Cloud::start().await, tempfile::tempdir().unwrap());
+    let nova = Nova::new(write_clouds(&directory, &cloud.lock().url, PASSWORD, "")).unwrap();
+    (cloud, nova, directory)
+}
+
 async fn eventually(holds: impl AsyncFn() -> bool) {
     let polling = async {
         while !holds().await {
@@ -109,13 +116,14 @@ async fn a_drain_outlives_its_token_and_an_uncordon_enables_the_service() {
     eventually(async || site.cloud.lock().migrations.len() == 2).await;
     assert_eq!(site.cloud.lock().disabled["a"], DISABLED_REASON);
     assert_eq!(site.api.host("a").await.unwrap().drain, Some(Drain::Draining));
+    let logins = site.cloud.lock().logins;
     site.cloud.lock().token += 1;
     site.cloud.lock().is_slow = false;
     site.await_drained().await;
     site.api.uncordon("a").await.unwrap();
     eventually(async || site.cloud.lock().disabled.is_empty()).await;
     let cloud = site.cloud.lock();
-    assert_eq!((cloud.migrations.len(), cloud.logins), (2, 2));
+    assert_eq!((cloud.migrations.len(), cloud.logins), (2, logins + 1));
 }
 
 #[tokio::test]
@@ -242,12 +250,58 @@ async fn dry_runs_change_nothing_and_say_what_nova_would_refuse_and_what_is_unkn
 
 #[tokio::test]
 async fn a_source_is_busy_until_its_migration_is_completed_though_the_server_has_no_task() {
-    let (cloud, directory) = (Cloud::start().await, tempfile::tempdir().unwrap());
-    let nova = Nova::new(write_clouds(&directory, &cloud.lock().url, PASSWORD, "")).unwrap();
+    let (cloud, nova, _directory) = client().await;
     cloud.lock().servers.values_mut().for_each(|it| it.host = "b".into());
-    assert_eq!(nova.servers_at("a.example").await.unwrap(), []);
+    assert_eq!(nova.servers_at("a.example", &[]).await.unwrap(), []);
     cloud.lock().is_tidying = true;
-    assert!(nova.servers_at("a.example").await.unwrap()[0].task.is_some());
+    assert!(nova.servers_at("a.example", &[]).await.unwrap()[0].task.is_some());
+}
+
+#[tokio::test]
+async fn the_source_of_an_unconfirmed_resize_has_its_server_however_old_the_resize_is() {
+    let (cloud, nova, _directory) = client().await;
+    cloud.lock().has_resize = true;
+    cloud.lock().servers.values_mut().for_each(|it| it.host = "b".into());
+    cloud.lock().servers.get_mut("1").unwrap().status = "VERIFY_RESIZE";
+    let servers = nova.servers_at("a.example", &[]).await.unwrap();
+    assert!(servers[0].why_parked("a.example").unwrap().contains("resize confirm 1"));
+}
+
+#[tokio::test]
+async fn a_cell_that_is_down_for_any_time_does_not_pass_for_an_empty_host() {
+    let (cloud, nova, _directory) = client().await;
+    for calls in 1..10 {
+        cloud.lock().cell_outage = calls;
+        let servers = nova.servers_at("a.example", &[]).await;
+        assert!(servers.as_ref().map_or(true, |it| it.len() == 2), "{calls}: {servers:?}");
+    }
+}
+
+fn move_to_b() -> LiveMigration {
+    LiveMigration {
+        vm: decant_api::VmSpec::new("instance-1", 1, "libvirt"),
+        server: "1".into(),
+        hosts: ["a", "b"].map(String::from),
+        nova_hosts: ["a.example", "b.example"].map(String::from),
+    }
+}
+
+#[tokio::test]
+async fn a_move_is_asked_for_with_a_new_token() {
+    let (cloud, nova, _directory) = client().await;
+    nova.services().await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    nova.live_migrate(&move_to_b()).await.unwrap();
+    assert_eq!(cloud.lock().logins, 2);
+}
+
+#[tokio::test]
+async fn a_move_that_fails_in_libvirt_is_told_with_its_request_and_the_log_that_has_the_cause() {
+    let (cloud, nova, _directory) = client().await;
+    cloud.lock().invalid_hosts = vec!["b"];
+    cloud.lock().fails_in_libvirt = true;
+    let cause = nova.live_migrate(&move_to_b()).await.unwrap_err().to_string();
+    assert!(cause.contains("nova-compute on `a.example` for req-7"), "{cause}");
 }
 
 #[tokio::test]

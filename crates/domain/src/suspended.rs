@@ -1,0 +1,22 @@
+//! The domains whose RAM would be lost if libvirt refused to start them.
+
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+
+use crate::definition::check_no_managed_save;
+
+/// See [`Definitions::drain_blocker`](decant_api::agent::Definitions::drain_blocker). When a resume
+/// fails, Nova undefines the domain together with its managed save.
+pub fn drain_blocker(
+    libvirt: &mut Connection,
+    inactive: &[Domain],
+) -> Result<Option<String>, Error> {
+    let mut servers = Vec::new();
+    for domain in inactive.iter().filter(|it| check_no_managed_save(it).is_err()) {
+        let xml = libvirt.xml(domain, XmlView::Definition)?;
+        if DomainXml::parse(&xml)?.cloud() == Some("OpenStack") {
+            servers.push(domain.uuid.to_string());
+        }
+    }
+    servers.sort();
+    Ok((!servers.is_empty()).then(|| decant_api::agent::why_suspended(&servers.join(" "))))
+}
