@@ -21,6 +21,7 @@ const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
+const REFUSED_CHECKPOINT_DIR: &str = "/var/lib/libvirt/decant/refused-checkpoints";
 
 /// Tells one writing of a definition from the next, even if both have the same text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -295,26 +296,47 @@ pub fn is_unchanged(domain: &Domain, stamp: Option<Stamp>) -> Result<bool, Error
 }
 
 /// Gives an arrived domain the [checkpoints](Connection::checkpoints) that it had on its source.
-/// One that libvirt refuses is logged, since the guest runs here by now.
+/// It fails while another job keeps libvirt from taking them. Those that libvirt refuses are kept in
+/// files, since the guest runs here by now, and it says so.
+pub(crate) fn give_checkpoints(
+    connection: &mut Connection,
+    domain: &Domain,
+    checkpoints: &[String],
+) -> Result<Option<String>, Error> {
+    let failed = |why: &dyn ToString| Error::failed("be given its checkpoints", why.to_string());
+    let (kept, mut refusal) = (format!("{REFUSED_CHECKPOINT_DIR}/{}", domain.uuid), None);
+    for (index, checkpoint) in checkpoints.iter().enumerate() {
+        match connection.redefine_checkpoint(domain, checkpoint) {
+            Ok(()) => {}
+            // A transient domain's checkpoints end with it.
+            Err(error) if error.is_no_domain() => break,
+            Err(error) if error.is_timeout() || connection.is_closed() => {
+                return Err(failed(&error));
+            }
+            Err(error) => {
+                let path = format!("{kept}-{index:04}.xml");
+                keep(path.as_ref(), checkpoint).map_err(|it| failed(&it))?;
+                refusal.get_or_insert(format!(
+                    "the destination has refused a checkpoint ({error}); mend that, and run \
+                     `virsh checkpoint-create --redefine` there with each of {kept}-*.xml"
+                ));
+            }
+        }
+    }
+    let directories = [&format!("{CHECKPOINT_DIR}/{}", domain.name), CHECKPOINT_DIR];
+    directories.into_iter().try_for_each(sync_directory).map_err(|it| failed(&it))?;
+    Ok(refusal)
+}
+
+/// The same for a call that was passed on, which has no report to carry a refusal.
 pub fn restore_checkpoints(
     connection: &mut Connection,
     domain: &Domain,
     checkpoints: &[String],
 ) -> Result<(), Error> {
-    for checkpoint in checkpoints {
-        match connection.redefine_checkpoint(domain, checkpoint) {
-            Err(error @ decant_libvirt::Error::Disconnected(_)) => {
-                return Err(Error::failed("be given its checkpoints", error));
-            }
-            Err(error) => {
-                tracing::error!(vm = domain.name, %error, checkpoint, "lost a checkpoint")
-            }
-            Ok(()) => {}
-        }
-    }
-    let directories = [&format!("{CHECKPOINT_DIR}/{}", domain.name), CHECKPOINT_DIR];
-    let synced = directories.into_iter().try_for_each(sync_directory);
-    synced.map_err(|error| Error::failed("be given its checkpoints", error))
+    let refusal = give_checkpoints(connection, domain, checkpoints)?;
+    refusal.iter().for_each(|why| tracing::error!(vm = domain.name, "{why}"));
+    Ok(())
 }
 
 /// Refuses a destination at which the domain's next start would restore memory from an earlier stay.
@@ -334,13 +356,16 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
 /// Keeps a definition that libvirt has refused, for an operator to mend. Says where.
 pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
     let path = xml_file(REFUSED_DIR, domain);
-    fs::create_dir_all(REFUSED_DIR)?;
+    keep(&path, xml).map(|()| path)
+}
+
+fn keep(path: &Path, xml: &str) -> io::Result<()> {
+    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
     // A definition may hold passwords.
     let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
-    path.ancestors().skip(1).take(3).try_for_each(|it| File::open(it)?.sync_all())?;
-    Ok(path)
+    path.ancestors().skip(1).take(3).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// Counts the definitions that libvirt has refused, of domains that still have none here.

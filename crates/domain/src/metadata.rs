@@ -19,6 +19,10 @@ pub const BELONGINGS_EXTENSION: &str = "domain";
 pub struct Belongings {
     pub definition: Option<String>,
     pub checkpoints: Vec<String>,
+    /// The running domain as Prepare has made it, before any other call could change it.
+    pub prepared_xml: Option<String>,
+    /// The definition that this host had then.
+    pub old_definition: Option<String>,
 }
 
 impl Belongings {

@@ -46,9 +46,9 @@ pub struct Record {
     /// Whether a destination has given libvirt the definition, its autostart and its checkpoints.
     #[serde(default)]
     pub is_settled: bool,
-    /// Release 0.1 defined a domain before it ran, and kept here what that had replaced.
+    /// Whether the source has sent UEFI variables that are only in the memory of a destination's agent.
     #[serde(default)]
-    pub replaced_definition: Option<String>,
+    pub lacks_flash: bool,
     /// What a destination's QEMU may have open. decant 0.1 recorded none.
     #[serde(default)]
     pub proven: Option<ProvenFiles>,

@@ -28,6 +28,7 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
 use crate::disks::bitmap_storage::store_again;
+use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
 use crate::disks::network::source::ServerWatch;
@@ -183,7 +184,7 @@ impl Departure {
             stamp: None,
             stamp_to_replace: None,
             is_settled: false,
-            replaced_definition: None,
+            lacks_flash: false,
             proven: None,
             stays_paused: offer.is_paused(),
             side: Side::Source(Pause::None),
@@ -247,7 +248,10 @@ impl Departure {
         let watched = watched.transpose().map_err(|it| Error::failed("be guarded", it))?;
         let servers =
             ServerWatch::new(&copy.libvirt, &watched.unwrap_or_default(), copy.attachment().pid);
-        let sending = offer.and_then(|offer| offer.stream.clone()).map(Sending::new);
+        let xml = offer.map(|it| DomainXml::parse(&it.xml)).transpose();
+        let xml = xml.map_err(|it| Error::failed("be guarded", it))?;
+        let sending = offer.and_then(|offer| offer.stream.clone()).zip(xml);
+        let sending = sending.map(|(stream, xml)| Sending::new(stream, xml.writable_flash()));
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
         let (on_stamp, relay) = Default::default();
         let this = Self {
@@ -338,6 +342,9 @@ impl Departure {
             }
             let undefines =
                 undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
+            if undefines {
+                guest_state::keep_tpm(job, domain);
+            }
             let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
             job.confirm(domain, flags, false).map_err(failed)
         });
@@ -493,9 +500,7 @@ impl Vmm for Departure {
             (Some(saver), _) => saver
                 .save(job, &self.copy, self.copy.process()?, || self.mirror.bitmaps())
                 .map_err(|error| self.copy.blame(ACTION, error))?,
-            (None, sending) => {
-                sending.as_ref().and_then(Sending::take_cookie).ok_or_else(ended)?.into()
-            }
+            (None, sending) => sending.as_ref().and_then(Sending::take_state).ok_or_else(ended)?,
         };
         self.set_pause(Pause::Saved)?;
         // The move's guard ends the job before it reads the record. If it has, the guest may be running

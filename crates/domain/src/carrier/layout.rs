@@ -53,6 +53,26 @@ pub fn query_sizes(connection: &mut Connection, domain: &Domain) -> Result<Sizes
     query_blocks(connection, domain).map(|[_, small]| sizes_of(&small))
 }
 
+/// The small block of that name, and no other.
+pub fn find_small_block(
+    connection: &mut Connection,
+    domain: &Domain,
+    name: &str,
+) -> Result<Region, Error> {
+    let missing =
+        |why: String| Error::Monitor(format!("its block `{name}` cannot be found: {why}"));
+    let block = query_table(connection, domain)?.into_iter().find(|it| it.region.name == name);
+    let mut block = block.ok_or_else(|| missing("it is not listed".into()))?;
+    fill_in_addresses(domain, [&mut block].into_iter()).map_err(|it| missing(it.to_string()))?;
+    Ok(block.region)
+}
+
+fn query_table(connection: &mut Connection, domain: &Domain) -> Result<Vec<Block>, Error> {
+    let reply = connection.qmp(domain, "x-query-ramblock", json!({}))?;
+    let table = reply["human-readable-text"].as_str().and_then(parse_table);
+    table.ok_or_else(|| Error::Monitor("its RAM blocks cannot be told".into()))
+}
+
 fn sizes_of(blocks: &[Block]) -> Sizes {
     blocks.iter().map(|it| (it.region.name.clone(), it.used_bytes)).collect()
 }
@@ -61,9 +81,7 @@ fn sizes_of(blocks: &[Block]) -> Sizes {
 fn query_blocks(connection: &mut Connection, domain: &Domain) -> Result<[Vec<Block>; 2], Error> {
     let backends = connection.qmp(domain, "query-memdev", json!({}))?;
     let backends = backends.as_array().map_or(&[][..], Vec::as_slice);
-    let reply = connection.qmp(domain, "x-query-ramblock", json!({}))?;
-    let blocks = reply["human-readable-text"].as_str().and_then(parse_table);
-    let blocks = blocks.ok_or_else(|| Error::Monitor("its RAM blocks cannot be told".into()))?;
+    let blocks = query_table(connection, domain)?;
     let (regions, small): (Vec<_>, Vec<_>) = (blocks.into_iter())
         .partition(|block| backends.iter().any(|it| it["id"] == *block.region.name));
     if regions.is_empty() || regions.len() != backends.len() {

@@ -55,14 +55,17 @@ pub struct Protection {
 
 impl Protection {
     /// Opens the job once the guest runs. That is on a thread, since Begin asks QEMU, which may be
-    /// waiting for a page.
-    pub fn start(copy: &Arc<DomainCopy>) -> std::io::Result<Arc<Mutex<Self>>> {
+    /// waiting for a page. That thread calls `after_gap` whenever it has found the guest with no job.
+    pub fn start(
+        copy: &Arc<DomainCopy>,
+        after_gap: impl Fn() + Send + 'static,
+    ) -> std::io::Result<Arc<Mutex<Self>>> {
         let this = Self { is_inherited: may_have_run(copy), ..Self::default() };
         let this = Arc::new(Mutex::new(this));
         let (kept, copy) = (Arc::downgrade(&this), Arc::downgrade(copy));
         let thread = std::thread::Builder::new().name("protect-domain".into());
         thread.spawn(move || {
-            while let Some(interval) = Self::keep(&kept, &copy) {
+            while let Some(interval) = Self::keep(&kept, &copy, &after_gap) {
                 std::thread::sleep(interval);
             }
         })?;
@@ -97,7 +100,11 @@ impl Protection {
     }
 
     /// Says when to look again, if ever.
-    fn keep(this: &Weak<Mutex<Self>>, copy: &Weak<DomainCopy>) -> Option<Duration> {
+    fn keep(
+        this: &Weak<Mutex<Self>>,
+        copy: &Weak<DomainCopy>,
+        after_gap: impl Fn(),
+    ) -> Option<Duration> {
         let (this, copy) = (this.upgrade()?, copy.upgrade().filter(|copy| copy.is_alive())?);
         let mut this = Some(this.lock()).filter(|this| !this.is_over)?;
         if !may_have_run(&copy) || this.job.as_ref().is_some_and(|job| !job.is_closed()) {
@@ -112,12 +119,18 @@ impl Protection {
         });
         let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
-        let Some(job) = &this.job else { return Some(RETRY_INTERVAL) };
-        let keeper = Keeper::of(&copy, &[job]).inspect_err(|error| {
-            tracing::warn!(vm = copy.domain.name, %error, "its job would end with this agent");
-        });
-        (this.keeper, this.is_inherited) = (keeper.ok(), false);
-        Some(INTERVAL)
+        if let Some(job) = &this.job {
+            let keeper = Keeper::of(&copy, &[job]).inspect_err(|error| {
+                tracing::warn!(vm = copy.domain.name, %error, "its job would end with this agent");
+            });
+            (this.keeper, this.is_inherited) = (keeper.ok(), false);
+        }
+        let interval = if this.job.is_some() { INTERVAL } else { RETRY_INTERVAL };
+        drop(this);
+        if matches!(is_wanted, Ok(true)) {
+            after_gap();
+        }
+        Some(interval)
     }
 
     /// Closes the earlier agent's connection. Unlike a cancel, that cannot end someone else's job.

@@ -95,6 +95,7 @@ impl Libvirt {
         }
         let accepted = Accepted::for_carrier(self, domain, offer, MigrationEngine::Libvirt);
         accepted.map_err(|refusal| refusal.to_string())?;
+        self.check_tpm(domain.0, &DomainXml::parse(&offer.xml).map_err(|it| it.to_string())?)?;
         if !services(stream).is_empty() {
             self.confinement().map_err(|error| error.to_string())?.socket(domain.0)?;
         }
@@ -103,7 +104,7 @@ impl Libvirt {
     }
 }
 
-fn qemu_conf() -> String {
+pub(crate) fn qemu_conf() -> String {
     fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default()
 }
 

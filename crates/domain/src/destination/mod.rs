@@ -8,6 +8,7 @@
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
 pub(crate) mod admission;
+mod define;
 mod prepare;
 
 use std::io;
@@ -19,12 +20,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::Error::{Disconnected, Unreachable};
-use decant_libvirt::{Connection, Domain, PauseReason, State, flags, perform_cookie};
+use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State, flags, perform_cookie};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
 use decant_vmm::storage::Storage;
 use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
+use self::define::Definer;
+use crate::carrier::flash;
 use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
 use crate::carrier::sockets::Sockets;
@@ -33,7 +36,7 @@ use crate::definition::{self, Stamp};
 use crate::disks::arriving::ArrivingDisks;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
-use crate::workarounds::{definition_probe, interrupts, taps, tpm_placeholder};
+use crate::workarounds::{interrupts, taps, tpm_placeholder};
 use crate::{DomainQemu, End, Libvirt, Mover};
 
 /// How long a guest that has never run here waits for libvirt to let it.
@@ -42,7 +45,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A domain that is coming to this host.
 pub struct Arrival {
     copy: Arc<DomainCopy>,
-    belongings: Belongings,
+    definer: Arc<Definer>,
     /// How the source's QEMU can reach this one. Only QEMU's stream and mirrored disks have it.
     invitation: Option<Invitation>,
     /// `None` from Finish on, and in a later agent.
@@ -50,8 +53,6 @@ pub struct Arrival {
     /// Held until the move is concluded, and lost if the agent restarts.
     disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
-    /// Held while the definition is written.
-    defining: Mutex<()>,
     refused_since: OnceLock<Instant>,
     why_given_back: OnceLock<String>,
     /// A QEMU that refuses the state exits. It counts as alive until `load` or Finish has said why.
@@ -71,11 +72,12 @@ struct Waiting {
 /// What brings a waiting QEMU its devices.
 enum Carrier {
     Engine(Loader),
-    /// QEMU's stream has them. The handover's state is Perform's cookie, for Finish.
+    /// QEMU's stream has them. The handover's state is Perform's cookie, for Finish, and any [flash].
     Stream {
         flags: u32,
         connections: u8,
         cookie: Option<Vec<u8>>,
+        flash: Vec<u8>,
     },
 }
 
@@ -94,19 +96,23 @@ impl Arrival {
         invitation: Option<Invitation>,
     ) -> Result<Arc<Self>, Error> {
         let copy = Arc::new(copy);
+        let definer = Arc::new(Definer::new(copy.clone(), belongings));
+        let early = Arc::downgrade(&definer);
+        let after_gap = move || early.upgrade().iter().for_each(|it| it.write_if_pivoted());
         let protection = match copy.is_streamed() {
             // It has all its pages before it runs.
             true => Arc::default(),
-            false => Protection::start(&copy).map_err(|it| Error::failed("be guarded", it))?,
+            false => {
+                Protection::start(&copy, after_gap).map_err(|it| Error::failed("be guarded", it))?
+            }
         };
         Ok(Arc::new(Self {
             copy,
-            belongings,
+            definer,
             invitation,
             waiting: None.into(),
             disks: None.into(),
             protection,
-            defining: ().into(),
             refused_since: OnceLock::new(),
             why_given_back: OnceLock::new(),
             is_loading: false.into(),
@@ -118,6 +124,7 @@ impl Arrival {
         let (domain, proven) = (&self.copy.domain, self.copy.record().proven);
         // It takes a millisecond to start, and the guest is paused.
         let helper = std::thread::Builder::new().name("start-helper".into()).spawn(Storage::spawn);
+        let mut sent_flash = Vec::new();
         let mut connection = match waiting {
             Some(Waiting { mut job, carrier, .. }) => {
                 proven.iter().try_for_each(|it| it.before_finish())?;
@@ -128,7 +135,10 @@ impl Arrival {
                             |_| perform_cookie(&domain.name, &domain.uuid.to_string(), None).into();
                         (flags::LIVE, self.invitation.as_ref().map(cookie))
                     }
-                    Carrier::Stream { flags, cookie, .. } => (flags, cookie),
+                    Carrier::Stream { flags, cookie, flash, .. } => {
+                        sent_flash = flash;
+                        (flags, cookie)
+                    }
                 };
                 match job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default()) {
                     // Perhaps only the reply is lost. To give the guest back now would spoil its bitmaps.
@@ -140,8 +150,15 @@ impl Arrival {
         };
         match connection.state(domain)? {
             State::Paused(PauseReason::User) => {}
-            // Root has resumed it while no agent was here. It must not be given back now.
-            State::Running => return Ok(connection),
+            // Root has resumed it. It must not be given back now.
+            State::Running => {
+                if self.copy.record().lacks_flash
+                    && let Err(error) = self.store_flash(&mut connection, &sent_flash)
+                {
+                    tracing::error!(vm = domain.name, %error, "it runs with old UEFI variables");
+                }
+                return Ok(connection);
+            }
             _ => return Err("libvirt did not finish the migration".into()),
         }
         tpm_placeholder::withdraw(&mut connection, domain)
@@ -159,7 +176,24 @@ impl Arrival {
         if self.copy.stays_paused {
             self.copy.activate(&mut connection)?;
         }
+        self.store_flash(&mut connection, &sent_flash)?;
         Ok(connection)
+    }
+
+    fn store_flash(
+        &self,
+        connection: &mut Connection,
+        sent: &[u8],
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        if self.copy.record().lacks_flash && sent.is_empty() {
+            return Err("its newest UEFI variables were lost with the destination's agent".into());
+        }
+        let Some(xml) = &self.definer.belongings.prepared_xml else { return Ok(()) };
+        flash::store(connection, &self.copy, &DomainXml::parse(xml)?.writable_flash(), sent)?;
+        if !sent.is_empty() {
+            self.copy.change(|record| Record { lacks_flash: false, ..record })?;
+        }
+        Ok(())
     }
 
     /// Ends a QEMU that has never run the guest, so that the source can resume it.
@@ -175,46 +209,9 @@ impl Arrival {
             .map_err(|it| self.copy.blame("resume", it))
     }
 
-    /// Gives libvirt the definition of a domain that has run here, unless someone else has written one
-    /// since. Says why, if libvirt refuses it.
-    fn write_definition(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
-        let failed = |error: &dyn ToString| Error::failed("be defined", error.to_string());
-        let (domain, was_alive) = (&self.copy.domain, self.copy.is_alive());
-        let to_replace = self.copy.record().stamp_to_replace;
-        let (Some(xml), Some(to_replace)) = (&self.belongings.definition, to_replace) else {
-            return Ok(None);
-        };
-        // libvirt refuses to define a transient domain that it is removing.
-        if !was_alive {
-            self.copy.await_cleanup()?;
-        }
-        // Without that state the source must keep its definition, and so its TPM's.
-        let synced = self.copy.record().proven.map_or(Ok(()), |it| it.state.sync());
-        if synced.is_err() || [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?) {
-            let unwritable = definition_probe::why_unwritable(connection, domain, xml);
-            let ready = synced.and(unwritable.map_err(|it| failed(&it))?.map_or(Ok(()), Err));
-            let refusal = match ready.map(|()| connection.define(xml)) {
-                Ok(Ok(())) => None,
-                Ok(Err(refusal @ decant_libvirt::Error::Refused { .. }))
-                    if was_alive == self.copy.is_alive() =>
-                {
-                    Some(refusal.to_string())
-                }
-                Ok(Err(error)) => return Err(failed(&error)),
-                Err(why) => Some(why),
-            };
-            if let Some(refusal) = refusal {
-                let path = definition::keep_refused(domain, xml).map_err(|it| failed(&it))?;
-                let path = path.display();
-                return Ok(Some(format!(
-                    "the destination could not define it ({refusal}); mend that, and run \
-                     `virsh define {path}` there"
-                )));
-            }
-        }
-        definition::sync()?;
-        definition::forget_refused(domain);
-        Ok(None)
+    fn restore_checkpoints(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
+        let checkpoints = &self.definer.belongings.checkpoints;
+        definition::give_checkpoints(connection, &self.copy.domain, checkpoints)
     }
 
     fn may_have_run(&self) -> bool {
@@ -225,19 +222,6 @@ impl Arrival {
         let stamp_to_replace = may_have_run.then(|| Stamp::of(&self.copy.domain)).transpose()?;
         let side = Side::Destination { may_have_run };
         self.copy.change(|record| Record { side, stamp_to_replace, ..record })
-    }
-
-    /// Release 0.1 may have replaced this host's own definition before the guest ran.
-    fn put_back_replaced_definition(&self, connection: &mut Connection) -> Result<(), Error> {
-        let (domain, record) = (&self.copy.domain, self.copy.record());
-        match &record.replaced_definition {
-            Some(replaced) if definition::is_unchanged(domain, record.stamp)? => {
-                let defined = connection.define(replaced);
-                defined.map_err(|error| Error::failed("get its old definition back", error))?;
-                definition::sync()
-            }
-            _ => Ok(()),
-        }
     }
 }
 
@@ -296,10 +280,13 @@ impl Vmm for Arrival {
                 Carrier::Engine(loader) => {
                     load_with_fresh_sizes(self.copy.attachment().pid, || loader.load(state))
                 }
-                Carrier::Stream { cookie, .. } => {
+                Carrier::Stream { cookie, flash, .. } => {
+                    let (notes, sent) = flash::split_state(state);
                     // Its notes name leases and switch ports, and Finish can do without them.
-                    *cookie = self.copy.libvirt.trusts_sources().then(|| state.into());
-                    Ok(())
+                    *cookie = self.copy.libvirt.trusts_sources().then(|| notes.into());
+                    *flash = sent.into();
+                    let lacks_flash = !sent.is_empty();
+                    self.copy.change(|it| Record { lacks_flash, ..it }).map_err(io::Error::other)
                 }
             }
         };
@@ -369,15 +356,14 @@ impl Vmm for Arrival {
 
     /// Autostart comes only now, or a reboot in postcopy could boot a second copy.
     fn define(&self) -> Result<Option<String>, Error> {
-        let _defining = self.defining.lock();
-        Protection::end(&self.protection, &self.copy)?;
         let mut connection = self.copy.connect("be defined")?;
-        let refusal = self.write_definition(&mut connection)?;
+        // Within the job, so that a call which waits for that finds a definition to change.
+        let refusal = self.definer.write(&mut connection)?;
+        Protection::end(&self.protection, &self.copy)?;
         if refusal.is_none() {
             self.copy.set_autostart(true)?;
         }
-        let checkpoints = &self.belongings.checkpoints;
-        definition::restore_checkpoints(&mut connection, &self.copy.domain, checkpoints)?;
+        let refusal = refusal.or(self.restore_checkpoints(&mut connection)?);
         self.copy.change(|record| Record { is_settled: true, ..record })?;
         Ok(refusal)
     }
@@ -447,11 +433,14 @@ impl Mover for Arrival {
         let mut connection = self.copy.connect("be handed back")?;
         match (end, self.copy.record().is_settled) {
             (_, true) => {}
-            // The handover's own record was lost, or is of release 0.1.
+            // The handover's own record was lost.
             (End::Runs, false) => drop(self.define()?),
             // The VM is lost. Its copied disks and variables are newest here, so it is defined here too.
-            _ if self.may_have_run() => drop(self.write_definition(&mut connection)?),
-            _ => self.put_back_replaced_definition(&mut connection)?,
+            _ if self.may_have_run() => {
+                self.definer.write(&mut connection)?;
+                self.restore_checkpoints(&mut connection)?;
+            }
+            _ => {}
         }
         if end == End::Runs && self.copy.is_alive() {
             // QEMU did that at the load, but the guest may have been resumed much later.

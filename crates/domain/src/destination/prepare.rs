@@ -7,7 +7,7 @@ use std::sync::Arc;
 use decant_api::agent::Offer;
 use decant_api::prepare_timeout;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
-use decant_vmm::{Error, Process, Region, Service};
+use decant_vmm::{Error, Invitation, Process, Region, Service};
 
 use super::admission::{Admitted, admit, cannot_carry, failed};
 use super::{Arrival, Carrier, Waiting, with_last_words};
@@ -15,7 +15,7 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
 use crate::carrier::sockets::Sockets;
-use crate::carrier::{device_stream, emulator, layout, qemu};
+use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::local_files::LocalFiles;
@@ -83,7 +83,9 @@ impl Arrival {
                 let confinement = Confinement::of_host(&mut job).map_err(failed)?;
                 sockets =
                     Sockets::choose(qemu::services(stream), domain, confinement).map_err(failed)?;
-                Some(qemu::prepare(&mut job, &offer, (stream, &sockets), timeout).map_err(failed)?)
+                let prepared = qemu::prepare(&mut job, &offer, (stream, &sockets), timeout);
+                let Invitation { cookie, port } = prepared.map_err(failed)?;
+                Some(Invitation { cookie: flash::welcome(&cookie), port })
             }
             None => {
                 // Vetting has found it among `emulators`.
@@ -112,13 +114,17 @@ impl Arrival {
         let proven = disks.after_prepare(job, process.pid());
         prepared.proven = Some(proven.map_err(failed)?);
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;
+        let old_definition = job.definition(domain).map_err(failed)?;
         let taps =
             DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();
 
         let (carrier, regions) = match &offer.stream {
             Some(stream) => {
                 let (flags, connections) = (qemu::flags(stream), qemu::connections(stream));
-                (Carrier::Stream { flags, connections, cookie: None }, Vec::new())
+                (
+                    Carrier::Stream { flags, connections, cookie: None, flash: Vec::new() },
+                    Vec::new(),
+                )
             }
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
@@ -140,13 +146,14 @@ impl Arrival {
             stamp: None,
             stamp_to_replace: None,
             is_settled: false,
-            replaced_definition: None,
+            lacks_flash: false,
             proven: prepared.proven.clone(),
             stays_paused: offer.is_paused(),
             side: Side::Destination { may_have_run: false },
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
-        let belongings = Belongings { definition, checkpoints };
+        let belongings =
+            Belongings { definition, checkpoints, prepared_xml: Some(live), old_definition };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
         OwnersBeforePrepare::forget(domain);
@@ -164,6 +171,9 @@ impl Arrival {
         offer: &Offer,
         local: &LocalFiles,
     ) -> Result<Option<String>, Error> {
+        libvirt
+            .check_tpm(domain.0, &DomainXml::parse(&offer.xml).map_err(failed)?)
+            .map_err(failed)?;
         if let Err(refusal) = libvirt.check_destination() {
             return Ok(Some(refusal));
         }

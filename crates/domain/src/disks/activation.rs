@@ -3,25 +3,51 @@
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::json;
 
+const COMMAND: &str = "blockdev-set-active";
+
 /// Activates each of the domain's disks that is inactive. The resume blocker must be down.
 pub fn activate(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    const COMMAND: &str = "blockdev-set-active";
-    let commands = connection.qmp(domain, "query-commands", json!({}))?;
-    if commands.as_array().into_iter().flatten().any(|it| it["name"] == COMMAND) {
+    if has_command(connection, domain)? {
         return connection.qmp(domain, COMMAND, json!({ "active": true })).map(drop);
     }
-    // A QEMU before 10.0 activates a node that it is asked to export, and only then finds that it
-    // has no NBD server. One that it could not activate is still read-only.
     let disks = connection.qmp(domain, "query-block", json!({}))?;
-    let images = disks.as_array().into_iter().flatten().filter_map(|it| it.get("inserted"));
-    for image in images {
-        let (id, node, writable) = ("decant-activation", &image["node-name"], image["ro"] == false);
-        let export = json!({ "type": "nbd", "id": id, "node-name": node, "writable": writable });
-        match connection.qmp(domain, "block-export-add", export) {
-            Ok(_) => _ = connection.qmp(domain, "block-export-del", json!({ "id": id }))?,
-            Err(Error::Monitor(refusal)) if !refusal.contains("read-only") => {}
-            Err(error) => return Err(error),
-        }
+    let mut images = disks.as_array().into_iter().flatten().filter_map(|it| it.get("inserted"));
+    images.try_for_each(|image| {
+        let node = image["node-name"].as_str().unwrap_or_default();
+        activate_by_export(connection, domain, node, image["ro"] == false)
+    })
+}
+
+/// Activates one writable block node.
+pub fn activate_node(
+    connection: &mut Connection,
+    domain: &Domain,
+    node: &str,
+) -> Result<(), Error> {
+    if !has_command(connection, domain)? {
+        return activate_by_export(connection, domain, node, true);
     }
-    Ok(())
+    connection.qmp(domain, COMMAND, json!({ "node-name": node, "active": true })).map(drop)
+}
+
+fn has_command(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    let commands = connection.qmp(domain, "query-commands", json!({}))?;
+    Ok(commands.as_array().into_iter().flatten().any(|it| it["name"] == COMMAND))
+}
+
+/// A QEMU before 10.0 activates a node that it is asked to export, and only then finds that it has no
+/// NBD server. One that it could not activate is still read-only.
+fn activate_by_export(
+    connection: &mut Connection,
+    domain: &Domain,
+    node: &str,
+    writable: bool,
+) -> Result<(), Error> {
+    let id = "decant-activation";
+    let export = json!({ "type": "nbd", "id": id, "node-name": node, "writable": writable });
+    match connection.qmp(domain, "block-export-add", export) {
+        Ok(_) => connection.qmp(domain, "block-export-del", json!({ "id": id })).map(drop),
+        Err(Error::Monitor(refusal)) if !refusal.contains("read-only") => Ok(()),
+        Err(error) => Err(error),
+    }
 }

@@ -3,7 +3,7 @@
 mod passed_on;
 
 use std::collections::BTreeSet;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,14 +15,13 @@ use decant_vmm::disks::{
     Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id, verify,
 };
 use decant_vmm::storage::{Stat, Storage};
-use rustix::fs::{FileType, OFlags};
 
 use crate::Libvirt;
 use crate::disks::copy_targets::{Place, Target, Wanted, pin};
 use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::file_conflicts::Reservation;
-use crate::disks::guest_state::GuestState;
+use crate::disks::guest_state::{GuestState, save_old_contents};
 use crate::disks::left_behind::{Original, note_arrival};
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports::Export;
@@ -31,9 +30,6 @@ use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
 use crate::disks::space::{Booking, Copy};
 use crate::disks::users::check_no_writer;
-
-/// The largest file of UEFI variables, or log, that is saved before libvirt overwrites it.
-const MAX_SAVED_BYTES: u64 = 256 << 20;
 
 /// What a destination has proven and claimed for one move. Keep it until that has ended: dropping it
 /// frees the booked space, and removes the files that were made for copies which never began.
@@ -281,6 +277,7 @@ impl ArrivingDisks {
         let files = Vec::from_iter(all().flat_map(DomainXml::overwritten_files));
         let is_other = |it: &Domain| it.name != domain.name;
         self.reservation = Some(libvirt.reserve_files(domain, &files, is_other)??);
+        libvirt.make_way_for_state(domain, xml)?;
         let mut replaced = BTreeSet::from_iter(all().flat_map(DomainXml::replaced_files));
         // A file on the shared storage is the running domain's own.
         replaced.retain(|it| !is_within(it, &libvirt.directories));
@@ -462,35 +459,6 @@ pub fn check_for_bitmaps(images: &[PathBuf]) -> io::Result<()> {
             ))),
         }
     })
-}
-
-/// `path` may be a directory of files, as a TPM's state is.
-fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
-    let file = match storage.find(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        file => file?,
-    };
-    let stat = storage.stat(file)?;
-    if stat.kind == FileType::Directory {
-        let mut files = std::fs::read_dir(path)?.flatten();
-        return files.try_for_each(|it| match it.file_type()?.is_file() {
-            true => save_old_contents(storage, &it.path()),
-            false => Ok(()),
-        });
-    }
-    if stat.kind != FileType::RegularFile {
-        return Ok(());
-    }
-    if stat.bytes > MAX_SAVED_BYTES {
-        return Err(io::Error::other("it is too big; if nobody needs it, remove it"));
-    }
-    let mut contents = Vec::new();
-    storage.copy(storage.open(file, OFlags::RDONLY)?, stat.bytes)?.read_to_end(&mut contents)?;
-    if contents.iter().any(|it| *it != 0) {
-        let copy = OwnFiles::of_host().save_contents(path, &contents)?;
-        tracing::info!(?path, ?copy, "saved a file that an arriving domain will overwrite");
-    }
-    Ok(())
 }
 
 /// Set if the image is to be copied to `path`.

@@ -24,19 +24,20 @@ impl WritableDisks {
     }
 
     pub fn flush(&self, job: &mut Connection, domain: &Domain) -> Result<(), Error> {
-        for (node, file) in &self.0 {
-            match job.qmp(
-                domain,
-                "blockdev-snapshot",
-                json!({ "node": node, "overlay": NO_OVERLAY }),
-            ) {
-                Err(Error::Monitor(words)) if words.contains(NO_OVERLAY) => {}
-                Err(Error::Monitor(words)) => {
-                    return Err(Error::Monitor(format!("cannot flush {file}: {words}")));
-                }
-                outcome => drop(outcome?),
-            }
-        }
-        Ok(())
+        self.0.iter().try_for_each(|(node, file)| flush_node(job, domain, node, file))
+    }
+}
+
+/// Flushes one block node, which an error calls `file`.
+pub fn flush_node(
+    job: &mut Connection,
+    domain: &Domain,
+    node: &str,
+    file: &str,
+) -> Result<(), Error> {
+    match job.qmp(domain, "blockdev-snapshot", json!({ "node": node, "overlay": NO_OVERLAY })) {
+        Err(Error::Monitor(words)) if words.contains(NO_OVERLAY) => Ok(()),
+        Err(Error::Monitor(words)) => Err(Error::Monitor(format!("cannot flush {file}: {words}"))),
+        outcome => outcome.map(drop),
     }
 }

@@ -1,19 +1,32 @@
-//! An arriving guest's UEFI variables and TPM state, which the move brings in its device state.
+//! A guest's UEFI variables and TPM state, which a move brings in its device state.
 //!
-//! QEMU and swtpm write them to this host's files, but neither syncs them, and swtpm runs on from memory
+//! QEMU and swtpm write them to the destination's files, but neither syncs them, and swtpm runs on from memory
 //! if its write fails. The source's libvirt deletes the TPM's state with the definition, and nothing can
 //! replace its keys. So the guest runs only once that state is written, and is defined only once it is synced.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::DomainXml;
+use decant_libvirt::disks::Source;
+use decant_libvirt::{Connection, Domain, DomainXml};
 use decant_vmm::disks::is_within;
-use decant_vmm::storage::Storage;
+use decant_vmm::storage::{Stat, Storage};
+use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Libvirt;
 use crate::disks::error::DiskError;
+use crate::disks::own_files::OwnFiles;
+use crate::disks::plan::{Defined, Handling};
+use crate::disks::tpm::is_known_as_shared;
+
+/// The largest file of a guest's state, or log, that is read.
+const MAX_BYTES: u64 = 256 << 20;
+
+/// Where libvirt keeps the state of a domain whose XML names no other place.
+const LIBVIRT_DIRECTORY: &str = "/var/lib/libvirt";
 
 /// A file and the directories above it that libvirt may have made, as in `swtpm/UUID/tpm2/FILE`.
 const SYNCED_LEVELS: usize = 4;
@@ -21,11 +34,66 @@ const SYNCED_LEVELS: usize = 4;
 /// Tells one writing of a file from the next: its inode, and when it was modified.
 type Version = (u64, u64);
 
-/// The files that get that state.
+/// The same for a file that is written in place: when it was modified, and a hash of its contents.
+pub(crate) type Fingerprint = (u64, u64);
+
+impl Libvirt {
+    /// The state that the `definition` has and the running domain lacks, as after `virsh create` of other
+    /// XML. No migration carries that, so it must be shared.
+    pub(crate) fn plan_defined_state(
+        &self,
+        live: &DomainXml<'_>,
+        definition: &DomainXml<'_>,
+    ) -> Result<Vec<Defined>, String> {
+        let (carried, mut shared) = (files_of(live), Vec::new());
+        for path in files_of(definition).into_iter().filter(|it| !carried.contains(it)) {
+            // Any other storage could hang, and the survey with it.
+            let is_yet_to_be_made =
+                || path.starts_with(LIBVIRT_DIRECTORY) && path.try_exists().is_ok_and(|it| !it);
+            if is_within(&path, &self.directories) {
+                let (source, handling) = (Source::File(path.clone()), Handling::Shared);
+                shared.push(Defined { source, path, handling, is_open_ended: false });
+            } else if !is_yet_to_be_made() {
+                return Err(format!(
+                    "in its definition, the TPM state or UEFI variables in {} would be left behind, \
+                     since the running domain does not have them; restart it as it is defined",
+                    path.display()
+                ));
+            }
+        }
+        Ok(shared)
+    }
+
+    /// On a destination, before Prepare: refuses a TPM's state that libvirt would destroy, and saves the
+    /// state of an earlier stay, which may be newer than the guest's own.
+    pub(crate) fn make_way_for_state(
+        &self,
+        domain: &Domain,
+        xml: &DomainXml<'_>,
+    ) -> Result<(), DiskError> {
+        let mut files = files_of(xml);
+        let shared_tpm = self.check_tpm(domain, xml)?.then(|| xml.tpm_state()).flatten();
+        files.retain(|it| Some(it) != shared_tpm.as_ref() && !is_within(it, &self.directories));
+        files.iter().try_for_each(|path| {
+            let saved = Storage::spawn().and_then(|storage| save_old_contents(&storage, path));
+            Ok(saved.map_err(|it| format!("cannot save what `{}` holds: {it}", path.display()))?)
+        })
+    }
+}
+
+/// The files with a domain's UEFI variables and its TPM's state.
+pub(crate) fn files_of(xml: &DomainXml<'_>) -> Vec<PathBuf> {
+    xml.writable_flash().into_iter().filter_map(|it| it.path).chain(xml.tpm_state()).collect()
+}
+
+/// The files that get that state on a destination.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GuestState {
     /// The TPM's file, and what an earlier stay has left there.
     tpm: Option<(PathBuf, Option<Version>)>,
+    /// In its place, for a TPM that has one file for all its state.
+    #[serde(default)]
+    single_tpm: Option<(PathBuf, Fingerprint)>,
     /// Those that are not on the shared storage, where the source has written the same.
     unshared: Vec<PathBuf>,
 }
@@ -36,22 +104,27 @@ impl GuestState {
         let mut unshared = Vec::from_iter(xml.state_files().into_iter().chain(xml.tpm_file()));
         unshared.retain(|it| !is_within(it, shared));
         let tpm = xml.tpm_file().map(|path| version(storage, &path).map(|old| (path, old)));
-        Ok(Self { tpm: tpm.transpose()?, unshared })
+        let single = xml.tpm_state().filter(|it| tpm.is_none() && !is_known_as_shared(storage, it));
+        let old = single.as_ref().map(|it| fingerprint(storage, it)).transpose()?;
+        Ok(Self { tpm: tpm.transpose()?, single_tpm: single.zip(old.flatten()), unshared })
     }
 
     /// Fails unless swtpm has written the state that QEMU has loaded.
     pub fn check_written(&self, storage: &Storage) -> Result<(), DiskError> {
-        let Some((path, old)) = &self.tpm else { return Ok(()) };
-        match version(storage, path)? {
-            Some(now) if Some(now) != *old => Ok(()),
-            _ => Err(DiskError::Refused(format!(
-                "swtpm has not written the TPM's state to `{}`; see whether that disk is full",
-                path.display()
-            ))),
-        }
+        let path = match (&self.tpm, &self.single_tpm) {
+            (Some((path, old)), _) if [None, *old].contains(&version(storage, path)?) => path,
+            (_, Some((path, old))) if fingerprint(storage, path)?.is_none_or(|it| it == *old) => {
+                path
+            }
+            _ => return Ok(()),
+        };
+        Err(DiskError::Refused(format!(
+            "swtpm has not written the TPM's state to `{}`; see whether that disk is full",
+            path.display()
+        )))
     }
 
-    /// Call it once the guest has been resumed, since only then does QEMU write the variables.
+    /// Makes the files, and their names, outlast a power cut.
     pub fn sync(&self) -> Result<(), String> {
         let mut paths = self.unshared.iter().flat_map(|it| it.ancestors().take(SYNCED_LEVELS));
         paths.try_for_each(|path| match File::open(path).and_then(|it| it.sync_all()) {
@@ -68,4 +141,74 @@ fn version(storage: &Storage, path: &Path) -> io::Result<Option<Version>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         stat => stat.map(|it| (it.bytes > 0).then_some((it.inode, it.modified))),
     }
+}
+
+/// `None` if the file is missing, or is no regular file.
+pub(crate) fn fingerprint(storage: &Storage, path: &Path) -> io::Result<Option<Fingerprint>> {
+    Ok(read(storage, path)?.map(|(stat, contents)| (stat.modified, xxh3_64(&contents))))
+}
+
+/// On a source: saves the TPM's state that libvirt is about to delete with the domain's definition.
+///
+/// The destination has it by now, and a host whose disk is full must still be drained. So a failure is
+/// only logged.
+pub(crate) fn keep_tpm(connection: &mut Connection, domain: &Domain) {
+    let mut keep = || {
+        let Some(xml) = connection.definition(domain)? else { return Ok(()) };
+        let Some(state) = DomainXml::parse(&xml)?.tpm_state() else { return Ok(()) };
+        let storage = Storage::spawn()?;
+        if !is_known_as_shared(&storage, &state) {
+            save_old_contents(&storage, &state)?;
+        }
+        Ok::<_, Box<dyn std::error::Error>>(())
+    };
+    if let Err(error) = keep() {
+        tracing::warn!(vm = domain.name, %error, "cannot keep a copy of its TPM's state");
+    }
+}
+
+/// Keeps what a file holds, before libvirt overwrites or deletes it. `path` may be a directory of files,
+/// as a TPM's state is.
+pub(crate) fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
+    let stat = storage.find(path).and_then(|it| storage.cached_stat(it));
+    if stat.is_ok_and(|it| it.kind == FileType::Directory) {
+        let mut files = std::fs::read_dir(path)?.flatten();
+        return files.try_for_each(|it| match it.file_type()?.is_file() {
+            true => save_old_contents(storage, &it.path()),
+            false => Ok(()),
+        });
+    }
+    if let Some((_, contents)) = read(storage, path)?
+        && contents.iter().any(|it| *it != 0)
+    {
+        let copy = OwnFiles::of_host().save_contents(&telling_name(path), &contents)?;
+        tracing::info!(?path, ?copy, "saved a file that libvirt is about to overwrite or delete");
+    }
+    Ok(())
+}
+
+/// Every TPM's file has the same name, and only the directories above it tell whose it is.
+fn telling_name(path: &Path) -> PathBuf {
+    match path.extension().is_some_and(|it| it == "permall") {
+        true => path.to_string_lossy().trim_start_matches('/').replace('/', "-").into(),
+        false => path.into(),
+    }
+}
+
+fn read(storage: &Storage, path: &Path) -> io::Result<Option<(Stat, Vec<u8>)>> {
+    let file = match storage.find(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // Only the second gives the time, and only the first asks the file's server.
+    let stat = storage.stat(file).and_then(|_| storage.cached_stat(file))?;
+    let mut contents = Vec::new();
+    if stat.kind != FileType::RegularFile {
+        return Ok(None);
+    }
+    if stat.bytes > MAX_BYTES {
+        return Err(io::Error::other("it is too big; if nobody needs it, remove it"));
+    }
+    storage.copy(storage.open(file, OFlags::RDONLY)?, stat.bytes)?.read_to_end(&mut contents)?;
+    Ok(Some((stat, contents)))
 }

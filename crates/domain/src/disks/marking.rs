@@ -94,6 +94,7 @@ impl Libvirt {
         self.check_leaving_labels(libvirt, domain, plan)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
         let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
+        self.mark_tpms(&marks.storage, libvirt, domain)?;
         let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
             let expected = match &handling {

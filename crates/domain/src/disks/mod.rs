@@ -33,6 +33,7 @@ pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
 pub(crate) mod real_paths;
 pub(crate) mod space;
+pub(crate) mod tpm;
 pub(crate) mod unlocked;
 pub(crate) mod users;
 

@@ -4,12 +4,13 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::stream::Stream;
-use decant_libvirt::{JobStats, State, cookie_statistics};
+use decant_libvirt::{Flash, JobStats, State, cookie_statistics};
 use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Departure;
 use crate::carrier::confinement::Confinement;
+use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
 use crate::disks::bitmap_storage::NodesWithBitmaps;
@@ -29,21 +30,22 @@ pub(super) struct Sending {
     options: Stream,
     /// While Perform runs.
     images: Mutex<Option<ImageWatch>>,
-    /// Perform's answer, which stands for the device state.
-    cookie: Mutex<Option<String>>,
+    flash: Vec<Flash>,
+    /// Stands for the device state: Perform's answer, and then the flash if that has changed.
+    state: Mutex<Option<Vec<u8>>>,
 }
 
 impl Sending {
-    pub fn new(options: Stream) -> Self {
-        Self { options, images: None.into(), cookie: None.into() }
+    pub fn new(options: Stream, flash: Vec<Flash>) -> Self {
+        Self { options, images: None.into(), flash, state: None.into() }
     }
 
     pub fn connections(&self) -> u8 {
         qemu::connections(&self.options)
     }
 
-    pub fn take_cookie(&self) -> Option<String> {
-        self.cookie.lock().take()
+    pub fn take_state(&self) -> Option<Vec<u8>> {
+        self.state.lock().take()
     }
 }
 
@@ -125,6 +127,7 @@ impl StreamSender for Departure {
             NodesWithBitmaps::query(job, domain, &sent)
         });
         let with_bitmaps = with_bitmaps.map_err(|error| self.copy.blame(ACTION, error))?;
+        let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
         self.take_steps(ACTION, job, steps.before)?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
         let began = Instant::now();
@@ -141,10 +144,12 @@ impl StreamSender for Departure {
         };
         self.take_steps(ACTION, job, steps.after)?;
         with_bitmaps.check_stored(job, domain).map_err(|error| self.copy.blame(ACTION, error))?;
+        let flash = flash.map(|it| it.finish(job, &self.copy, &invitation.cookie)).transpose();
+        let flash = flash.map_err(|it| self.copy.blame(ACTION, it))?.unwrap_or_default();
         let statistics = cookie_statistics(&cookie);
         let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));
         let paused_for = paused_at.elapsed().ok().filter(|it| *it <= began.elapsed());
-        *sending.cookie.lock() = Some(cookie);
+        *sending.state.lock() = Some([cookie.into(), flash].concat());
         Ok(Sent {
             figures: figures(&statistics),
             // QEMU's own figure will do if the clock has been set, or someone else paused the guest.

@@ -20,7 +20,7 @@ use crate::libvirt::strike;
 use crate::qemu::in_sandbox;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(120);
-const CARRIERS: [MigrationEngine; 2] = [MigrationEngine::Decant, MigrationEngine::Libvirt];
+pub const CARRIERS: [MigrationEngine; 2] = [MigrationEngine::Decant, MigrationEngine::Libvirt];
 
 /// Runs `virsh`, whose words may have spaces.
 fn virsh(rig: &Rig, host: &str, words: &[&str]) -> Result<String> {
@@ -81,7 +81,7 @@ pub fn start_bare(rig: &Rig, name: &str, carrier: MigrationEngine, devices: &str
     virsh(rig, "a", &["autostart", "--domain", name]).map(drop)
 }
 
-fn shared(file: &str) -> String {
+pub fn shared(file: &str) -> String {
     Libvirtd::shared_directory().join(file).display().to_string()
 }
 
@@ -101,7 +101,7 @@ pub fn send(
     })
 }
 
-fn move_to_b(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<Migration> {
+pub fn move_to_b(rig: &Rig, name: &str, carrier: MigrationEngine) -> Result<Migration> {
     let ended = rig.await_end(send(rig, name, carrier, Parameters::default())?)?;
     ensure!(ended.phase == Phase::Completed && ended.engine == carrier, "{ended:?}");
     Ok(ended)
@@ -414,7 +414,7 @@ fn the_resume_blocker_holds_under_debian_testing() {
 }
 
 /// Starts a domain on `a`, and gives the file that holds the state of its TPM.
-fn start_with_tpm(
+pub fn start_with_tpm(
     rig: &Rig,
     name: &str,
     carrier: MigrationEngine,
@@ -430,7 +430,7 @@ fn start_with_tpm(
     Ok(format!("/var/lib/libvirt/swtpm/{uuid}/tpm2/tpm2-00.permall"))
 }
 
-fn with_swtpm(options: Options) -> Options {
+pub fn with_swtpm(options: Options) -> Options {
     Options { debian: vec!["trixie+devices".into()], ..options }
 }
 

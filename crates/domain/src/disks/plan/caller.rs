@@ -76,7 +76,13 @@ impl Libvirt {
             let (target, path) = (disk.target.clone(), path.unwrap_or_default());
             images.push(Located { target, path, there, handling });
         }
-        let defined = only_defined(libvirt, &own, &defined).map_err(text)?;
+        let mut defined = only_defined(libvirt, &own, &defined).map_err(text)?;
+        if definition != Definition::Stays
+            && let Some(going) = libvirt.definition(domain).map_err(text)?
+        {
+            let [live, going] = [&xml, &going].map(|it| DomainXml::parse(it).map_err(text));
+            defined.extend(self.plan_defined_state(&live?, &going?)?);
+        }
         let (chooser, sizes) = (Chooser::Caller, BTreeMap::new());
         Ok(DiskPlan { chooser, images, defined, sizes, refusal: None })
     }

@@ -63,10 +63,12 @@ impl Libvirt {
         let (xml, definition) = (libvirt.xml(domain, XmlView::Live)?, libvirt.definition(domain)?);
         let mut plan = self.plan(&disks, &Disk::all_in(&xml)?, |source| libvirt.path_of(source))?;
         plan.refusal = plan.refusal.or(self.check_exports(&DomainXml::parse(&xml)?).err());
-        match definition {
-            Some(xml) => self.plan_definition(plan, &disks, &xml, |source| libvirt.path_of(source)),
-            None => Ok(plan),
+        let Some(definition) = definition else { return Ok(plan) };
+        match self.plan_defined_state(&DomainXml::parse(&xml)?, &DomainXml::parse(&definition)?) {
+            Ok(shared) => plan.defined.extend(shared),
+            Err(why) => plan.refusal = plan.refusal.or(Some(why)),
         }
+        self.plan_definition(plan, &disks, &definition, |source| libvirt.path_of(source))
     }
 
     /// Adds what the definition names and the `live` disks lack. No migration copies that.

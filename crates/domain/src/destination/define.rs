@@ -1,0 +1,164 @@
+//! Gives libvirt the definition of a domain that has run on its destination.
+//!
+//! Until then the domain is transient, and calls get in whenever no job keeps them out: round the resume,
+//! and after a restart of libvirtd. Those that give a disk other images would have changed the definition
+//! too. So it is written with the images that the guest has by then, and as soon as those have changed.
+
+use std::sync::Arc;
+
+use decant_libvirt::{Connection, DomainXml, XmlView};
+use decant_vmm::Error;
+use parking_lot::Mutex;
+use serde_json::json;
+
+use crate::copy::DomainCopy;
+use crate::definition::{self, Stamp};
+use crate::metadata::Belongings;
+use crate::workarounds::definition_probe;
+
+pub(super) struct Definer {
+    copy: Arc<DomainCopy>,
+    pub belongings: Belongings,
+    /// Held while the definition is written. It says whether this agent has got through that once.
+    has_written: Mutex<bool>,
+}
+
+impl Definer {
+    pub fn new(copy: Arc<DomainCopy>, belongings: Belongings) -> Self {
+        Self { copy, belongings, has_written: false.into() }
+    }
+
+    /// Defines the domain before its last page if a disk has other images by now, since libvirt forgets
+    /// those with a transient domain. What fails here is tried again at the move's end.
+    pub fn write_if_pivoted(&self) {
+        let Some(xml) = &self.belongings.definition else { return };
+        let write = || {
+            let mut connection = self.copy.connect(ACTION)?;
+            let pivoted = self.after_pivots(&mut connection, xml)?;
+            pivoted.map(|_| self.write(&mut connection)).transpose()
+        };
+        let has_written = *self.has_written.lock();
+        if !has_written && let Err(error) = write() {
+            tracing::debug!(vm = self.copy.domain.name, %error, "cannot look at its disks");
+        }
+    }
+
+    /// Writes the definition, unless someone else has written one since the resume. Says why, if libvirt
+    /// refuses it. It needs no job, and may be repeated.
+    pub fn write(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
+        let mut has_written = self.has_written.lock();
+        let (domain, record) = (&self.copy.domain, self.copy.record());
+        let (Some(offered), Some(to_replace)) =
+            (&self.belongings.definition, record.stamp_to_replace)
+        else {
+            return Ok(None);
+        };
+        let was_alive = self.copy.is_alive();
+        // libvirt refuses to define a transient domain that it is removing.
+        if !was_alive {
+            self.copy.await_cleanup()?;
+        }
+        let pivoted = self.after_pivots(connection, offered)?;
+        let xml = pivoted.as_ref().unwrap_or(offered);
+        let is_wanted = [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?)
+            || pivoted.is_some() && !*has_written && self.has_old_definition(connection)?;
+        // Without that state the source must keep its definition, and so its TPM's.
+        let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
+            Err(why) => Some(why),
+            Ok(()) if is_wanted => self.define(connection, xml, was_alive)?,
+            Ok(()) => None,
+        };
+        if let Some(refusal) = refusal {
+            let path = definition::keep_refused(domain, xml).map_err(failed)?;
+            return Ok(Some(format!(
+                "the destination could not define it ({refusal}); mend that, and run \
+                 `virsh define {}` there",
+                path.display()
+            )));
+        }
+        self.catch_up(connection)?;
+        definition::sync()?;
+        definition::forget_refused(domain);
+        *has_written = true;
+        Ok(None)
+    }
+
+    fn define(
+        &self,
+        connection: &mut Connection,
+        xml: &str,
+        was_alive: bool,
+    ) -> Result<Option<String>, Error> {
+        let unwritable = definition_probe::why_unwritable(connection, &self.copy.domain, xml);
+        if let Some(why) = unwritable.map_err(failed)? {
+            return Ok(Some(why));
+        }
+        match connection.define(xml) {
+            Ok(()) => Ok(None),
+            Err(refusal @ decant_libvirt::Error::Refused { .. })
+                if was_alive == self.copy.is_alive() =>
+            {
+                Ok(Some(refusal.to_string()))
+            }
+            Err(error) => Err(failed(error)),
+        }
+    }
+
+    /// Takes in a call that was under way as the domain was defined, and so has missed the definition.
+    /// libvirt itself sees to every later one.
+    fn catch_up(&self, connection: &mut Connection) -> Result<(), Error> {
+        // A command for the monitor waits for that call's job.
+        let waited = || connection.qmp(&self.copy.domain, "query-status", json!({}));
+        if self.while_alive(waited)?.is_none() {
+            return Ok(());
+        }
+        let Some(xml) = connection.definition(&self.copy.domain).map_err(failed)? else {
+            return Ok(());
+        };
+        let pivoted = self.after_pivots(connection, &xml)?;
+        pivoted.map_or(Ok(()), |xml| connection.define(&xml).map_err(failed))
+    }
+
+    /// Whether this host still has the definition from before the move. A snapshot has libvirt write
+    /// that anew, which does not make it an operator's.
+    fn has_old_definition(&self, connection: &mut Connection) -> Result<bool, Error> {
+        let now = connection.definition(&self.copy.domain).map_err(failed)?;
+        let (Some(old), Some(now)) = (&self.belongings.old_definition, &now) else {
+            return Ok(false);
+        };
+        Ok(parse(old)?.is_same_but_for_disks(&parse(now)?))
+    }
+
+    fn after_pivots(
+        &self,
+        connection: &mut Connection,
+        xml: &str,
+    ) -> Result<Option<String>, Error> {
+        let now = self.while_alive(|| connection.xml(&self.copy.domain, XmlView::Live))?;
+        let (Some(before), Some(now)) = (&self.belongings.prepared_xml, &now) else {
+            return Ok(None);
+        };
+        Ok(parse(xml)?.after_pivots(&parse(before)?, &parse(now)?))
+    }
+
+    /// `None` if the move's QEMU has ended, since the domain's handle may mean a later one.
+    fn while_alive<T>(
+        &self,
+        call: impl FnOnce() -> Result<T, decant_libvirt::Error>,
+    ) -> Result<Option<T>, Error> {
+        match self.copy.is_alive().then(call).transpose() {
+            Err(_) if !self.copy.is_alive() => Ok(None),
+            outcome => outcome.map_err(failed),
+        }
+    }
+}
+
+const ACTION: &str = "be defined";
+
+fn parse(xml: &str) -> Result<DomainXml<'_>, Error> {
+    DomainXml::parse(xml).map_err(failed)
+}
+
+fn failed(error: impl ToString) -> Error {
+    Error::failed(ACTION, error)
+}
