@@ -76,10 +76,10 @@ pub enum Command {
         // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
         #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
         max_brownout: Option<u64>,
-        /// What to do about domains that cannot move: `block`, or `shut-down` until the host is uncordoned
+        /// What to do about domains that cannot move: `block`, or `shut-down` until the host is uncordoned; by default what the drain under way does, or else `block`
         // `shut-down` is off by default: see `Unmovable` in crates/api/src/rollout.rs.
-        #[arg(long, value_name = "POLICY", default_value = "block", value_parser = super::rollout::parse_unmovable, conflicts_with = "dry_run")]
-        unmovable: Unmovable,
+        #[arg(long, value_name = "POLICY", value_parser = super::rollout::parse_unmovable, conflicts_with = "dry_run")]
+        unmovable: Option<Unmovable>,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
         // Finds what would block the drain before any VM moves; the gain was not measured. Off
         // because it drains nothing. Use it ahead of the maintenance window. See
@@ -165,9 +165,9 @@ async fn drain(
     let earlier = session.controller.host_migrations(name).await?;
     let stale = earlier.iter().filter(|it| it.phase.is_over()).map(|it| it.id).collect();
     let started = Instant::now();
-    session.controller.drain_with(name, &request).await?;
+    let id = session.controller.drain_with(name, &request).await?.drain_id;
     let goes_on = format!("the drain goes on by itself; `decant host uncordon {name}` ends it");
-    let host = wait.on(follow(session, name, wait_blocked, stale), goes_on.clone()).await?;
+    let host = wait.on(follow(session, name, id, wait_blocked, stale), goes_on.clone()).await?;
 
     session.output.result(&host, |host| {
         let outcome = match &host.drain {
@@ -191,10 +191,11 @@ async fn drain(
     }
 }
 
-/// Shows a drain's migrations, but for the `stale` ones, until there is no more to wait for.
+/// Shows the migrations of the drain `id`, but for the `stale` ones, until there is no more to wait for.
 async fn follow(
     Session { controller, .. }: &Session,
     name: &str,
+    id: Option<u64>,
     wait_blocked: bool,
     stale: HashSet<MigrationId>,
 ) -> Result<Host, Error> {
@@ -202,6 +203,12 @@ async fn follow(
     let mut watch = controller.watch_host(name).await?;
     let mut host = watch.next().await?;
     loop {
+        // Whoever began another drain may open the host again at any time.
+        if id.zip(host.drain_id).is_some_and(|(own, latest)| own != latest) {
+            return Err(Error::Failed(format!(
+                "this drain of host {name} was ended, and another has begun; do not reboot it"
+            )));
+        }
         let relevant = |it: &&Migration| it.source == name && !stale.contains(&it.id);
         for migration in controller.host_migrations(name).await?.iter().filter(relevant) {
             progress.update(migration);

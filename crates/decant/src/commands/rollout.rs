@@ -192,7 +192,7 @@ impl Start {
             return Ok(());
         }
         let goes_on = "the rollout goes on; see `decant rollout status`".into();
-        let last = self.wait.on(follow(session), goes_on).await?;
+        let last = self.wait.on(follow(session, started.started_ms), goes_on).await?;
         output.result(&last, status);
         let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
             && last.skipped.iter().all(|host| host.blocked_by.is_none());
@@ -270,13 +270,18 @@ async fn dry_run(
     }
 }
 
-/// Prints each host's changes of stage, until the rollout ends or needs an operator.
-async fn follow(Session { controller, .. }: &Session) -> Result<Rollout, Error> {
+/// Prints each host's changes of stage, until the rollout of `started_ms` ends or needs an operator.
+async fn follow(Session { controller, .. }: &Session, started_ms: u64) -> Result<Rollout, Error> {
     let (mut shown, mut waits_for) = (HashMap::new(), None);
     loop {
         let mut watch = controller.watch_rollout().await?;
         // A watch ends with its controller's lead, and the next one finds the new leader.
         while let Ok(rollout) = watch.next().await {
+            if rollout.started_ms != started_ms {
+                let why = "another rollout has replaced this one, or the store was put back, so it \
+                           is not known which hosts it patched";
+                return Err(Error::Failed(why.into()));
+            }
             for host in &rollout.hosts {
                 let now = stage(host);
                 let before = shown.entry(host.name.clone()).or_insert_with(|| "waiting".to_owned());

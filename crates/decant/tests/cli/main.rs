@@ -5,6 +5,7 @@ mod mistakes;
 mod revocation;
 mod site;
 mod vm_check;
+mod waiting;
 
 use site::Site;
 

@@ -75,10 +75,9 @@ impl Leader {
         loop {
             let now_ms = self.term.steady_ms();
             let mut plan = self.read(|it| it.drain_plan_with(host, now_ms, &inquiry.refusals))?;
-            if inquiry.finds_refusals(plan.moves.iter().map(question).collect()).await {
+            if inquiry.finds_refusals_of(&mut plan.moves).await {
                 continue;
             }
-            plan.moves.iter_mut().for_each(|it| it.doubt = inquiry.doubt(&question(it)));
             let parked = self.parked_servers(host).await.into_iter();
             let parked = Vec::from_iter(parked.filter(|it| !plan.blockers.contains(it)));
             plan.blockers.extend(parked);
@@ -94,12 +93,8 @@ impl Leader {
         loop {
             let mut plan =
                 self.once_told(|it| it.rebalance_plan(request, &inquiry.refusals)).await??;
-            let questions = from_present_hosts(plan.moves.iter().map(question));
-            if inquiry.finds_refusals(questions.iter().cloned().collect()).await {
+            if inquiry.finds_refusals_of(&mut plan.moves).await {
                 continue;
-            }
-            for (planned, question) in plan.moves.iter_mut().zip(&questions) {
-                planned.doubt = inquiry.doubt(question);
             }
             return Ok(RebalancePlan { refusals: inquiry.into_refusals(), ..plan });
         }
@@ -311,6 +306,18 @@ impl<'a> Inquiry<'a> {
         let copies = self.copies.lock().entry(question.2.clone()).or_default().clone();
         let task = tokio::spawn(async move { leader.rehearse(&question, &copies).await });
         timeout_at(self.deadline, task).await.ok().and_then(Result::ok).unwrap_or_else(late)
+    }
+
+    /// [`Self::finds_refusals`] for a plan's moves. If it finds none, it gives each move its doubt.
+    async fn finds_refusals_of(&mut self, moves: &mut [ProposedMove]) -> bool {
+        let questions = from_present_hosts(moves.iter().map(question));
+        if self.finds_refusals(questions.iter().cloned().collect()).await {
+            return true;
+        }
+        for (planned, question) in moves.iter_mut().zip(&questions) {
+            planned.doubt = self.doubt(question);
+        }
+        false
     }
 
     fn doubt(&self, question: &Question) -> Option<String> {

@@ -14,6 +14,7 @@ mod headroom;
 mod lost_destination;
 mod occupancy;
 mod pack;
+mod preview;
 mod probes;
 mod rates;
 mod rebalance;
@@ -28,12 +29,13 @@ mod uplinks;
 use std::collections::BTreeMap;
 use std::ptr::from_ref;
 
-use decant_api::controller::{Blocker, Consolidation, DrainPlan, ProposedMove};
+use decant_api::controller::{Blocker, Consolidation, ProposedMove};
 use rustc_hash::FxHashSet;
 
 pub use blockers::why_pinned;
 use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
 pub use occupancy::{Key, Mobility, Occupancy, Vm};
+pub use preview::preview;
 pub use rates::{PathRates, Reading, rates_differ};
 pub use rebalance::{Goal, MoveQueue, Origins, rebalance};
 pub use snapshot::{
@@ -98,35 +100,6 @@ pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
     let (starts, reservations) = table.schedule(&on_hold);
     let admitted = admitted.into_iter().map(|host| snapshot.hosts[host].name.into()).collect();
     Plan { starts, redirects, reservations, blocked, admitted, held_back }
-}
-
-/// What [`plan`] would reserve for `host`, were its drain asked for now. A request for a drain
-/// resets its VMs' backoff, so that is ignored here.
-pub fn preview(mut snapshot: Snapshot, earlier: &[Reservation], host: &str) -> DrainPlan {
-    let host = snapshot.find(host).expect("the host is known");
-    snapshot.hosts[host].service = Service::Draining;
-    let mut failed_moves = snapshot.failed_moves.clone();
-    snapshot.hosts[host].vms().iter().for_each(|vm| _ = failed_moves.remove(&vm.name));
-    let snapshot = Snapshot { failed_moves: &failed_moves, ..snapshot };
-    let mut table = CapacityTable::new(&snapshot);
-    table.reserve_drains(earlier);
-
-    let assignments = table.reservations().iter().filter(|it| it.purpose == host);
-    let stuck = |vm: &Vm| match vm.mobility {
-        Mobility::Movable => !table.is_reserved(vm),
-        mobility => mobility.is_stuck(),
-    };
-    DrainPlan {
-        moves: assignments.map(|it| table.propose(it)).collect(),
-        blockers: table.blockers(host, stuck),
-        refusals: Vec::new(),
-        shut_off: snapshot.hosts[host]
-            .report
-            .definitions
-            .iter()
-            .flat_map(|it| it.shut_off.clone())
-            .collect(),
-    }
 }
 
 /// Chooses up to `max_hosts` hosts to empty into the gaps on the others, as a rollout of them all

@@ -250,3 +250,19 @@ fn consolidation_empties_hosts_into_the_gaps_under_two_leaders_and_opens_them_ag
     assert!(hosts.iter().all(|it| !it.consolidating && !it.cordoned), "{hosts:?}");
     assert_eq!(simulator.fleet.consolidate(Consolidate::default()).unwrap().moves, 0);
 }
+
+#[test]
+fn a_dry_run_plans_again_once_a_vm_has_made_room_as_the_drain_does() {
+    let (intent, mut reports) =
+        fleet(&[(32, &[20, 4]), (32, &[16, 4]), (32, &[8, 8]), (32, &[4, 12])]);
+    let vms = reports.iter_mut().flat_map(|it| &mut it.vms).map(|it| &mut it.spec);
+    for spec in vms.filter(|it| ["a1", "c0", "d0"].contains(&&*it.name)) {
+        spec.anti_affinity_group = Some("g".into());
+    }
+    let mut simulator = at_rest((intent, reports));
+    simulator.tick(TICK_MS);
+    let plan = simulator.fleet.drain_plan("a", 0).unwrap();
+    assert!(simulator.drain_a().and(simulator.drain_a()).is_ok_and(|hosts| !hosts.contains('a')));
+    assert_eq!(plan.blockers, []);
+    assert_eq!(plan.moves.iter().filter(|it| it.source == "a").count(), 2);
+}

@@ -29,7 +29,10 @@ fn policy() -> Policy {
 }
 
 fn drain(simulator: &mut FleetSimulator, unmovable: Unmovable) {
-    simulator.fleet.drain_with("a", StartDrain { unmovable, ..StartDrain::default() }).unwrap();
+    simulator
+        .fleet
+        .drain_with("a", StartDrain { unmovable: Some(unmovable), ..StartDrain::default() })
+        .unwrap();
 }
 
 fn gpu(simulator: &FleetSimulator) -> Vec<Vm> {
@@ -388,5 +391,21 @@ fn a_host_is_blocked_by_a_domain_that_does_not_start_until_that_is_undefined() {
     {
         in_vain(&mut simulator, 5, refusal);
         assert_eq!(simulator.fleet.overview(0).hosts[0].condition, condition);
+    }
+}
+
+#[test]
+fn a_repeated_drain_keeps_its_id_and_its_leave_to_shut_down_and_a_new_one_has_neither() {
+    for is_new in [false, true] {
+        let mut simulator = at_rest(site(|_| ()));
+        drain(&mut simulator, Unmovable::ShutDown);
+        let id = simulator.fleet.host("a").unwrap().drain_id;
+        if is_new {
+            simulator.fleet.uncordon("a").unwrap();
+        }
+        simulator.fleet.drain("a").unwrap();
+        simulator.handovers(60);
+        assert_eq!(gpu(&simulator).len(), usize::from(is_new));
+        assert_eq!(simulator.fleet.host("a").unwrap().drain_id != id, is_new);
     }
 }

@@ -1,8 +1,9 @@
 //! A patched host has VMs again only after its checks, and is patched only after its install.
 
 use decant_api::VmState::Running;
+use decant_api::controller::StartVm;
 use decant_api::rollout::{Checks, Member, Policy, Skipped, Stage, StartRollout, State, Turn};
-use decant_api::{Failure, FailureKind};
+use decant_api::{Failure, FailureKind, VmSpec};
 
 use super::rollout_tests::{handovers, unanswered};
 use super::script::Script;
@@ -285,4 +286,44 @@ fn a_host_that_has_failed_its_checks_is_not_skipped_for_its_kernel() {
     let checks = Checks { skip_patched: true, kernel: Some("new".into()), ..Checks::default() };
     start(&mut script, checks).unwrap();
     assert_eq!(script.fleet.rollout().unwrap().skipped, []);
+}
+
+#[test]
+fn a_canary_that_has_begun_its_install_gives_no_room_to_a_new_vm() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(INSTALLS);
+    let policy = Policy { headroom_mib: Some(1), checks: one_canary(), ..Policy::default() };
+    script.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
+    expect_install(&mut script);
+    let request = StartVm { spec: VmSpec::new("big", 9, "vmm"), host: None };
+    assert!(matches!(script.fleet.start_vm(request), Err(Error::NoRoom { .. })));
+    assert_eq!(b(&script).stage, Stage::Draining);
+}
+
+/// A rollout of `b` alone, which is removed before its turn.
+fn without_its_host(started_ms: u64, clock_offset_ms: i64) -> Script {
+    let mut script = Script::new();
+    script.fleet.set_clock_offset(clock_offset_ms);
+    let request = StartRollout { hosts: vec!["b".into()], policy: Policy::default() };
+    script.fleet.start_rollout(request, started_ms).unwrap();
+    script.fleet.remove_host("b").unwrap();
+    script.step();
+    script
+}
+
+#[test]
+fn a_host_that_is_removed_before_its_patch_is_named_as_unpatched() {
+    let mut script = without_its_host(0, 0);
+    assert_eq!(script.fleet.report(&Default::default()).unwrap().0.hosts[0].stage, "skipped");
+    script.add("b");
+    let blocked_by = Some("it was removed before its patch".into());
+    assert_eq!(script.fleet.rollout().unwrap().skipped, [Skipped { name: "b".into(), blocked_by }]);
+}
+
+#[test]
+fn a_rollout_ends_by_the_time_of_day_and_never_before_it_began() {
+    for (clock_offset_ms, ended_ms) in [(9000, 9000), (1000, 5000)] {
+        let script = without_its_host(5000, clock_offset_ms);
+        assert_eq!(script.fleet.rollout().unwrap().ended_ms, Some(ended_ms));
+    }
 }

@@ -43,7 +43,7 @@ impl Fleet {
 
     /// Like [`Self::drain`]. A goal in `request` applies to the drain's moves that start from now on.
     pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
-        if request.unmovable == Unmovable::Skip {
+        if request.unmovable == Some(Unmovable::Skip) {
             return Err(Error::Invalid(
                 "only a rollout can skip a host; give `block` or `shut-down`".into(),
             ));
@@ -57,7 +57,8 @@ impl Fleet {
             }
             intent.set_cordon(true);
             (intent.drain, intent.is_consolidating) = (true, false);
-            intent.may_shut_down = request.unmovable == Unmovable::ShutDown;
+            intent.may_shut_down =
+                request.unmovable.map_or(intent.may_shut_down, |it| it == Unmovable::ShutDown);
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {

@@ -101,3 +101,11 @@ impl Fleet {
         });
     }
 }
+
+impl HostRecord {
+    /// Whether a draining host is a canary whose install has begun.
+    pub(super) fn has_untried_patch(&self) -> bool {
+        let turn = &self.intent.turn;
+        turn.is_canary && (turn.installed_ms.is_some() || self.is_installing())
+    }
+}

@@ -1,6 +1,6 @@
 //! Takes room back from a rollout, for a new VM that would otherwise be refused.
 
-use super::{Fleet, HostRecord, RolloutStep};
+use super::{Fleet, HostIntent, HostRecord, RolloutStep};
 use crate::planner::{self, Service, Vm};
 
 impl Fleet {
@@ -28,11 +28,18 @@ impl Fleet {
             }
         }
         let host = planner::choose(&snapshot, &[], vm, None, None).ok()?.to_owned();
-        self.amend(&host, |intent| intent.rollout_step = None);
+        if is_closed_only_for_its_turn(&self.hosts[&host]) {
+            self.put_back(&host);
+        }
         Some(host)
     }
 }
 
-fn is_closed_only_for_its_turn(HostRecord { intent, .. }: &HostRecord) -> bool {
-    intent.rollout_step == Some(RolloutStep::Draining) && !intent.cordoned && !intent.drain
+fn is_closed_only_for_its_turn(host: &HostRecord) -> bool {
+    let HostIntent { rollout_step, cordoned, drain, to_restart, .. } = &host.intent;
+    *rollout_step == Some(RolloutStep::Draining)
+        && !(*cordoned || *drain || host.has_untried_patch())
+        && host.may_reboot().is_none()
+        // Its room is kept for those domains.
+        && to_restart.is_empty()
 }

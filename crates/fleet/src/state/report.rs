@@ -97,17 +97,20 @@ impl Fleet {
             .into_iter()
             .map(|Skipped { name, blocked_by }| (name, None, blocked_by));
         let wanted = members.chain(skipped).filter(|it| only.is_none_or(|name| *name == it.0));
-        let mut hosts = Vec::from_iter(wanted.filter_map(|(name, stage, reason)| {
-            let host = self.hosts.get(&name)?;
-            Some(ReportedHost {
+        let mut hosts = Vec::from_iter(wanted.map(|(name, stage, reason)| {
+            // One that was skipped may have been removed.
+            let host = self.hosts.get(&name);
+            let shut_off =
+                host.iter().flat_map(|it| it.shut_off().chain(it.unstarted().map(|it| it.1)));
+            ReportedHost {
                 name,
-                rack: host.intent.rack.clone(),
+                rack: host.and_then(|it| it.intent.rack.clone()),
                 stage: stage.map_or_else(|| "skipped".into(), word),
                 reason,
-                turn: host.intent.turn.clone(),
-                kernel: host.kernel().map(String::from),
-                shut_off: host.shut_off().chain(host.unstarted().map(|it| it.1)).cloned().collect(),
-            })
+                turn: host.map(|it| it.intent.turn.clone()).unwrap_or_default(),
+                kernel: host.and_then(|it| it.kernel()).map(String::from),
+                shut_off: shut_off.cloned().collect(),
+            }
         }));
         hosts.sort_by(|one, other| one.name.cmp(&other.name));
         hosts

@@ -64,7 +64,8 @@ impl Fleet {
             hosts,
             policy,
             state: State::Running,
-            started_ms: now_ms,
+            // It is the rollout's ID too.
+            started_ms: now_ms + u64::from(self.rollout_started_ms() == Some(now_ms)),
             ended_ms: None,
             failures: 0,
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
@@ -158,11 +159,22 @@ impl Fleet {
         });
     }
 
-    /// A host that is removed and added again must not be due for a second hook.
+    /// Counts a host that is being removed as skipped. If it is added again, it must not be due for a
+    /// second hook.
     pub(super) fn drop_from_rollout(&mut self, name: &str) {
-        if self.rollout.as_ref().is_some_and(|rollout| rollout.hosts.contains(name)) {
-            let _ = self.amend_rollout(|rollout| rollout.hosts.retain(|host| host != name));
-        }
+        let Some(mut rollout) = self.rollout.clone().filter(|it| it.hosts.contains(name)) else {
+            return;
+        };
+        let why_unpatched = match &self.hosts[name].intent.rollout_step {
+            Some(RolloutStep::Patched) => None,
+            Some(RolloutStep::Failed { reason }) => {
+                Some(format!("it was removed, once it had failed: {reason}"))
+            }
+            _ => Some("it was removed before its patch".into()),
+        };
+        rollout.hosts.remove(name);
+        rollout.skipped.insert(name.into(), why_unpatched);
+        self.set_rollout(rollout);
     }
 
     /// Gives up on a host that is being patched. It stays cordoned.
@@ -239,7 +251,7 @@ impl Fleet {
         // A host that has just returned changes what is expected of the next.
         self.curfew = self.curfew_at(time_of_day_ms);
         orders.extend(self.advance_installs());
-        self.finish_if_done(now_ms);
+        self.finish_if_done();
         orders
     }
 
@@ -336,7 +348,7 @@ impl Fleet {
             self.amend(&name, |intent| intent.fail(reason.into()));
             self.count_failure();
         }
-        self.finish_if_done(now_ms);
+        self.finish_if_done();
     }
 
     fn skip_blocked_hosts(&mut self, now_ms: u64) {
@@ -361,8 +373,9 @@ impl Fleet {
         self.patch_statuses().all(|(_, _, patch)| patch == Patch::Done)
     }
 
-    fn finish_if_done(&mut self, now_ms: u64) {
+    fn finish_if_done(&mut self) {
         if self.is_every_turn_over() {
+            let now_ms = self.time_of_day_ms();
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
         }
@@ -502,9 +515,9 @@ impl Fleet {
 
     /// Ends the turn of a draining host, which waits for another. A canary that has the untried
     /// patch installed gets no VM, so it fails instead.
-    fn put_back(&mut self, name: &str) {
-        let Turn { installed_ms, is_canary, .. } = self.hosts[name].intent.turn;
-        if is_canary && (installed_ms.is_some() || self.hosts[name].is_installing()) {
+    pub(super) fn put_back(&mut self, name: &str) {
+        let installed_ms = self.hosts[name].intent.turn.installed_ms;
+        if self.hosts[name].has_untried_patch() {
             let reason =
                 "its turn as a canary was cut short, after its install and before its checks";
             self.count_failure();
@@ -520,7 +533,9 @@ impl Fleet {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let mut rollout = rollout.ok_or(Error::NoRollout)?.clone();
         change(&mut rollout);
-        if rollout.ended_ms.is_some() {
+        if let Some(ended_ms) = &mut rollout.ended_ms {
+            // The clock may have been set back, or another leader's be behind.
+            *ended_ms = rollout.started_ms.max(*ended_ms);
             let end = rollout.moves_until.insert(self.bookmark(self.time_of_day_ms()));
             end.pending
                 .extend(self.moves.open().filter(|it| !it.is_hearsay()).map(|it| it.attempt.id));

@@ -1,0 +1,11 @@
+# CL9. A repeated drain dropped `--unmovable shut-down`
+
+**Showed.** `host drain a`, to wait for a drain under way, was blocked by the pinned domain.
+
+**Found by** the tester of the clients.
+
+**Cause.** The flag had a default, which each request sent.
+
+**Fix.** A request that names no policy keeps the drain's own.
+
+**Test.** `a_repeated_drain_keeps_its_id_and_its_leave_to_shut_down_and_a_new_one_has_neither`.
