@@ -42,6 +42,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::REFUSE_STARTS, refuse_starts)
         .on(route::ALLOW_STARTS, allow_starts)
         .on(route::SHUT_DOWN_DOMAIN, shut_down_domain)
+        .on(route::FORGET_SHUTDOWN, forget_shutdown)
         .on(route::START_DOMAIN, start_domain)
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
@@ -205,6 +206,13 @@ async fn shut_down_domain(
     Path(uuid): Path<String>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.shut_down_domain(&uuid)).await.map(drop)
+}
+
+async fn forget_shutdown(
+    access: CommandAccess,
+    Path(uuid): Path<String>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.forget_shutdown(&uuid)).await.map(drop)
 }
 
 async fn start_domain(

@@ -37,8 +37,13 @@ impl Agent {
                 libvirt.start(domain).map_err(internal)?;
             }
             resume_autostart(libvirt, domain).map_err(internal)?;
-            self.shut_down.remove(uuid).map_err(internal)
+            self.forget_shutdown(uuid)
         })
+    }
+
+    /// The domain's autostart stays off, since it may run elsewhere.
+    pub fn forget_shutdown(&self, uuid: &str) -> Result<(), Problem> {
+        self.shut_down.remove(uuid).map_err(internal)
     }
 
     /// `switch` is told whether the domain is active.

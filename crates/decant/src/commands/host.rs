@@ -18,6 +18,9 @@ const REDRAW: Duration = Duration::from_millis(100);
 
 const LEFT: &str = "shut off, and left on the host";
 const TO_RESTART: &str = "shut down, to be started before the host opens";
+pub const NEEDS_CONFIRM: &str = "its agent says that the store was lost or put back, so no VM is \
+                                 booted, shut down or started again; add any host that is missing, \
+                                 then say `decant host confirm`";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -261,6 +264,8 @@ fn list(hosts: &[Host]) -> String {
 /// The most pressing remark on a host, and then the domains that are off.
 fn note(host: &Host) -> String {
     let remark = (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
+        .or(host.needs_confirm.then(|| NEEDS_CONFIRM.into()))
+        .or(host.may_reboot.as_ref().map(|why| format!("it may reboot: {why}")))
         .or(host.compute_service.as_ref().map(compute_service))
         .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))
         .or(host.migration_address.map(|it| format!("VMs arrive at {it}")));

@@ -409,3 +409,68 @@ fn a_repeated_drain_keeps_its_id_and_its_leave_to_shut_down_and_a_new_one_has_ne
         assert_eq!(simulator.fleet.host("a").unwrap().drain_id != id, is_new);
     }
 }
+
+#[test]
+fn a_domain_is_shut_down_only_after_a_scan_that_began_once_that_was_due() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    drain(&mut simulator, Unmovable::ShutDown);
+    let FleetSimulator { mut fleet, now_ms, .. } = simulator;
+    let mut is_asked = |after_s: u64, scanned_s: u64| {
+        let mut report = site(|it| _ = it.vms.remove(0)).1.remove(0);
+        report.scanned_us = Some(scanned_s * 1_000_000);
+        report.watermark.clock_us = after_s * 1_000_000;
+        fleet.handle_report(report);
+        fleet.handle_saved(fleet.changes_made());
+        !fleet.step(now_ms + (after_s + 1) * 1000).is_empty()
+    };
+    assert!(!(0..5).any(|after_s| is_asked(after_s, 0)));
+    assert!((5..7).any(|after_s| is_asked(after_s, 5)));
+}
+
+fn overview(simulator: &FleetSimulator) -> String {
+    format!("{:?}", simulator.fleet.overview(simulator.now_ms).hosts)
+}
+
+#[test]
+fn after_an_old_store_nothing_is_shut_down_until_the_hosts_are_confirmed() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    simulator.fleet.handle_old_store("b", 5);
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+    assert!(overview(&simulator).contains("decant host confirm"));
+    simulator.fleet.confirm_hosts();
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator), []);
+}
+
+#[test]
+fn a_drain_that_an_old_store_brings_back_shuts_nothing_down() {
+    let mut simulator = at_rest(site(|it| _ = it.vms.remove(0)));
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.fleet.handle_old_store("b", 5);
+    simulator.fleet.confirm_hosts();
+    simulator.handovers(30);
+    assert_eq!(gpu(&simulator).len(), 1);
+}
+
+#[test]
+fn a_domain_that_only_its_host_remembers_is_started_after_an_old_store_and_else_forgotten() {
+    for is_old in [true, false] {
+        let mut simulator = at_rest(site(|it| it.vms.clear()));
+        let shut_down = Some([("1".into(), "gpu".into())].into());
+        simulator
+            .fleet
+            .handle_report(Report { shut_down, ..site(|it| it.vms.clear()).1.remove(0) });
+        if is_old {
+            simulator.fleet.handle_old_store("b", 5);
+            simulator.fleet.uncordon("a").unwrap();
+            simulator.handovers(30);
+            assert!(overview(&simulator).contains("`gpu` stays shut down, since the store"));
+            simulator.fleet.confirm_hosts();
+        }
+        let repair = if is_old { Repair::Start } else { Repair::ForgetShutdown }("1".into());
+        let first = (0..30).find_map(|_| simulator.tick(1000).pop());
+        assert_eq!(first, Some(Order::Repair { host: "a".into(), repair }));
+    }
+}

@@ -31,6 +31,8 @@ pub enum Repair {
     ShutDown(String),
     /// Start that domain again.
     Start(String),
+    /// Have its host forget that it is to be started.
+    ForgetShutdown(String),
 }
 
 impl Fleet {

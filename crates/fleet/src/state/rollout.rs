@@ -64,8 +64,7 @@ impl Fleet {
             hosts,
             policy,
             state: State::Running,
-            // It is the rollout's ID too.
-            started_ms: now_ms + u64::from(self.rollout_started_ms() == Some(now_ms)),
+            started_ms: now_ms,
             ended_ms: None,
             failures: 0,
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),

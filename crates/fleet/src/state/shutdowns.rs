@@ -3,6 +3,8 @@
 //! They go last, so that none is down for a drain that then blocks. Each is in the store before it is
 //! asked, so that any leader starts it again. None is ever destroyed.
 //!
+//! The host keeps the list too. Its word replaces that of an old store, and a sound store's replaces it.
+//!
 //! Its owner may have started it on another host meanwhile. So a start waits until every other host
 //! has listed its domains since that start became due.
 
@@ -22,12 +24,16 @@ const GRACE_PERIOD_MS: u64 = 10 * 60_000;
 const START_TIMEOUT_MS: u64 = 3 * 60_000;
 /// A guest that is still booting misses the request, so it is repeated.
 const INTERVAL_MS: u64 = 10_000;
+/// Each order costs a task until its host answers.
+const FORGOTTEN_AT_ONCE: usize = 4;
 
 /// Why such a domain is not moved: no other host would start it again.
 pub(super) const WAS_ASKED: &str = "it was asked to shut down, and may yet do so; it can move 10 \
                                     minutes after its host has been uncordoned";
 
 const IS_SILENT: &str = "which does not list its domains; bring that back, or remove it";
+const IS_UNCONFIRMED: &str = "the store was lost or put back; add any host that is missing, then \
+                              say `decant host confirm`";
 
 impl Fleet {
     /// Whether the host's drain, or the rollout in which it has a turn to come, has that policy. An
@@ -46,32 +52,53 @@ impl Fleet {
             && self.rollout_state() == Some(&State::Running);
         let vms = host.occupancy.vms();
         (host.intent.may_shut_down || could_hand_over && self.may_shut_down(name, host, false))
+            && host.unlisted().or(host.why_no_start_lock()).is_none()
             && !vms.is_empty()
             && vms.iter().all(|vm| host.can_shut_down(vm))
     }
 
     /// Not on a host that may reboot, or whose patch has failed; nor on the word of an old store.
     pub(super) fn may_restart(&self, host: &HostRecord) -> bool {
-        let has_untried_patch = host.intent.turn.is_canary && host.is_installing();
-        !(host.may_reboot().is_some() || has_untried_patch || host.has_drain())
-            && self.witnesses.is_empty()
+        is_back(host) && self.witnesses.is_empty()
     }
 
     pub(super) fn advance_shutdowns(&mut self) -> Vec<Order> {
+        self.adopt_hosts_lists();
         let is_concerned = |(name, host): &(&String, &HostRecord)| {
             !host.intent.to_restart.is_empty()
                 || host.power.overdue.is_some()
+                || host.power.wanted.is_some()
+                || host.own_restarts().is_some_and(|it| !it.is_empty())
                 || self.is_shutdown_due(name, host)
         };
         let names = Vec::from_iter(self.hosts.iter().filter(is_concerned).map(|it| it.0.clone()));
         let mut orders = Vec::new();
         for name in names {
-            let repairs = self.advance_shutdown(&name).into_iter();
+            let repairs = self.advance_shutdown(&name).into_iter().chain(self.given_up(&name));
             orders.extend(repairs.map(|repair| Order::Repair { host: name.clone(), repair }));
         }
         orders.retain(|order| !self.repairing.contains(order));
         self.repairing.extend(orders.iter().cloned());
         orders
+    }
+
+    /// After an old store, takes each host's own word for which domains are to be started.
+    fn adopt_hosts_lists(&mut self) {
+        for name in self.hosts_where(|it| it.intent.has_outdated_restarts && it.reachable) {
+            if let Some(own) = self.hosts[&name].own_restarts().cloned() {
+                self.amend_restarts(&name, |it| *it = own);
+            }
+            self.amend(&name, |it| it.has_outdated_restarts = false);
+        }
+    }
+
+    /// Has a host forget the domains that are no longer to be started, as they run elsewhere or are gone.
+    fn given_up(&self, name: &str) -> Vec<Repair> {
+        let host = &self.hosts[name];
+        let is_sure = host.reachable && host.last_change <= self.changes.saved;
+        let own = host.own_restarts().filter(|_| is_sure).into_iter().flat_map(BTreeMap::keys);
+        let stale = own.filter(|id| !host.intent.to_restart.contains_key(*id));
+        stale.take(FORGOTTEN_AT_ONCE).cloned().map(Repair::ForgetShutdown).collect()
     }
 
     /// Nothing is shut down that could not be started again. A host that has lost its turn for that
@@ -82,9 +109,12 @@ impl Fleet {
             |vm: &&planner::Vm| !host.intent.to_restart.values().any(|it| *it == vm.name);
         let vm =
             &host.occupancy.vms().iter().filter(is_unasked).find(|vm| host.can_shut_down(vm))?.name;
-        let other = self
-            .may_shut_down(name, host, host.intent.drain)
-            .then(|| self.awaited_host(name, 0))??;
+        if !self.may_shut_down(name, host, host.intent.drain) {
+            return None;
+        } else if !self.witnesses.is_empty() {
+            return Some(format!("`{vm}` is not shut down, since {IS_UNCONFIRMED}"));
+        }
+        let other = self.awaited_host(name, 0)?;
         Some(format!(
             "`{vm}` is not shut down, since its start would wait for `{other}`, {IS_SILENT}"
         ))
@@ -93,8 +123,11 @@ impl Fleet {
     fn advance_shutdown(&mut self, name: &str) -> Vec<Repair> {
         let (host, now_ms) = (&self.hosts[name], self.now_ms);
         let is_on = self.may_restart(host);
+        let awaits_confirm = host.unstarted().next().filter(|_| is_back(host) && !is_on);
+        let why_no_start =
+            awaits_confirm.map(|(_, vm)| format!("`{vm}` stays shut down, since {IS_UNCONFIRMED}"));
         if (!is_on || host.intent.to_restart.is_empty())
-            && let Some(why) = self.why_no_shutdown(name)
+            && let Some(why) = why_no_start.or_else(|| self.why_no_shutdown(name))
         {
             let power = &mut self.host_mut(name).power;
             (power.wanted, power.overdue) = (None, Some(why));
@@ -114,7 +147,11 @@ impl Fleet {
             true => (host.intent.to_restart.clone().into_iter())
                 .filter(|(id, _)| is_late || host.intent.seen_off.contains(id))
                 .collect(),
-            false => host.live_copies().filter_map(domain).collect(),
+            false => (host.live_copies().filter_map(domain))
+                .filter(|(id, _)| {
+                    host.intent.to_restart.contains_key(id) || self.may_ask(name, id, since_ms)
+                })
+                .collect(),
         };
         let is_starting = is_on && host.unstarted().next().is_some();
         self.amend_restarts(name, |it| it.extend(pending.clone()));
@@ -127,8 +164,8 @@ impl Fleet {
                     && !(is_on && (it.is_shutdown_scheduled || it.refuses_starts == Some(true)))
             });
         let power = &mut host.power;
-        power.wanted =
-            (is_wanted && !host.intent.to_restart.is_empty()).then_some((is_on, since_ms));
+        power.wanted = (is_wanted && !(is_on && host.intent.to_restart.is_empty()))
+            .then_some((is_on, since_ms));
         if last.is_none() || pending.is_empty() {
             (power.pending_ms, power.next_ms, power.refusal, power.overdue) =
                 (now_ms, now_ms, None, None);
@@ -159,6 +196,15 @@ impl Fleet {
         let running = Vec::from_iter(others.filter_map(|copy| ids.take(copy.spec.uuid()?)));
         self.amend_restarts(name, |it| it.retain(|id, _| !running.contains(id)));
         ids.into_iter().map(Repair::Start).collect()
+    }
+
+    /// Whether a domain whose shutdown became due at `due_ms` may be asked for the first time. libvirt tells nobody when
+    /// a snapshot goes or a backup begins, so its host must have looked at it again since.
+    fn may_ask(&self, name: &str, id: &str, due_ms: u64) -> bool {
+        let host = &self.hosts[name];
+        let forget = Order::Repair { host: name.into(), repair: Repair::ForgetShutdown(id.into()) };
+        host.scanned_ms.is_none_or(|scanned_ms| scanned_ms >= due_ms)
+            && !self.repairing.contains(&forget)
     }
 
     /// Another host that has yet to list the domains that it had at `due_ms`.
@@ -199,7 +245,7 @@ impl Fleet {
     pub(super) fn forget_destroyed(&mut self, target: &Target) {
         let Some(id) = target.spec.uuid() else { return };
         let is_concerned = |host: &HostRecord| host.is_to_restart(&target.spec);
-        for name in self.hosts_where(|host| is_concerned(host) && self.may_restart(host)) {
+        for name in self.hosts_where(|host| is_concerned(host) && is_back(host)) {
             self.amend_restarts(&name, |it| _ = it.remove(id));
         }
     }
@@ -271,5 +317,18 @@ impl Fleet {
                 it.has_bad_patch &= silent.is_none();
             });
         }
+    }
+}
+
+/// Whether nothing is left of the drain or the patch for which a host's domains were shut down.
+fn is_back(host: &HostRecord) -> bool {
+    let has_untried_patch = host.intent.turn.is_canary && host.is_installing();
+    !(host.may_reboot().is_some() || has_untried_patch || host.has_drain())
+}
+
+impl HostRecord {
+    /// See [`Report::shut_down`](decant_api::agent::Report::shut_down).
+    fn own_restarts(&self) -> Option<&BTreeMap<String, String>> {
+        self.report.as_ref()?.shut_down.as_ref()
     }
 }

@@ -72,6 +72,9 @@ routes! {
     /// Ask the guest of a persistent domain to shut down, as `virsh shutdown` does
     SHUT_DOWN_DOMAIN = POST "/v2/domains/{uuid}/shutdown",
         fn shut_down_domain(uuid: &str) gives_nothing;
+    /// Forget that a domain was shut down, and is to be started again
+    FORGET_SHUTDOWN = DELETE "/v2/domains/{uuid}/shutdown",
+        fn forget_shutdown(uuid: &str) gives_nothing;
     /// Start a domain, unless it runs
     START_DOMAIN = POST "/v2/domains/{uuid}/start", fn start_domain(uuid: &str) gives_nothing;
 
