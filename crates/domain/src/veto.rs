@@ -20,7 +20,7 @@ pub fn of_domain(
     if let Some(reason) = interrupts::why_not(domain, xml) {
         return Ok(Some(reason));
     }
-    if let Err(reason) = check_no_mapped_file(&DomainXml::parse(xml)?) {
+    if let Err(reason) = check_harmless(&DomainXml::parse(xml)?) {
         return Ok(Some(reason));
     }
     if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
@@ -30,6 +30,11 @@ pub fn of_domain(
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";
     Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
+}
+
+/// Refuses a domain whose arrival would destroy files on any destination.
+fn check_harmless(xml: &DomainXml<'_>) -> Result<(), String> {
+    xml.check_name().and_then(|()| check_no_mapped_file(xml))
 }
 
 /// Where distributions put QEMU, besides the default `emulators`.
@@ -47,7 +52,7 @@ impl Libvirt {
             Err(error) => return (None, vec![error.to_string()]),
         };
         let immovable = xml.immovable_parts().map(|it| format!("libvirt cannot migrate {it}"));
-        let vetoes = Vec::from_iter(immovable.chain(check_no_mapped_file(&xml).err()));
+        let vetoes = Vec::from_iter(immovable.chain(check_harmless(&xml).err()));
         if !vetoes.is_empty() {
             return (None, vetoes);
         }
@@ -62,7 +67,7 @@ impl Libvirt {
         host.directories.extend(stored.filter(|it| it.is_absolute() && !is_systems(it)));
         host.emulators.extend(OTHER_EMULATORS.map(PathBuf::from));
 
-        let Verdict { risks, mut blockers } = host.vet(&xml);
+        let Verdict { risks, mut blockers, .. } = host.vet(&xml);
         let misplaced = sockets.iter().filter(|it| is_systems(&it.path));
         blockers
             .extend(misplaced.map(|it| format!("{} is no place for a socket", it.path.display())));

@@ -20,6 +20,9 @@ pub const LOG_DIRECTORY: &str = "/var/log/libvirt/qemu";
 /// Where libvirt keeps the state of each domain's TPM, unless its XML names a place.
 const TPM_DIRECTORY: &str = "/var/lib/libvirt/swtpm";
 
+/// Where libvirt keeps each domain's UEFI variables, unless its XML names a place.
+const NVRAM_DIRECTORY: &str = "/var/lib/libvirt/qemu/nvram";
+
 /// A file that libvirt or QEMU opens for a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NamedFile {
@@ -63,6 +66,11 @@ impl NamedFile {
         Self { path, role, is_written, is_qcow2, is_device, is_shareable, on_every_host: &[] }
     }
 
+    fn variables(path: PathBuf, is_qcow2: bool) -> Self {
+        let (role, on_every_host) = (Role::Plain, &[NVRAM_DIRECTORY]);
+        Self { role, is_written: true, on_every_host, ..Self::backing(path, is_qcow2) }
+    }
+
     /// `attribute` is `None` for the text of `element`.
     fn new(element: Node<'_, '_>, attribute: Option<&str>, path: PathBuf) -> Self {
         let plain = Self { role: Role::Plain, ..Self::backing(path, false) };
@@ -88,10 +96,7 @@ impl NamedFile {
                 let is_qcow2 = is_qcow2 || says_qcow2("templateFormat");
                 Self { is_qcow2, on_every_host: &["/usr/share"], ..plain }
             }
-            ("nvram", None) => {
-                let on_every_host = &["/var/lib/libvirt/qemu/nvram"];
-                Self { is_written: true, is_qcow2, on_every_host, ..plain }
-            }
+            ("nvram", None) => Self::variables(plain.path, is_qcow2),
             ("log", _) => Self { is_written: true, on_every_host: &[LOG_DIRECTORY], ..plain },
             ("backend", _) => {
                 let on_every_host = &["/dev/urandom", "/dev/random"];
@@ -117,7 +122,7 @@ impl DomainXml<'_> {
         self.root().has_attribute("id")
     }
 
-    /// Every file that it names. The list is complete only for XML that has passed vetting.
+    /// Every file that it names, or leaves to libvirt to name. The list is complete only for XML that has passed vetting.
     pub fn files(&self) -> Vec<NamedFile> {
         let sections = self.root().children().filter(|it| !is_named(*it, "metadata"));
         let mut files = Vec::new();
@@ -153,7 +158,29 @@ impl DomainXml<'_> {
                 paths.map(|it| NamedFile::new(element, Some(it.name()), it.value().into())),
             );
         }
+        files.extend(self.default_variables());
         files
+    }
+
+    /// The files that libvirt may choose for UEFI variables whose path is left out. Which of them
+    /// depends on the host's firmware.
+    fn default_variables(&self) -> Vec<NamedFile> {
+        let says = |path, name, value| self.all(path).any(|it| it.attribute(name) == Some(value));
+        let may_have = self.has("os/nvram")
+            || says("os", "firmware", "efi")
+            || says("os/loader", "type", "pflash");
+        let is_named =
+            self.has("os/nvram/source") || self.all("os/nvram").any(|it| !text_of(it).is_empty());
+        if !may_have || is_named || says("os/loader", "stateless", "yes") {
+            return Vec::new();
+        }
+        let choices = |name| {
+            [("fd", false), ("qcow2", true)].map(|(suffix, is_qcow2)| {
+                let path = format!("{NVRAM_DIRECTORY}/{name}_VARS.{suffix}");
+                NamedFile::variables(path.into(), is_qcow2)
+            })
+        };
+        self.all("name").map(text_of).flat_map(choices).collect()
     }
 
     /// The files that QEMU maps as a device's memory, such as an NVDIMM's. A migration takes that for
@@ -170,13 +197,17 @@ impl DomainXml<'_> {
     /// The files other than disks that a migration's destination overwrites: those with the guest's state,
     /// and what character devices write to. The XML need not have passed vetting.
     pub fn overwritten_files(&self) -> Vec<PathBuf> {
-        self.state_files().into_iter().chain(self.outputs().map(|it| it.0)).collect()
+        let mut files = self.state_files();
+        files.extend(self.default_variables().into_iter().map(|it| it.path));
+        files.extend(self.outputs().map(|it| it.0));
+        files
     }
 
     /// Those of them whose contents are lost by that, unless they are mapped as memory.
     pub fn replaced_files(&self) -> Vec<PathBuf> {
         let (mut files, mapped) = (self.state_files(), self.mapped_files());
         files.retain(|it| !mapped.contains(it));
+        files.extend(self.default_variables().into_iter().map(|it| it.path));
         files.extend(self.outputs().filter(|it| !it.1).map(|it| it.0));
         files
     }

@@ -351,7 +351,7 @@ fn a_disk_is_safe_only_on_the_hosts_listed_devices_and_servers() {
         (NETWORK, rbd(monitors) + luks, "encryption"),
         ("type='volume'", "<source pool='default' volume='web'/>".into(), "volume"),
     ] {
-        let Verdict { risks, blockers } = verdict(&with_disk(attributes, &children)).unwrap();
+        let Verdict { risks, blockers, .. } = verdict(&with_disk(attributes, &children)).unwrap();
         assert_eq!(blockers, [""; 0], "{children}");
         assert!(risks.is_empty() == risk.is_empty() && risks.concat().contains(risk), "{risks:?}");
     }
@@ -388,7 +388,7 @@ fn what_tools_and_newer_libvirts_write_is_carried_and_needs_trust_if_it_names_th
         ),
         (setting(&format!("<q:commandline xmlns:q='{QEMU}'>{ignition}</q:commandline>")), false),
     ] {
-        let Verdict { risks, blockers } = verdict(&xml).unwrap();
+        let Verdict { risks, blockers, .. } = verdict(&xml).unwrap();
         assert_eq!((risks.is_empty(), blockers), (is_safe, vec![]), "{risks:?}");
     }
     for video in ["<driver name='vhostuser'/>", "<model type='virtio' device='virtio-vga-gl'/>"] {
@@ -429,4 +429,94 @@ fn a_device_that_the_guest_has_as_a_lun_is_not_read_by_threads() {
         DomainXml::parse(&xml).unwrap().reads_disks_by_threads()
     };
     assert!(is_by_threads(BLOCK) && !is_by_threads("type='block' device='lun'"));
+}
+
+#[test]
+fn a_name_that_is_a_path_is_refused_from_any_source() {
+    let named = |name| verdict(&edited("<name>web<", &format!("<name>{name}<"))).unwrap();
+    for name in ["..", ".", "../db", ".<!-- -->."] {
+        let verdict = named(name);
+        for refusal in [verdict.may_start(true), verdict.for_engine(true)] {
+            assert!(refusal.unwrap_err().contains("for a path"), "{name}");
+        }
+    }
+    for name in ["...", "web..old", "web, the second"] {
+        assert_eq!(named(name).for_engine(false), Ok(()));
+    }
+}
+
+#[test]
+fn text_gives_qemu_no_options_and_libvirt_no_paths() {
+    let device = |xml: &str| edited("</devices>", &format!("{xml}</devices>"));
+    let setting = |xml: &str| edited("</domain>", &format!("{xml}</domain>"));
+    let entry = |xml| setting(&format!("<sysinfo type='fwcfg'>{xml}</sysinfo>"));
+    let alone = |xml| format!("<domain type='kvm'>{xml}</domain>");
+    for xml in [
+        entry("<entry name='opt/x'>v,string=,file=/etc/shadow</entry>"),
+        entry("<entry name='opt/x'>v,,<b>,</b>file=secret</entry>"),
+        entry("<entry name='x,file=secret'/>"),
+        entry("<entry name='x' file='/srv/vms/a,file=/etc/shadow'/>"),
+        device("<graphics type='vnc'><listen type='address' address='a,reverse=on'/></graphics>"),
+        device("<graphics type='vnc' listen='a,reverse=on'/>"),
+        alone("<cpu><model>qemu64,pmu=on</model></cpu>"),
+        alone("<os><initrd>/srv/vms/a,/etc/shadow</initrd></os>"),
+        alone("<os><initrd>/srv/vms/link a</initrd></os>"),
+        alone("<resource><partition>/../system.slice</partition></resource>"),
+    ] {
+        let reason = verdict(&xml).unwrap().may_start(false).expect_err(&xml);
+        assert!(reason.contains("> has a `"), "{reason}");
+    }
+    for xml in [
+        entry("<entry name='opt/com.coreos/config'>{\"a\": 1,, \"b\": \"/\"}</entry>"),
+        setting(
+            "<sysinfo type='smbios'><bios><entry name='vendor'>A/S, Inc.</entry></bios></sysinfo>",
+        ),
+        device("<graphics type='vnc' passwd='a,b/c'/>"),
+        alone("<title>a, b/c</title><cputune><vcpupin vcpu='0' cpuset='1,3'/></cputune>"),
+        alone("<resource><partition>/machine/web</partition></resource>"),
+    ] {
+        assert_eq!(vet(&xml), Ok(()));
+    }
+}
+
+#[test]
+fn a_socket_with_no_mode_is_taken_for_one_that_connects() {
+    for (kind, target) in [("serial", ""), ("console", ""), ("channel", "<target type='virtio'/>")]
+    {
+        let with = |source: &str| {
+            let device = format!("<{kind} type='unix'>{source}{target}</{kind}></devices>");
+            vet(&edited("</devices>", &device))
+        };
+        let path = "path='/var/lib/libvirt/qemu/service.sock'";
+        assert!(with(&format!("<source {path}/>")).unwrap_err().contains("connect"), "{kind}");
+        assert_eq!((with(&format!("<source mode='bind' {path}/>")), with("")), (Ok(()), Ok(())));
+    }
+}
+
+#[test]
+fn a_display_listens_only_on_a_network_that_is_allowed() {
+    let display = "<graphics type='vnc'><listen type='network' network='management'/></graphics>";
+    let refusal = vet(&edited("</devices>", &format!("{display}</devices>"))).unwrap_err();
+    assert_eq!(refusal, "management is not among `interfaces`");
+}
+
+#[test]
+fn uefi_variables_count_as_a_file_though_their_path_is_left_to_libvirt() {
+    let counts = |os: &str| {
+        let xml = format!("<domain><name>db</name>{os}</domain>");
+        let xml = DomainXml::parse(&xml).unwrap();
+        let written = xml.files().into_iter().filter(|it| it.is_written).map(|it| it.path);
+        [written.collect(), xml.overwritten_files(), xml.replaced_files()]
+            .map(|it| it.contains(&"/var/lib/libvirt/qemu/nvram/db_VARS.fd".into()))
+    };
+    for (os, expected) in [
+        ("<os><nvram template='/usr/share/vars'/></os>", true),
+        ("<os firmware='efi'/>", true),
+        ("<os><loader readonly='yes' type='pflash'>/usr/share/code</loader></os>", true),
+        ("<os firmware='efi'><nvram>/srv/vms/vars</nvram></os>", false),
+        ("<os firmware='efi'><loader stateless='yes'/></os>", false),
+        ("<os/>", false),
+    ] {
+        assert_eq!(counts(os), [expected; 3], "{os}");
+    }
 }

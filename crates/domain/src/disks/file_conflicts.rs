@@ -161,21 +161,6 @@ impl Libvirt {
         Ok(self.check_targets(files, &owners).map(|()| reservation))
     }
 
-    /// On the source, for a destination with no agent: as [`Self::check_unowned`], by the XML of that
-    /// host's domains. Its links cannot be followed from here.
-    pub fn check_unowned_among(
-        &self,
-        files: &[PathBuf],
-        is_other: impl Fn(&Domain) -> bool,
-        domains: &[String],
-    ) -> Result<(), String> {
-        let owners = domains.iter().filter_map(|text| {
-            let xml = DomainXml::parse(text).ok()?;
-            Some(self.owner(xml.domain().ok().filter(&is_other)?, xml.is_live(), &xml))
-        });
-        check_paths(files, &Vec::from_iter(owners))
-    }
-
     fn owners(
         &self,
         files: &[PathBuf],

@@ -7,6 +7,7 @@
 mod disks;
 mod immovable;
 mod list;
+mod text;
 mod verdict;
 
 use std::path::{Component, Path, PathBuf};
@@ -16,8 +17,8 @@ use roxmltree::Node;
 pub use self::disks::lists_device;
 pub use self::verdict::Verdict;
 use crate::DomainXml;
-use crate::files::{NamedFile, PATH_ATTRIBUTES, Role};
-use crate::xml::{QEMU_NAMESPACE, text_of};
+use crate::files::{NamedFile, Role};
+use crate::xml::{QEMU_NAMESPACE, child, text_of};
 
 /// What a host lets a domain use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,13 +40,14 @@ pub struct Policy<'a> {
 impl Policy<'_> {
     /// Answers both questions. It goes by the text of each path, and opens no file.
     pub fn vet(&self, xml: &DomainXml<'_>) -> Verdict {
-        let mut verdict = Verdict::default();
+        let mut verdict = Verdict { veto: xml.check_name().err(), ..Verdict::default() };
         if xml.is_pinned_to_libvirt() {
             verdict.block("its metadata asks for libvirt's own migration".into());
         }
         vet_element(xml.root(), "", &mut verdict);
         xml.all("devices/disk").for_each(|it| disks::vet(it, self.storage_servers, &mut verdict));
         vet_labels(xml, &mut verdict);
+        vet_socket_modes(xml, &mut verdict);
         self.vet_programs(xml, &mut verdict);
         self.vet_interfaces(xml, &mut verdict);
         xml.files().iter().for_each(|file| self.vet_file(file, &mut verdict));
@@ -81,7 +83,8 @@ impl Policy<'_> {
         let sources = |attribute| {
             xml.all("devices/interface/source").filter_map(move |it| it.attribute(attribute))
         };
-        for name in sources("bridge").chain(sources("network")).chain(xml.taps()) {
+        let displays = xml.all("devices/graphics/listen").filter_map(|it| it.attribute("network"));
+        for name in sources("bridge").chain(sources("network")).chain(xml.taps()).chain(displays) {
             if !self.interfaces.iter().any(|rule| fits(rule, name)) {
                 verdict.refuse(format!("{name} is not among `interfaces`"));
             }
@@ -149,23 +152,14 @@ fn vet_element(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
         for setting in element.descendants().filter(Node::is_element) {
             vet_values(setting, path, verdict);
             vet_attributes(setting, attributes, verdict);
+            text::vet(setting, path, verdict);
         }
         return;
     }
     // What is in a device of an unknown kind would only repeat that.
     let is_known = vet_values(element, path, verdict);
     vet_attributes(element, attributes, verdict);
-    // libvirt makes paths of some names, such as a channel's, and replaces what it finds there.
-    let may_have_slash = |name| {
-        PATH_ATTRIBUTES.contains(&name)
-            || ["passwd", "value", "usage", "rendernode"].contains(&name)
-            || path == "devices/disk/source" && ["dev", "name"].contains(&name)
-    };
-    for odd in
-        element.attributes().filter(|it| it.value().contains('/') && !may_have_slash(it.name()))
-    {
-        verdict.refuse(format!("<{name}> has a `/` in its `{}`", odd.name()));
-    }
+    text::vet(element, path, verdict);
     if path == "metadata" || !is_known {
         return;
     }
@@ -231,6 +225,17 @@ fn vet_labels(xml: &DomainXml<'_>, verdict: &mut Verdict) {
     for label in xml.all("seclabel").filter(|it| it.attribute("type") == Some("none")) {
         if label.attribute("model") != Some("none") {
             verdict.risk("<seclabel type='none'> asks for no confinement".into());
+        }
+    }
+}
+
+/// With a path and no `mode`, QEMU connects to the socket that is there, and makes none of its own.
+fn vet_socket_modes(xml: &DomainXml<'_>, verdict: &mut Verdict) {
+    let devices = xml.all("devices").flat_map(|it| it.children());
+    for device in devices.filter(|it| it.attribute("type") == Some("unix")) {
+        let source = child(device, "source");
+        if source.is_some_and(|it| it.has_attribute("path") && !it.has_attribute("mode")) {
+            verdict.judge(None, || "source mode='connect'".into());
         }
     }
 }

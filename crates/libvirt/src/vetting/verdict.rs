@@ -3,6 +3,8 @@
 /// What vetting has against a domain. Each list is in the order of the XML, with no repeats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verdict {
+    /// Why starting it would harm the host, whoever has sent it.
+    pub veto: Option<String>,
     /// Why it is not known to be safe to start.
     pub risks: Vec<String>,
     /// Why the engine cannot carry it.
@@ -13,12 +15,14 @@ impl Verdict {
     /// Whether a destination may give the XML to its libvirt, for either carrier. A source `is_trusted`
     /// by the proxy's grant or by the operator's consent.
     pub fn may_start(&self, is_trusted: bool) -> Result<(), String> {
-        self.risks.first().filter(|_| !is_trusted).cloned().map_or(Ok(()), Err)
+        let risk = self.risks.first().filter(|_| !is_trusted);
+        self.veto.as_ref().or(risk).cloned().map_or(Ok(()), Err)
     }
 
     /// Whether the engine can carry the domain, and it [may start](Self::may_start).
     pub fn for_engine(&self, is_trusted: bool) -> Result<(), String> {
-        self.blockers.first().cloned().map_or_else(|| self.may_start(is_trusted), Err)
+        let first = self.veto.as_ref().or(self.blockers.first());
+        first.cloned().map_or_else(|| self.may_start(is_trusted), Err)
     }
 
     pub(super) fn risk(&mut self, reason: String) {
