@@ -27,7 +27,7 @@ VFIO's eventfds must not be signalled. So a domain that has both still blocks th
 
 **Test.** `checks/findings/libvirt/io-thread-hangs.sh`, also with `proxy`, and `interrupts::tests`. With `kvm` the script runs under KVM, where it fails on 64dcabd. It has a virtio disk; SCSI was not tried.
 
-**Still open.** Nothing tells a queue's eventfd from VFIO's (`known_issue_k20_…`). Under the proxy, libvirt moves such a domain as its caller has asked, and the agent logs that its disk may hang.
+**Still open.** Nothing tells a queue's eventfd from VFIO's (`known_issue_k20_…`).
 
 **Second reader.** The first fix refused every such domain, though they are common and the move can be made safe. I replaced it with the above.
 
@@ -40,3 +40,5 @@ That costs one AIO context for the agent's life. Where it can get none, as when 
 **Second reader, of the doorbells.** `no_doorbell_is_rung` fails without that mend. The rest was only read. The match is on the XML's text, so a description that names such a device counts too, which errs towards refusing.
 
 **Second reader, of the signal.** No fault found. A host without AIO had no test: `known_issue_k20_without_aio_…` shows the held thread, and `a_disk_is_woken_without_aio_too` the write.
+
+**The proxy** refuses a domain whose disk could not be woken, by whichever way it would go.

@@ -27,7 +27,7 @@ It now gets the link back, unless its log says that it had left.
 **Second reader, of that.** A domain that ended in precopy while its agent was down lost its autostart too (`left-behind.py ended`, which failed before).
 It now gets it back if its log shows no migration that ended it, and the destination's agent vouches that the guest never ran there.
 
-**Still open.** If no agent saw either QEMU end (`left-behind.py doubted`), nothing says whether the guest was sent whole first. It may have run on the destination and moved on,
+**Both agents down.** If no agent saw either QEMU end (`left-behind.py doubted`), nothing says whether the guest was sent whole first. It may have run on the destination and moved on,
 and autostart could boot a second copy. It stays off, and the agent logs how to turn it on. These were considered, and not built:
 
 | evidence | why not |
@@ -38,3 +38,7 @@ and autostart could boot a second copy. It stays off, and the agent logs how to 
 | A qcow2 node whose dirty bit QEMU clears as it hands its disks over | By QEMU's source, an orderly exit clears it too. |
 
 Only a step at the pause ends this, as decant's own moves have. So it shrinks as the proxy passes fewer calls on.
+
+**The proxy now follows the events too.** If the source's QEMU ends with no pause before that, it never sent the guest whole, and the proxy tells the next agent so (`left-behind.py unattended`, and `unvouched` without its wait for the destination's record).
+Giving autostart back whenever the destination lacks the domain was rejected: the guest may have moved on by libvirtd's own socket.
+**Still open** if the proxy is down as well as both agents (`left-behind.py unwitnessed`), or the guest was paused already.

@@ -56,8 +56,8 @@ Still open: the link keeps only the first writing, so of two defines by hand in 
 By hand, with the agent dead before its undefine: the definition goes after a restart of libvirtd or a destroy. After a managed save it stays, and the agent warns every 5 s.
 A domain with metadata of its own kept that, and moved on with the mark by `virsh migrate --persistent` and back by decant, and kept its definition. Only read: this release's vetting and that of 1d217ea pass over metadata.
 
-**Still open.** Under the proxy, if libvirtd restarts before the destination's agent has seen the domain, there is no placeholder yet (`shared-tpm.sh proxy unseen`). There libvirt's caller may run Prepare before any agent hears of the move, and the destination need have no agent at all.
-
 **Second reader, of the TPM's and the clock's mends.** Their test failed with both taken out. The rest was only read, and nothing was found.
 
 **Second reader, of those two mends.** Ran `cut-short autostart`, `restarted` and `late`, and `by-hand`, five times each, side by side. The code was only read.
+
+**Under the proxy,** a libvirtd that restarted before the destination's agent had seen the domain found no placeholder. A domain with a TPM is [no longer passed on](refusals-are-final.md) (`shared-tpm.sh proxy unseen`).

@@ -43,3 +43,5 @@ The source now refuses a domain with such a file if it has reached the destinati
 It costs such a move if that agent is slower than 10 s, dies just then, or rejects the source's certificate.
 
 **A tester** of the fix saw `nvram-behind-a-hang.sh proxy` refused with the new message, and `nvram.sh proxy` pass, once each. By reading, the former script is as strict as it was, but it passes whatever the reason for a refusal.
+
+**A call that is passed on** needs an agent on the destination now, and goes through [the one admission](refusals-are-final.md) (`proxy/admission.py log`, `nvram-unseen.sh proxy link` and `direct`, `nvram-side-by-side.sh proxy`).

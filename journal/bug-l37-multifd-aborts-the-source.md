@@ -28,3 +28,5 @@ decant asks for multifd only from QEMU 11 on. Stock libvirt does the same harm, 
 - **Look for `failing` in QEMU's schema.** That would also cover a distribution's backport, but reads the whole schema for each move. QEMU 11.0 has not been run.
 
 An earlier QEMU's stream is thus as slow as at 39a7c91. The proxy still gives QEMU its caller's own `--parallel`, with stock libvirt's risk.
+
+**A call that is passed on** still had its `--parallel`, and the tester of the connectors lost a guest in 3 to 5 tries. The proxy now drops it under such a QEMU. A caller that is not peer to peer has had the destination prepare for multifd already, so it is refused (`proxy/multifd.py`).

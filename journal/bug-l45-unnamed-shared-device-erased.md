@@ -18,6 +18,6 @@ Nothing then told the copy's target from its source, and a mirror first zeroes i
 **Cost.** A zvol must be zeroed before a disk comes back to it, and must be small enough to be read in 90 s. A disk on one that has never been written, or that is encrypted, blocks its move.
 
 **A wrong guess.** The proxy's callers were at first exempt, on the guess that `virsh migrate --copy-storage-all` erases such a device too. The control showed that it does so only with
-`--migrate-disks-detect-zeroes` (`checks/findings/proxy/stock.py own_copy`), while decant's own copies always detect zeros. So the check holds for every copy that decant makes. A call that is passed on stays libvirt's.
+`--migrate-disks-detect-zeroes`, while decant's own copies always detect zeros. So the check holds for every copy that decant makes. A call that is passed on has it too, through [the one admission](refusals-are-final.md) (`proxy/admission.py device`).
 
 **Test.** `a_shared_device_with_no_name_is_not_copied_onto_itself`.

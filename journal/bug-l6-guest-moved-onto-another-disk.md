@@ -44,7 +44,7 @@ QEMU may have opened the wrong image for writing by then, but the guest has not 
 That costs a helper process during the move, and in the pause the start of another and a few `stat` calls for each image. A mount stays busy for up to 300 s if the controller goes away after the proof.
 `mount-changes.sh` failed before with no argument, and with `prepare`, `finish` and `fallback`.
 
-**Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`). Nor is anything held for a move that the proxy leaves to libvirt (`mount-changes.sh proxy`).
+**Still open for a domain.** A restarted agent holds no files, and checks nothing (`mount-changes.sh restarted`).
 And where QEMU takes its disks over only as it resumes, one call to libvirt lies between the check and the open: by reading, under an older libvirt or QEMU, or in the fallback if an image has grown.
 
 **A tester** of the fix found that it freezes a healthy guest in the fallback, where the source's copy is gone by then (`libvirt/healthy-but-held.sh`): if its ISO is `replaced` or `removed` in precopy or `ejected` just before, or a `hook` points its disk at another mount of the same storage. All four moved before the fix; the engine gives the guest back if its ISO is replaced.
@@ -106,3 +106,5 @@ It now lists the attempts that it has proven in `state_dir/proven`, and refuses 
 The list has the last 256 and does not outlive a reboot, so the gap remains if a controller stands still between its two calls for that long.
 
 **A tester** of the fix for forgotten proofs ran `host/l6-proof-forgotten.sh` with no restart, with a late one, and on two crowded cores. The copy was refused each time.
+
+**A call that is passed on** goes through [the one admission](refusals-are-final.md), and the destination ends a waiting QEMU whose files or paths have changed (`proxy/admission.py mount`). **Still open:** a mount between its last look and Finish (`admission.py late`).

@@ -14,3 +14,5 @@ Only a Confirm of success ends a lost guest's QEMU and leaves its disks alone, s
 **Test.** `x13_a_late_poll_still_sees_how_the_move_failed`; `late-poll.py completed`.
 
 **Second reader.** `virsh domjobinfo --completed` still called a lost guest's move completed. That is mended as above, and it now shows no job.
+
+**Since [PX9](bug-px9-old-abort-ends-new-move.md)** a kept end answers only for a guest that has left, is lost or is held.

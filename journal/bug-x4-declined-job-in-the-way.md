@@ -20,3 +20,5 @@ It still shows the bug on 1d217ea. By hand, thirteen other moves passed under th
 
 **Second reader, of the proxy's refusals.** A caller that is not peer to peer opens the job itself, and sends no Confirm after a failed Perform, which ends that job. A Perform that the proxy refused did not,
 so the domain could not be changed or moved until that caller hung up (`proxy/left-behind.py refused`, which failed before). The proxy now cancels the job first, on the caller's own connection.
+
+**Since [refusals are final](refusals-are-final.md),** a Prepare that fails for both carriers fails the call. `prepare-fails.py` asks that the guest stays, and that the next call moves it.

@@ -37,4 +37,4 @@ A silent destination is now waited for 40 s before that, where 0.1 held the copy
 
 A stopping agent had waited 40 s for a caller's Finish, and 30 s after an arrival that it had seen. It now waits while libvirt's job is open, and from the announcement of a paused arrival. libvirt's keepalive ends the job of a frozen caller.
 
-Six harms remain, and `checks/findings/proxy/stock.py` shows each with no decant running.
+Six harms remained, which stock libvirt has too. [Refusals are final](refusals-are-final.md) says what became of them.

@@ -7,15 +7,17 @@
   agent    b's agent is down
   device   the caller has a device copied that both hosts share
   header   b has a file at the copy's place, whose header names another disk
-  mount    another file is mounted over the disk, just before Prepare or in precopy"""
+  mount    another file is mounted over the disk, just before Prepare or in precopy. In `late` it is mounted just before Finish
+  blank    nothing is in the way of a copy into an empty overlay, which the waiting QEMU has open"""
 
 import os
 import re
+import signal
 import sys
 import threading
 from pathlib import Path
 
-from rig import CALL, PASSED_ON, RELAY, Host, Mailbox, W, main, say, sh, wait
+from rig import CALL, FINISH, PASSED_ON, RELAY, Host, Mailbox, W, main, say, sh, wait
 
 PREPARE = 303
 OWN, FOR_LIBVIRT = ["--p2p", "--p2p --postcopy"], [f"--p2p {PASSED_ON}", ""]
@@ -99,7 +101,7 @@ def header(a, b):
     a.sh("qemu-img create -qf qcow2 /var/web 16M; chmod 666 /var/web")
     b.sh("truncate -s 16M /var/db; qemu-img create -qf qcow2 -F raw -b /var/db /var/web; chmod 666 /var/db /var/web")
     define(a, "type='raw'/><source file='[^']*'", "type='qcow2'/><source file='/var/web'"), a.virsh("start web")
-    wrong = refusals(a, b, [*OWN, ""], "its disks cannot go there", "--copy-storage-all")
+    wrong = refusals(a, b, [*OWN, ""], "/var/db", "--copy-storage-all")
     return wrong or refusals(a, b, FOR_LIBVIRT[:1], "error", "--copy-storage-all --bandwidth 1")
 
 
@@ -123,8 +125,32 @@ def mount(a, b):
     return ["the guest has wrong pages"] * Mailbox(a).wrong_pages()
 
 
+def late(a, b):
+    disk, other = f"{W}/shared/web.raw", f"{W}/shared/other.raw"
+    sh(f"qemu-img create -qf qcow2 {disk} 16M; chmod 666 {disk}; cp -a {disk} {other}")
+    define(a, "type='raw'", "type='qcow2'"), a.virsh("start web")
+
+    def on_message(message, send, _):
+        if (message.procedure, message.kind) == (FINISH, CALL):
+            # The agent looks five times a second, and this falls between two looks.
+            b.signal("agent", signal.SIGSTOP), b.sh(f"mount -n --bind {other} {disk}")
+        send()
+
+    b.relay_peers(on_message)
+    migrate(a, "--migrateuri tcp://b", RELAY), b.signal("agent", signal.SIGCONT)
+    opened = [it for it in Path(f"/proc/{b.qemu()}/fd").glob("*") if it.samefile(other)]
+    return ["the guest has moved onto another file"] * bool(opened and b.state().startswith("running"))
+
+
+def blank(a, b):
+    for host in a, b:
+        host.sh("truncate -s 16M /var/base; qemu-img create -qf qcow2 -F raw -b /var/base /var/web; chmod 666 /var/base /var/web")
+    define(a, "type='raw'/><source file='[^']*'", "type='qcow2'/><source file='/var/web'"), a.virsh("start web")
+    return ["a caller that is not peer to peer cannot copy a disk"] * bool(migrate(a, "--copy-storage-inc"))
+
+
 def test():
-    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount)}[sys.argv[1]]
+    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount, late, blank)}[sys.argv[1]]
     a, b = Host("a"), Host("b")
     a.allow_postcopy(), b.allow_postcopy()
     return case(a, b)

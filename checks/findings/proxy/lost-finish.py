@@ -3,7 +3,7 @@
 
   reply, call     Finish's reply is lost, or the call. In `cut` b then stays out of reach, and in `defined` it has a definition of its own
   agent           as `reply`, and a's agent dies. `frozen` has a's proxy die, and its agent stand still
-  direct          as `reply`, for a caller that is not peer to peer
+  direct          as `reply`, for a caller that is not peer to peer. `answer` also asks that this caller be told the truth
   postcopy        as `reply`, after QEMU's postcopy
   soon, late      the guest runs on b and is deleted, and the reply is lost at once, or 41 s later. In `onward` the guest moves on to c
   orphan          a's proxy dies, and the reply is not lost
@@ -53,7 +53,7 @@ def test():
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
-    manner = {"direct": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, f"--p2p {PASSED_ON}")
+    manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, f"--p2p {PASSED_ON}")
     command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://{RELAY}/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":
@@ -87,6 +87,8 @@ def test():
     if CASE == "restart":
         runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
         return [] if runs(a) else ["the only copy is left paused"]
+    if CASE == "answer":
+        return ["the guest has moved, and its caller hears of a failure"] * bool(said[0] and runs(b))
     if CASE == "direct":
         # Its own Finish has failed, so no answer of the proxy's can tell it better.
         return [] if runs(b) and wait(lambda: a.state() == "undefined", 30) else ["the source keeps its copy"]

@@ -6,7 +6,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{DiskProgress, Outcome, Progress, Request, Steer, Update};
 use decant_api::{
     Failure, Migration, MigrationEngine, MigrationId, Milestone, Phase, Postcopy, Problem,
     ProblemKind, VmOutcome,
@@ -48,6 +48,7 @@ pub fn serve(
     let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
+    peers.runtime.spawn(Agent::keep_probing(agent.clone(), peers.clone()));
     let served = passages.clone();
     BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
@@ -113,6 +114,10 @@ fn answer(
         Request::Conclude(id, has_succeeded) => {
             return send(socket, &passages.conclude(id, has_succeeded));
         }
+        Request::EndedUnsent(id) => {
+            passages.find(id).iter().for_each(|it| it.on_ended_unsent());
+            return send(socket, &());
+        }
         Request::StandBy => {
             let own = socket.local_addr()?.as_pathname().ok_or(io::ErrorKind::NotFound)?.into();
             return decant_proxy::stand_by(socket, own);
@@ -152,7 +157,8 @@ fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result
             return send(socket, &Update::Ended(Outcome::Failed(why.into())));
         };
         let is_over = migration.phase.is_over() && is_handed_back;
-        let progress = progress(&migration, is_over && agent.holds_copy_of(id));
+        let progress =
+            progress(&migration, agent.disk_progress(id), is_over && agent.holds_copy_of(id));
         if last.replace(progress) != Some(progress) {
             send(socket, &Update::Progress(progress))?;
         }
@@ -166,16 +172,24 @@ fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result
     }
 }
 
-fn progress(migration: &Migration, is_held: bool) -> Progress {
+fn progress(migration: &Migration, mut disks: DiskProgress, is_held: bool) -> Progress {
     let Migration { phase, stats, parameters, timeline, .. } = migration;
     let has_reached = |milestone| timeline.iter().any(|mark| mark.milestone == milestone);
     let is_precopy = matches!(phase, Phase::Setup | Phase::Queued | Phase::Active);
     let rounds = stats.rounds.len() + usize::from(is_precopy && has_reached(Milestone::Copying));
     let is_unmeasured = is_precopy && stats.rounds.is_empty() && stats.remaining_bytes == 0;
+    if *phase == Phase::Completed {
+        disks.remaining_bytes = 0;
+    }
     Progress {
         total_bytes: stats.total_bytes,
-        sent_bytes: stats.sent_bytes,
-        remaining_bytes: if is_unmeasured { stats.total_bytes } else { stats.remaining_bytes },
+        // The engine's own figures include the disks, and RAM follows only once those have caught up.
+        sent_bytes: stats.sent_bytes.saturating_sub(disks.sent_bytes),
+        remaining_bytes: if is_unmeasured {
+            stats.total_bytes
+        } else {
+            stats.remaining_bytes.min(stats.total_bytes)
+        },
         zero_pages: stats.zero_pages,
         transfer_rate: stats.transfer_rate,
         dirty_rate: stats.dirty_rate,
@@ -185,6 +199,7 @@ fn progress(migration: &Migration, is_held: bool) -> Progress {
             && matches!(phase, Phase::PostcopyActive | Phase::PostcopyPaused)
             && stats.downtime_us.is_some(),
         is_streamed: migration.engine == MigrationEngine::Libvirt,
+        disks,
         is_held,
         downtime_ms: stats.downtime_us.map(|us| us.div_ceil(1000)),
     }

@@ -27,6 +27,8 @@ pub enum Request {
     PassOn(MigrationId, Unserved),
     /// Says whether that reply is a success. Is answered by one [`Ending`].
     Conclude(MigrationId, bool),
+    /// Says that the source's QEMU has ended before it could send the guest whole. Is answered by one `()`.
+    EndedUnsent(MigrationId),
     /// Has the agent take a caller over when this connection ends. Is answered by one byte, after which
     /// the proxy sends that caller's socket and its notes.
     StandBy,
@@ -187,10 +189,12 @@ pub enum Outcome {
 pub struct Progress {
     /// The size of the guest's RAM.
     pub total_bytes: u64,
-    /// Bytes sent.
+    /// Bytes of RAM sent.
     pub sent_bytes: u64,
     /// Bytes of RAM still to send.
     pub remaining_bytes: u64,
+    /// Of the disks that the engine copies.
+    pub disks: DiskProgress,
     /// Pages sent as zero markers.
     pub zero_pages: u64,
     /// Bytes a second that reach the destination.
@@ -209,4 +213,13 @@ pub struct Progress {
     pub is_streamed: bool,
     /// Whether the migration has ended, and left the source's copy paused. libvirt's job then stays open.
     pub is_held: bool,
+}
+
+/// How far the copies of a domain's disks have got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskProgress {
+    /// Bytes sent.
+    pub sent_bytes: u64,
+    /// Bytes still to send.
+    pub remaining_bytes: u64,
 }

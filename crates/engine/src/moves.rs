@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use decant_api::agent::{Attempt, SourceLoss};
+use decant_api::proxy::DiskProgress;
 use decant_api::{Failure, FailureKind, Mark, Migration, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Stats, Warning, WarningKind};
 use decant_core::recovery::{Marker, Step};
@@ -37,6 +38,9 @@ pub trait Cancel: Send + Sync {
 
     /// See [`Move::on_source_lost`].
     fn on_source_lost(&self, _evidence: SourceLoss) {}
+
+    /// See [`Move::on_source_agent_down`].
+    fn on_source_agent_down(&self) {}
 }
 
 /// A handle on one attempt, in or out.
@@ -62,6 +66,7 @@ struct State {
     postcopy_requested: bool,
     /// See [`Engine::send_supervised`](crate::Engine::send_supervised).
     is_supervised: bool,
+    disk_progress: DiskProgress,
     /// Gone once the attempt has nothing more to do.
     machine: Option<Weak<dyn Cancel>>,
 }
@@ -112,6 +117,25 @@ impl Move {
     pub fn on_source_lost(&self, evidence: SourceLoss) {
         let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
         machine.inspect(|machine| machine.on_source_lost(evidence));
+    }
+
+    /// The address of the source that this host waits for in a paused postcopy, unless a controller
+    /// listens for it.
+    pub fn source_to_probe(&self) -> Option<std::net::IpAddr> {
+        let record = &self.0.state.lock().record;
+        let is_paused = record.migration.phase == decant_api::Phase::PostcopyPaused;
+        record.source_address.filter(|_| is_paused && !record.attempt.timed_by_controller)
+    }
+
+    /// See [`decant_core::destination::Destination::on_source_agent_down`].
+    pub fn on_source_agent_down(&self) {
+        let machine = self.0.state.lock().machine.as_ref().and_then(Weak::upgrade);
+        machine.inspect(|machine| machine.on_source_agent_down());
+    }
+
+    /// The part of a source's figures that is of the disks which the engine copies.
+    pub fn disk_progress(&self) -> DiskProgress {
+        self.0.state.lock().disk_progress
     }
 
     /// Asks the source to switch over now, even if postcopy was forbidden.
@@ -174,6 +198,7 @@ impl Move {
             is_committed: false,
             postcopy_requested: false,
             is_supervised: false,
+            disk_progress: DiskProgress::default(),
             machine: None,
         };
         Self(Arc::new(Shared {
@@ -284,6 +309,20 @@ impl Move {
         if !phase.is_over() {
             stats.sent_bytes += bytes as u64;
         }
+    }
+
+    pub(crate) fn count_disk_bytes(&self, bytes: usize) {
+        let mut state = self.0.state.lock();
+        state.record.migration.stats.sent_bytes += bytes as u64;
+        state.disk_progress.sent_bytes += bytes as u64;
+    }
+
+    pub(crate) fn set_remaining_disk_bytes(&self, bytes: u64) {
+        self.0.state.lock().disk_progress.remaining_bytes = bytes;
+    }
+
+    pub(crate) fn set_source_address(&self, address: std::net::IpAddr) {
+        self.0.state.lock().record.source_address = Some(address);
     }
 
     pub(crate) fn count_compressed(&self, saved_bytes: usize) {

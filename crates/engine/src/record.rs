@@ -28,6 +28,9 @@ pub struct Record {
     /// Where this host took streams when the attempt began, if it is the destination.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub port: Option<u16>,
+    /// Where the source's latest connection came from, if this host is the destination.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_address: Option<std::net::IpAddr>,
     /// The RAM file of this host's copy of the guest. It exists for as long as the attempt goes on.
     pub ram: Option<PathBuf>,
     /// The names and sizes of the guest's RAM regions (QEMU's RAM blocks). Empty if its RAM is one
@@ -51,6 +54,7 @@ impl Record {
             attempt,
             address,
             port: None,
+            source_address: None,
             ram: None,
             regions: Vec::new(),
             migration,

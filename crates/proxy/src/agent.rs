@@ -14,6 +14,7 @@ use decant_libvirt::Uuid;
 use serde::de::DeserializeOwned;
 
 use crate::channel::Channel;
+use crate::source_events::SourceEvents;
 
 /// As long as libvirt waits for a domain's job.
 const STEER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,9 +77,22 @@ impl Agent {
     }
 
     /// Waits for an agent if the guest may be paused until there is one.
-    pub fn conclude(&self, id: MigrationId, has_succeeded: bool, consent: Consent) -> Ending {
+    pub fn conclude(
+        &self,
+        id: MigrationId,
+        has_succeeded: bool,
+        consent: Consent,
+        mut events: Option<SourceEvents>,
+    ) -> Ending {
+        let mut tell = || {
+            if events.as_mut().is_some_and(SourceEvents::has_ended_unsent) {
+                // An agent of the last release hangs up at this.
+                _ = self.ask(&Request::EndedUnsent(id))?.read::<()>();
+            }
+            self.ask(&Request::Conclude(id, has_succeeded))?.read()
+        };
         loop {
-            match self.ask(&Request::Conclude(id, has_succeeded)).and_then(|mut it| it.read()) {
+            match tell() {
                 Ok(ending) => return ending,
                 Err(_) if has_succeeded && !consent.arrives_paused => return Ending::AsReplied,
                 Err(_) => std::thread::sleep(RECONNECT_INTERVAL),

@@ -1,6 +1,7 @@
 //! The migrations that the proxy is serving. Any session may ask about them, or steer them.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,8 @@ use crate::agent::{Agent, Answers, RECONNECT_INTERVAL};
 /// At most one job for each domain.
 pub struct Jobs {
     pub agent: Agent,
+    /// libvirtd's socket. One who stands by has none.
+    pub libvirtd: Option<PathBuf>,
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
     /// Each domain's latest move, while a session keeps that job.
     latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
@@ -58,7 +61,11 @@ pub struct Status {
 
 impl Jobs {
     pub fn new(agent: Agent) -> Self {
-        Self { agent, open: Mutex::default(), latest: Mutex::default() }
+        Self { agent, libvirtd: None, open: Mutex::default(), latest: Mutex::default() }
+    }
+
+    pub fn with_libvirtd(self, socket: PathBuf) -> Self {
+        Self { libvirtd: Some(socket), ..self }
     }
 
     pub fn find(&self, domain: Uuid) -> Option<Arc<Job>> {

@@ -19,6 +19,7 @@ mod limits;
 mod order;
 mod replies;
 mod session;
+mod source_events;
 #[cfg(test)]
 mod tests;
 mod upstream;
@@ -76,8 +77,10 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
     let listener =
         listen(&settings).map_err(|cause| Error { path: settings.listen.clone(), cause })?;
     tracing::info!(socket = %settings.listen.display(), "the proxy is up");
-    let jobs =
-        Arc::new(Jobs::new(Agent::new(settings.agent).with_stand_by(settings.stand_by_command)));
+    let jobs = Arc::new(
+        Jobs::new(Agent::new(settings.agent).with_stand_by(settings.stand_by_command))
+            .with_libvirtd(settings.libvirt.clone()),
+    );
     let mut callers = Callers::new();
     loop {
         let accepted = listener.accept().and_then(|(caller, _)| {

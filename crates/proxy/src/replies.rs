@@ -1,6 +1,6 @@
 //! The bodies of the replies and events that the proxy makes, as libvirt 11 lays them out.
 
-use decant_api::proxy::{Outcome, Progress};
+use decant_api::proxy::{DiskProgress, Outcome, Progress};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::Encoder;
 
@@ -72,15 +72,13 @@ pub fn job_stats(status: &Status) -> Encoder {
 
 /// The reply to `GetJobInfo`: two times, then three sizes each for all data, memory and disks.
 pub fn job_info(status: &Status) -> Encoder {
-    let Progress { total_bytes, sent_bytes, remaining_bytes, .. } = status.progress;
-    let sizes = [total_bytes, sent_bytes, remaining_bytes];
     let times = Encoder::default().u32(job_type(status)).u64(elapsed_ms(status)).u64(0);
-    [sizes, sizes, [0; 3]].into_iter().flatten().fold(times, Encoder::u64)
+    sizes(&status.progress).into_iter().flatten().fold(times, Encoder::u64)
 }
 
 /// The body of [`JOB_COMPLETED`], in which libvirtd itself has only zeroes.
 pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Encoder {
-    status.progress.remaining_bytes = 0;
+    (status.progress.remaining_bytes, status.progress.disks.remaining_bytes) = (0, 0);
     stats(event_head(callback, handle), &status)
 }
 
@@ -94,6 +92,15 @@ fn job_type(status: &Status) -> u32 {
     }
 }
 
+/// The total, processed and remaining bytes of all data, of memory and of disks. As in libvirt, a disk's
+/// total grows with what the guest writes meanwhile.
+fn sizes(progress: &Progress) -> [[u64; 3]; 3] {
+    let memory = [progress.total_bytes, progress.sent_bytes, progress.remaining_bytes];
+    let DiskProgress { sent_bytes, remaining_bytes } = progress.disks;
+    let disks = [sent_bytes + remaining_bytes, sent_bytes, remaining_bytes];
+    [std::array::from_fn(|index| memory[index] + disks[index]), memory, disks]
+}
+
 fn stats(to: Encoder, status: &Status) -> Encoder {
     const INT: u32 = 1;
     const UNSIGNED_LONG_LONG: u32 = 4;
@@ -105,18 +112,18 @@ fn stats(to: Encoder, status: &Status) -> Encoder {
     }
     let mut numbers = vec![
         ("time_elapsed", elapsed_ms(status)),
-        ("data_total", progress.total_bytes),
-        ("data_processed", progress.sent_bytes),
-        ("data_remaining", progress.remaining_bytes),
-        ("memory_total", progress.total_bytes),
-        ("memory_processed", progress.sent_bytes),
-        ("memory_remaining", progress.remaining_bytes),
         ("memory_constant", progress.zero_pages),
         ("memory_bps", progress.transfer_rate),
         ("memory_dirty_rate", progress.dirty_rate / PAGE_BYTES),
         ("memory_page_size", PAGE_BYTES),
         ("memory_iteration", progress.round.into()),
     ];
+    let names = [
+        ["data_total", "data_processed", "data_remaining"],
+        ["memory_total", "memory_processed", "memory_remaining"],
+        ["disk_total", "disk_processed", "disk_remaining"],
+    ];
+    numbers.extend(names.into_iter().flatten().zip(sizes(progress).into_iter().flatten()));
     numbers.extend(progress.downtime_ms.map(|ms| ("downtime", ms)));
     let to = to.u32((ints.len() + numbers.len()).try_into().expect("they are few"));
     let to = ints.into_iter().fold(to, |to, (name, value)| to.bytes(name).u32(INT).u32(value));

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Consent, Ending, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Consent, DiskProgress, Ending, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, Uuid, flags};
@@ -218,6 +218,16 @@ fn a_caller_that_polls_hears_of_a_cancel_before_its_call_returns() {
     tell(&rig.begin(1), &Update::Ended(Outcome::Cancelled));
     let end = std::iter::repeat_with(|| rig.poll(1, Some(0))).find(|it| *it != Ok(2));
     assert_eq!((end, rig.reply(PERFORM)), (Some(Ok(5)), Err(78)));
+}
+
+#[test]
+fn copied_disks_count_as_data_and_not_as_memory() {
+    let disks = DiskProgress { sent_bytes: 8, remaining_bytes: 192 };
+    let progress = Progress { total_bytes: 32, remaining_bytes: 32, disks, ..Progress::default() };
+    let status = crate::job::Status { elapsed: Duration::ZERO, progress, outcome: None };
+    let reply = crate::replies::job_info(&status).finish();
+    let mut sizes = Decoder::new(&reply[20..]);
+    assert_eq!([(); 9].map(|()| sizes.u64().unwrap()), [232, 8, 224, 32, 0, 32, 200, 8, 192]);
 }
 
 /// At an error Nova stops following the move.

@@ -3,13 +3,14 @@
 mod arrival;
 mod departure;
 mod obstacle;
+mod source_probe;
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Arrival, Resolve};
-use decant_api::proxy::Steer;
+use decant_api::proxy::{DiskProgress, Steer};
 use decant_api::{Migration, MigrationId, Phase, Problem, ProblemKind, VmOutcome};
 use decant_domain::Libvirt;
 use decant_engine::DestinationStep;
@@ -102,6 +103,12 @@ impl Agent {
     pub fn proxied_status(&self, id: MigrationId) -> Option<(Migration, bool)> {
         let is_handed_back = self.fresh_host().vm_migrated_by(id).is_none();
         Some((self.find(id)?.migration(), is_handed_back))
+    }
+
+    /// See [`decant_engine::Move::disk_progress`].
+    pub fn disk_progress(&self, id: MigrationId) -> DiskProgress {
+        let moving = self.engine.moves().into_iter().find(|it| it.id() == id);
+        moving.map(|it| it.disk_progress()).unwrap_or_default()
     }
 
     /// Cancels the engine's move of a domain, if it has one. That fails after the commit.

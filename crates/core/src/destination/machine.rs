@@ -27,6 +27,9 @@ const LINGER: Duration = timeout::BEFORE_COMMIT;
 /// below another is from the same agent, and so is older, whatever the clock has done.
 const SAME_AGENT: u64 = 1000;
 
+/// A machine that still answers is heard again within this: a lost SYN is sent again after a second.
+const NEXT_PROBE: Duration = Duration::from_secs(2);
+
 /// See the [module](super).
 pub struct Destination {
     parameters: Parameters,
@@ -44,6 +47,9 @@ pub struct Destination {
     must_tell_urgent_stalled: bool,
     is_acknowledged: bool,
     idle: IdleTimer,
+    /// The part of the source's silence in which only its agent was down, and until when that holds.
+    excused: Duration,
+    excused_until: Option<Instant>,
     was_heard: bool,
     /// Whether the source may still be taking its order.
     awaits_slow_start: bool,
@@ -75,6 +81,8 @@ impl Destination {
             must_tell_urgent_stalled: false,
             is_acknowledged: false,
             idle: IdleTimer::new(now),
+            excused: Duration::ZERO,
+            excused_until: None,
             was_heard: false,
             awaits_slow_start: false,
             is_timed_by_controller: false,
@@ -116,6 +124,12 @@ impl Destination {
     /// should cancel this end if the source fails.
     pub fn awaiting_slow_start(self, awaits_slow_start: bool) -> Self {
         Self { awaits_slow_start, ..self }
+    }
+
+    /// The source's machine has answered, and its agent does not. Its pages are safe, so for a moment its
+    /// silence does not count towards the postcopy timeout.
+    pub fn on_source_agent_down(&mut self, now: Instant) {
+        self.excused_until = Some(now + NEXT_PROBE);
     }
 
     /// The controller holds the source to be lost. That ends a guest that waits for its pages, unless this
@@ -314,12 +328,16 @@ impl Destination {
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
         }
+        let counted = self.idle.silence().saturating_sub(self.excused);
         self.idle.on_tick(now);
+        self.excused = match self.excused_until.is_some_and(|until| now <= until) {
+            true => self.idle.silence().saturating_sub(counted),
+            false if was_heard => Duration::ZERO,
+            false => self.excused.min(self.idle.silence()),
+        };
         let (step, idle) = (self.handover.step(), self.idle.idle());
         let is_overdue = match step {
-            Step::Running => {
-                !self.is_timed_by_controller && self.idle.has_outlasted(&self.parameters)
-            }
+            Step::Running => !self.is_timed_by_controller && self.has_waited_out_source(),
             _ if self.awaits_slow_start => idle > timeout::SLOW_START,
             _ => idle > timeout::before_commit(&self.parameters),
         };
@@ -332,6 +350,13 @@ impl Destination {
             };
             self.handle(Input::Failed(cause), now);
         }
+    }
+
+    fn has_waited_out_source(&self) -> bool {
+        let excused_ms = self.excused.as_millis().try_into().unwrap_or(u64::MAX);
+        let timeout_ms =
+            self.parameters.postcopy_timeout_ms.map(|it| it.saturating_add(excused_ms));
+        self.idle.has_outlasted(&Parameters { postcopy_timeout_ms: timeout_ms, ..self.parameters })
     }
 
     fn are_pings_progress(&self) -> bool {

@@ -121,8 +121,14 @@ impl Target {
             );
         }
         let (start, is_device) = (&read_header(storage, file)?, stat.is_device());
-        let occupant =
-            Occupant { path, format, is_encrypted: wanted.is_encrypted, is_device, start };
+        let occupant = Occupant {
+            path,
+            format,
+            is_encrypted: wanted.is_encrypted,
+            is_device,
+            may_be_open: is_ordered,
+            start,
+        };
         let header = occupant.header();
         // A definition of this very domain that names the place is an operator's word for it.
         let is_vouched = is_ordered || !users.is_empty();

@@ -17,6 +17,8 @@ pub(crate) struct Occupant<'a> {
     pub format: &'a str,
     pub is_encrypted: bool,
     pub is_device: bool,
+    /// Whether the QEMU that awaits the copy may have it open, as after the Prepare of the proxy's caller.
+    pub may_be_open: bool,
     /// Its first bytes.
     pub start: &'a [u8],
 }
@@ -38,9 +40,16 @@ impl Occupant<'_> {
     }
 
     fn judge(&self, look: impl Fn(Alone) -> io::Result<Contents>) -> io::Result<Contents> {
-        let (header, image) = (self.header(), Alone::new(self.path, self.format, self.is_device));
+        let (header, image) = (
+            self.header(),
+            Alone::new(self.path, self.format, self.is_device).maybe_open(self.may_be_open),
+        );
         let number = |at, length| number_in(self.start, at, length).map_err(io::Error::other);
-        let part = |offset, bytes| Alone::part(self.path, self.is_device, offset, bytes).contents();
+        let part = |offset, bytes| {
+            Alone::part(self.path, self.is_device, offset, bytes)
+                .maybe_open(self.may_be_open)
+                .contents()
+        };
         // `qemu-img` would follow their names as root.
         if self.has_data_elsewhere() {
             Err(io::Error::other(

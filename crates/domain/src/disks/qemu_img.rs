@@ -14,7 +14,7 @@ const TIMED_OUT: i32 = 124;
 const GLANCE_TIMEOUT: &str = "5";
 
 /// An image's name for `qemu-img`, which leaves out its backing files.
-pub struct Alone(String);
+pub struct Alone(Value);
 
 /// What a guest would read from an image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ impl Alone {
         if format == "qcow2" {
             image["backing"] = json!(null);
         }
-        Self(format!("json:{image}"))
+        Self(image)
     }
 
     /// A file's bytes as they are, from `offset` on: that many, or all.
@@ -39,7 +39,19 @@ impl Alone {
         if let Some(bytes) = bytes {
             part["size"] = bytes.into();
         }
-        Self(format!("json:{part}"))
+        Self(part)
+    }
+
+    /// If so, it can be read though a QEMU has it open for writing.
+    pub fn maybe_open(mut self, may_be_open: bool) -> Self {
+        if may_be_open {
+            self.0["force-share"] = "on".into();
+        }
+        self
+    }
+
+    fn name(&self) -> String {
+        format!("json:{}", self.0)
     }
 
     /// It fails while a QEMU writes to the image.
@@ -59,7 +71,7 @@ impl Alone {
     fn compare_with_zeros(&self, timeout: &str, options: &str) -> io::Result<Contents> {
         // The longer of two images is compared with zeros.
         let nothing = format!("json:{}", json!({ "driver": "null-co", "size": 0 }));
-        let output = run(timeout, &["compare", options, &self.0, &nothing])?;
+        let output = run(timeout, &["compare", options, &self.name(), &nothing])?;
         match output.status.code() {
             Some(0) => Ok(Contents::Zeros),
             Some(1) => Ok(Contents::Data),
@@ -74,14 +86,14 @@ impl Alone {
     }
 
     fn extents(&self) -> io::Result<Vec<Value>> {
-        Ok(serde_json::from_slice(&ask(&["map", "--output=json", &self.0])?)?)
+        Ok(serde_json::from_slice(&ask(&["map", "--output=json", &self.name()])?)?)
     }
 
     pub fn remove_bitmaps(&self) -> io::Result<()> {
-        let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.0])?)?;
+        let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.name()])?)?;
         let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
         let mut names = bitmaps.filter_map(|it| it["name"].as_str());
-        names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.0, name]).map(drop))
+        names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.name(), name]).map(drop))
     }
 }
 

@@ -114,6 +114,8 @@ enum Exit {
     Unknown,
     /// It crashed, or was shut down or destroyed.
     Died,
+    /// As `Died`, and before it could send the guest whole.
+    Unsent,
     /// This migration ended it.
     Left,
     /// This agent ended it, since the destination has the guest.
@@ -188,6 +190,11 @@ impl Passage {
             (Exit::Awaited, Lifecycle::Resumed | Lifecycle::Started) => Exit::Unknown,
             (exit, _) => exit,
         };
+    }
+
+    /// The proxy has seen QEMU end while its guest still ran, so that no other host can have it.
+    pub fn on_ended_unsent(&mut self) {
+        self.exit = Exit::Unsent;
     }
 
     /// Events may have been missed. A libvirtd that has exited has also dropped any call that was queued.
@@ -315,6 +322,9 @@ impl Passage {
 
     fn for_ended_copy(&self, here: Here, there: There) -> Action {
         match there {
+            _ if (self.exit, here) == (Exit::Unsent, Here::Ended) && !self.is_confirmed() => {
+                Action::Keep
+            }
             _ if self.is_confirmed() || self.is_whole(there) => Action::HandOver,
             There::Waits | There::Arriving | There::Silent if self.verdict.is_none() => {
                 Action::Wait
@@ -346,7 +356,7 @@ impl Passage {
     fn has_left(&self, here: Here) -> bool {
         match self.exit {
             Exit::Left | Exit::Yielded => true,
-            Exit::Died => false,
+            Exit::Died | Exit::Unsent => false,
             Exit::Awaited | Exit::Unknown => here == Here::Migrated,
         }
     }
@@ -357,7 +367,9 @@ impl Passage {
             !matches!(there, There::Runs | There::Waits | There::Arriving | There::Silent);
         !self.is_confirmed()
             && !self.has_left(Here::Restarted)
-            && (self.reply == Some(false) || self.exit == Exit::Died || is_unused)
+            && (self.reply == Some(false)
+                || matches!(self.exit, Exit::Died | Exit::Unsent)
+                || is_unused)
     }
 
     /// A destination that cannot be asked, or that no longer has the guest, does not undo a success.

@@ -148,6 +148,7 @@ fn welcome(
     proof.iter().try_for_each(|proof| connection.sender.greet(proof))?;
     let _span = this.span().entered();
     slot.pending.lock().authenticated(slot.from, &Principal::Host(this.attempt().source.clone()));
+    this.set_source_address(slot.from);
     host.close_if_revoked(&connection, &this);
     let arrival = arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format_for(&this));

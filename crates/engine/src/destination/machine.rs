@@ -146,6 +146,10 @@ impl Cancel for Machine {
         self.with(|destination| destination.on_source_lost(evidence, Instant::now()));
     }
 
+    fn on_source_agent_down(&self) {
+        self.with(|destination| destination.on_source_agent_down(Instant::now()));
+    }
+
     fn abandon(&self, cause: decant_core::Cause) {
         self.with(|destination| {
             if !destination.status().is_committed {

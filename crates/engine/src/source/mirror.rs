@@ -72,10 +72,13 @@ impl Mirror {
 
 fn poll(dialer: &Dialer, mirror: &dyn DiskMirror) -> Result<MirrorFigures, decant_vmm::Error> {
     let Dialer { this, flow, .. } = dialer;
-    mirror.poll(MirrorLimits {
-        // Postcopy is an order to end the move, at the guest's cost.
-        may_slow_guest: this.parameters().max_throttle_percent > 0 || this.is_postcopy_requested(),
-        is_supervised: this.is_supervised(),
-        is_preempted: flow.is_held(),
-    })
+    mirror
+        .poll(MirrorLimits {
+            // Postcopy is an order to end the move, at the guest's cost.
+            may_slow_guest: this.parameters().max_throttle_percent > 0
+                || this.is_postcopy_requested(),
+            is_supervised: this.is_supervised(),
+            is_preempted: flow.is_held(),
+        })
+        .inspect(|it| this.set_remaining_disk_bytes(it.remaining))
 }

@@ -132,7 +132,7 @@ impl Pacing for Scheduled {
         }
         // QEMU counts the bytes of its own stream.
         if self.dialer.this.carrier() == Carrier::Engine {
-            self.dialer.this.stats(|stats| stats.sent_bytes += bytes as u64);
+            self.dialer.this.count_disk_bytes(bytes);
         }
         // QEMU takes what it has written for sent, so whatever waits here lengthens its pause.
         sender.limit_unsent(self.frame_bytes().next_multiple_of(MIN_FRAME_BYTES));

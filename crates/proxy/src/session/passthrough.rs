@@ -12,6 +12,7 @@ use decant_threads::Reserved;
 use super::Session;
 use crate::call::{self, Handle};
 use crate::replies::Refusal;
+use crate::source_events::SourceEvents;
 
 /// `MigrateConfirm3Params`.
 const CONFIRM: Procedure = Procedure::remote(307);
@@ -73,6 +74,11 @@ impl Session {
             return refuse(call, "decant's proxy cannot start a thread".into());
         };
         let domain = handle.domain.uuid;
+        let events = self
+            .jobs
+            .libvirtd
+            .as_ref()
+            .and_then(|it| SourceEvents::follow(it, &handle.domain).ok()?);
         self.jobs.on_passed_on(domain);
         self.insure(domain, id, &call);
         if is_followed {
@@ -85,7 +91,7 @@ impl Session {
             }
             this.run_on(thread, move |this| {
                 let has_succeeded = reply.status == 0;
-                let ending = this.jobs.agent.conclude(id, has_succeeded, terms);
+                let ending = this.jobs.agent.conclude(id, has_succeeded, terms, events);
                 let mut open = this.passed_on.lock();
                 // libvirtd has died meanwhile, so the adopted job answers.
                 if is_followed && open.remove(&id).is_none() {

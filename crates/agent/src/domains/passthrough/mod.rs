@@ -248,6 +248,12 @@ impl OpenPassage {
         self.changed.notify_all();
     }
 
+    /// See [`Passage::on_ended_unsent`].
+    pub fn on_ended_unsent(&self) {
+        self.status.lock().passage.on_ended_unsent();
+        self.changed.notify_all();
+    }
+
     /// Whether that QEMU is still this passage's to decide on.
     fn has(&self, qemu: &str) -> bool {
         self.record.qemu == qemu && !self.passage().is_over()

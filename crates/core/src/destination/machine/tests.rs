@@ -69,6 +69,20 @@ fn with_no_controller_a_silent_source_has_the_whole_timeout_and_then_time_to_be_
 }
 
 #[test]
+fn the_time_in_which_a_source_lacks_only_its_agent_is_not_counted() {
+    let lifetime = |seconds: std::ops::Range<u64>| {
+        let rig = Rig::new(30);
+        let began = rig.now;
+        rig.lifetime(|rig| {
+            if seconds.contains(&(rig.now - began).as_secs()) {
+                rig.destination.on_source_agent_down(rig.now);
+            }
+        })
+    };
+    assert_eq!([10..110, 10..u64::MAX].map(|it| lifetime(it).round()), [137.0, f64::INFINITY]);
+}
+
+#[test]
 fn a_slow_start_is_waited_for_only_until_the_sources_first_word() {
     let rig = |is_slow| {
         let rig = Rig::new(30);

@@ -42,7 +42,14 @@ fn every_case() -> Vec<Case> {
         let new = Passage { may_be_queued, is_prompt, is_held, idle_since: Some(NOW), ..new };
         for reply in [None, Some(false), Some(true)] {
             for verdict in [None, Some(Verdict::Resume), Some(Verdict::Discard)] {
-                let exits = [Exit::Awaited, Exit::Unknown, Exit::Died, Exit::Left, Exit::Yielded];
+                let exits = [
+                    Exit::Awaited,
+                    Exit::Unknown,
+                    Exit::Died,
+                    Exit::Unsent,
+                    Exit::Left,
+                    Exit::Yielded,
+                ];
                 passages.extend(exits.map(|exit| Passage { reply, verdict, exit, ..new }));
             }
         }
@@ -134,11 +141,18 @@ fn autostart_does_not_come_back_for_a_guest_that_has_left() {
     check(
         |it| matches!(it.here, Ended | Migrated) && it.action == Keep,
         |it| {
-            let is_unused =
-                matches!(it.there, NeverRan | EndedUnused) || (it.there, it.now) == (Absent, NOW);
+            let is_unused = matches!(it.there, NeverRan | EndedUnused)
+                || (it.there, it.now) == (Absent, NOW)
+                || it.passage.exit == Exit::Unsent;
             it.here == Ended && (is_unused || it.passage.verdict == Some(Verdict::Resume))
         },
     );
+}
+
+#[test]
+fn autostart_comes_back_on_the_proxys_word_that_the_guest_was_never_sent() {
+    let is_unsent = |it: &Case| it.passage.exit == Exit::Unsent && it.passage.reply != Some(true);
+    check(|it| it.here == Ended && is_unsent(it), |it| it.action == Keep);
 }
 
 #[test]
