@@ -109,7 +109,7 @@ pub enum SourceState {
     Lost(SourceLoss),
 }
 
-/// The controller's half of the postcopy timeout, for one paused postcopy. A new leader starts from zero.
+/// The controller's half of the postcopy timeout, for one paused postcopy.
 ///
 /// The other half is the destination's, which ends no guest whose source it has heard itself
 /// ([`on_source_lost`](crate::destination::Destination::on_source_lost)).
@@ -126,6 +126,17 @@ impl SourceWatch {
     /// A machine that is back is heard within this: a lost SYN is sent again after a second.
     const TIME_TO_BE_HEARD: Duration = Duration::from_secs(2);
 
+    /// Goes on from an earlier leader's count. The source still gets its time to be heard by this one.
+    pub fn resume(unheard: Duration, parameters: &Parameters) -> Self {
+        let timeout = parameters.postcopy_timeout_ms.map_or(unheard, Duration::from_millis);
+        Self { unheard: unheard.min(timeout) }
+    }
+
+    /// For how long the source has not been heard. It stops counting just past the timeout.
+    pub fn unheard(&self) -> Duration {
+        self.unheard
+    }
+
     /// Takes a reading, `gap` after the last. Leave out of the gap any time in which the destination
     /// did not answer either. Gives what to tell the destination, if anything.
     pub fn on_reading(
@@ -134,12 +145,14 @@ impl SourceWatch {
         gap: Duration,
         parameters: &Parameters,
     ) -> Option<SourceLoss> {
-        self.unheard = match source {
+        let timeout = parameters.postcopy_timeout_ms.map(Duration::from_millis);
+        let limit = timeout.map(|timeout| timeout + Self::TIME_TO_BE_HEARD);
+        match source {
             SourceState::Lost(loss) => return Some(loss),
-            SourceState::Heard => Duration::ZERO,
-            SourceState::Unheard => self.unheard + gap.min(Self::MAX_GAP),
-        };
-        let timeout = Duration::from_millis(parameters.postcopy_timeout_ms?);
-        (self.unheard > timeout + Self::TIME_TO_BE_HEARD).then_some(SourceLoss::Silent)
+            SourceState::Heard => self.unheard = Duration::ZERO,
+            SourceState::Unheard if self.unheard > limit? => {}
+            SourceState::Unheard => self.unheard += gap.min(Self::MAX_GAP),
+        }
+        (self.unheard > limit?).then_some(SourceLoss::Silent)
     }
 }

@@ -39,22 +39,33 @@ impl Args {
     }
 }
 
+/// The time of each of the latest events, by its number. A restarted controller counts from 1 again,
+/// and its clock may be earlier, so only both together tell a repeat.
+#[derive(Default)]
+struct Shown(HashMap<u64, (u64, u64)>);
+
+impl Shown {
+    /// More than a controller keeps.
+    const KEPT: u64 = 1 << 14;
+
+    /// Returns whether the event is new.
+    fn insert(&mut self, &Event { number, at_ms, .. }: &Event) -> bool {
+        self.0.insert(number % Self::KEPT, (number, at_ms)) != Some((number, at_ms))
+    }
+}
+
 /// Returns when nobody reads the output any more.
 async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
-    // Every watch starts with the past, so this is the number and time last shown of each controller.
-    let (mut shown, mut resume) = (HashMap::new(), Resume::default());
+    // Every watch starts with the past, so this is what has been shown of each controller.
+    let (mut shown, mut resume) = (HashMap::<_, Shown>::new(), Resume::default());
     let mut watch = controller.watch_events(&resume).await?;
     loop {
-        let (number, at_ms) = shown.entry(controller.leader()).or_default();
+        let shown = shown.entry(controller.leader()).or_default();
         while let Ok(event) = watch.next().await {
             resume.after = Some(event.cursor);
-            let is_missed_end = event.number == 0;
-            if !is_missed_end {
-                // A restarted controller counts from 1 again, but later.
-                if event.number <= *number && event.at_ms <= *at_ms {
-                    continue;
-                }
-                (*number, *at_ms) = (event.number, event.at_ms);
+            // The cursor keeps an end from being sent twice.
+            if event.kind.as_end().is_none() && !shown.insert(&event) {
+                continue;
             }
             let text = if output.json { json!(event).to_string() } else { line(&event) };
             if writeln!(std::io::stdout(), "{text}").is_err() {
@@ -99,4 +110,24 @@ fn line(event: &Event) -> String {
     };
     let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.at_ms));
     format!("{time}  {what}{}", why.map(|why| format!(": {why}")).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_event_of_a_restarted_controller_is_no_repeat_whatever_its_clock_says() {
+        let mut shown = Shown::default();
+        let are_new =
+            [(1, 900), (2, 950), (1, 900), (2, 950), (1, 10), (1, 10)].map(|(number, at_ms)| {
+                shown.insert(&Event {
+                    number,
+                    cursor: 0,
+                    at_ms,
+                    kind: EventKind::Leading { term: 1 },
+                })
+            });
+        assert_eq!(are_new, [true, true, false, false, true, false]);
+    }
 }

@@ -37,7 +37,7 @@ pub fn summary(report: &NightReport) -> String {
 /// A warning, if the report lacks moves.
 pub fn gap(report: &NightReport) -> Option<String> {
     let until = Clock::in_zone(report.time_zone.as_deref()).minute(report.dropped_until_ms?);
-    Some(format!("INCOMPLETE: the store has dropped the moves that ended until {until}"))
+    Some(format!("INCOMPLETE: the store has dropped or lost moves that ended until {until}"))
 }
 
 /// The summary, the moves that did not complete, each host, and each VM's moves.

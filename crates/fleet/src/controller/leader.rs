@@ -227,9 +227,15 @@ impl Leader {
             };
             due.iter().for_each(|run| self.note_due(run));
             if !changes.is_empty() {
-                // Losing a move's records could not send a VM into a reboot, or have a dead one listed.
+                // Losing the records of a move or a silence could not send a VM into a reboot, or have a dead one listed.
                 let irreplaceable = changes.iter().any(|it| {
-                    !matches!(it, Change::Outcome(..) | Change::Order(..) | Change::ToldEnd(..))
+                    !matches!(
+                        it,
+                        Change::Outcome(..)
+                            | Change::Order(..)
+                            | Change::ToldEnd(..)
+                            | Change::Silence(_, Some(_))
+                    )
                 });
                 if let Err(error) = self.term.leadership.save(changes).await {
                     return error;

@@ -187,6 +187,7 @@ impl<'a> FleetSimulator<'a> {
         let mut silent = BTreeSet::from_iter(intent.hosts.keys().cloned());
         (self.fleet, self.has_leader) =
             (Fleet::new(intent, StdRng::seed_from_u64(self.now_ms)), true);
+        self.fleet.note_time(self.now_ms);
         for agent in &mut self.hosts.agents {
             agent.reconnect();
             if agent.is_reachable {

@@ -62,7 +62,7 @@ impl Fleet {
     /// Notes that a boot's host has refused it, or was never asked.
     pub fn boot_refused(&mut self, boot: &Boot) {
         if self.open_boot_of(boot).is_some() {
-            self.close_boot(&boot.spec.name);
+            self.close_boot(&boot.spec.name, false);
         }
     }
 
@@ -74,10 +74,9 @@ impl Fleet {
         }
         if !self.is_reachable(&boot.host) {
             let Boot { host, spec } = boot.clone();
-            self.host_mut(&host).unconfirmed.push(spec.name.clone());
             self.register(&Vm { spec, host, epoch, state: VmState::Running, reason: None });
         }
-        self.close_boot(&boot.spec.name);
+        self.close_boot(&boot.spec.name, true);
     }
 
     fn open_boot_of(&mut self, boot: &Boot) -> Option<&mut OpenBoot> {
@@ -91,13 +90,13 @@ impl Fleet {
             vm.host == name && host.is_none_or(|host| !is_ordering && host.has_no_command())
         };
         let ended = self.boots.values().filter(has_ended).map(|it| it.vm.spec.name.clone());
-        Vec::from_iter(ended).iter().for_each(|vm| self.close_boot(vm));
+        Vec::from_iter(ended).iter().for_each(|vm| self.close_boot(vm, true));
     }
 
-    fn close_boot(&mut self, name: &str) {
+    fn close_boot(&mut self, name: &str, may_run: bool) {
         let OpenBoot { vm, .. } = self.boots.remove(name).expect("the boot is open");
         self.changes.record(Change::Boot(name.into(), None));
-        self.unexpect(&vm.host, &vm.spec, false);
+        self.unexpect(&vm.host, &vm.spec, may_run);
         self.needs_step = true;
     }
 

@@ -109,3 +109,21 @@ fn a_host_may_write_1_mib_at_once_and_then_32_kb_a_second() {
     quota.charge(0, 0, &[&"x".repeat(32_000)]);
     assert!(quota.is_exceeded(999) && !quota.is_exceeded(1000));
 }
+
+#[test]
+fn an_outcome_is_kept_for_1000_moves_after_it_was_forgotten_under_any_leader() {
+    let mut script = Script::new();
+    let lists = |script: &mut Script, ids: std::ops::Range<u64>| {
+        let migrations = ids.filter_map(|id| failed(&invented(id), VmOutcome::Stayed)).collect();
+        script.fleet.handle_report(Report { migrations, ..script.report("b", None, None) });
+        script.says("a", None, None);
+        script.now_ms += 600_000;
+        script.step();
+    };
+    [0..1, 0..1005, 0..1, 0..0].into_iter().for_each(|ids| lists(&mut script, ids));
+    for (ids, is_kept) in [(2000..2999, true), (3000..3001, false)] {
+        script = script.with_a_new_controller();
+        [ids, 0..0].into_iter().for_each(|ids| lists(&mut script, ids));
+        assert_eq!(script.fleet.migration(MigrationId(0)).is_ok(), is_kept);
+    }
+}

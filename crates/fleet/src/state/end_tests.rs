@@ -393,3 +393,16 @@ fn what_happens_between_two_steps_gets_its_own_time() {
     let query = ReportQuery { host: Some("a".into()), ..ReportQuery::default() };
     assert_eq!(script.fleet.report(&query).unwrap().0.since_ms, Some(later_ms));
 }
+
+#[test]
+fn a_report_says_that_an_old_store_lacks_moves_unless_its_period_is_later() {
+    let mut script = Script::new();
+    script.fleet.note_time(5000);
+    script.fleet.handle_old_store("a", 5);
+    let mut script = script.with_a_new_controller();
+    assert_eq!(report(&script).0.dropped_until_ms, Some(5000));
+    script.fleet.confirm_hosts();
+    script.fleet.uncordon("b").unwrap();
+    script.fleet.start_rollout(StartRollout::default(), 0).unwrap();
+    assert_eq!(report(&script).0.dropped_until_ms, None);
+}

@@ -39,9 +39,13 @@ pub(super) struct ToldEnds {
 }
 
 impl ToldEnds {
-    pub fn new(by_cursor: BTreeMap<u64, ToldEnd>) -> Self {
+    pub fn new(by_cursor: BTreeMap<u64, ToldEnd>, gap: u64) -> Self {
         let cursors = by_cursor.iter().map(|(&cursor, it)| (end_of(&it.summary), cursor)).collect();
-        Self { cursors, history: History::new(by_cursor) }
+        Self { cursors, history: History::new(by_cursor, gap) }
+    }
+
+    pub fn cursor_of(&self, id: MigrationId, is_final: bool) -> Option<u64> {
+        self.cursors.get(&(id, is_final)).copied()
     }
 }
 
@@ -70,7 +74,22 @@ impl Fleet {
     /// The place in the history that parts the moves which have ended from all others.
     pub(super) fn bookmark(&self, at_ms: u64) -> Bookmark {
         let pending = self.untold_moves().into_iter().collect();
-        Bookmark { at_ms, cursor: self.event_cursor(), pending }
+        Bookmark { at_ms, cursor: self.last_cursor(), pending }
+    }
+
+    /// Notes that the history may lack any move that has ended so far.
+    pub(super) fn mark_history_gap(&mut self) {
+        self.told_ends.history.gap = self.next_cursor(self.time_of_day_ms());
+        self.changes.record(Change::HistoryGap(self.told_ends.history.gap));
+    }
+
+    fn last_cursor(&self) -> u64 {
+        self.event_cursor().max(self.told_ends.history.gap)
+    }
+
+    /// Cursors follow the clock, so that they rise even if the store was lost or put back.
+    fn next_cursor(&self, now_ms: u64) -> u64 {
+        (self.last_cursor() + 1).max(now_ms * 1000)
     }
 
     /// Gives events their cursors, queues the ends among them for the store, and leaves out those
@@ -117,8 +136,7 @@ impl Fleet {
 
     fn store_end(&mut self, end: &MigrationSummary, now_ms: u64) {
         let (previous_cursor, (id, is_final)) = (self.event_cursor(), end_of(end));
-        // Cursors follow the clock, so that they rise even if the store was lost or put back.
-        let cursor = (previous_cursor + 1).max(now_ms * 1000);
+        let cursor = self.next_cursor(now_ms);
         let migration = self.migration(id).ok();
         let times = migration.as_ref().map(Summary::of).unwrap_or_default();
         let ended_ms = times.ended_us.map_or(now_ms, |us| us / 1000);

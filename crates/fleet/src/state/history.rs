@@ -23,11 +23,13 @@ pub(super) struct History {
     pub len: usize,
     /// About what the entries take in the store.
     pub bytes: usize,
+    /// See [`Intent::history_gap`](super::Intent::history_gap).
+    pub gap: u64,
 }
 
 impl History {
-    pub fn new(by_cursor: BTreeMap<u64, ToldEnd>) -> Self {
-        let mut this = Self::default();
+    pub fn new(by_cursor: BTreeMap<u64, ToldEnd>, gap: u64) -> Self {
+        let mut this = Self { gap, ..Self::default() };
         by_cursor.into_iter().for_each(|entry| this.push(entry));
         this
     }
@@ -76,9 +78,9 @@ impl History {
         places.filter(|&place| !start.pending.contains(&self.at(place).1.summary.migration))
     }
 
-    /// When the latest entry that has been dropped was made, if that is after a bookmark.
+    /// When the latest entry that has been dropped or lost was made, if that is after a bookmark.
     pub fn dropped_until_ms(&self, start: &Bookmark) -> Option<u64> {
-        let previous = self.from(0).next()?.1.previous_cursor;
+        let previous = self.from(0).next().map_or(0, |(_, end)| end.previous_cursor).max(self.gap);
         (previous > start.cursor).then_some(previous / 1000)
     }
 }

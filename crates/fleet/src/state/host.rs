@@ -10,6 +10,7 @@ use decant_api::{MigrationId, Vm, VmSpec, VmState};
 use super::backoff::Backoff;
 use super::compute_host::{ComputeHost, is_novas};
 use super::intent::{HostIntent, RolloutStep};
+use super::last_words::Silence;
 use super::quota::WriteQuota;
 use crate::planner::{self, Mobility, Occupancy, Service};
 
@@ -72,7 +73,9 @@ pub(super) struct HostRecord {
     pub quota: WriteQuota,
     /// For the moves from this host that did not start.
     pub refusal_quota: WriteQuota,
-    /// Since when the agent has not answered.
+    /// What the store keeps while the agent does not answer.
+    pub silence: Option<Silence>,
+    /// Since when the agent has not answered this controller.
     pub silent_ms: Option<u64>,
     /// Since when the agent has been busy without a break.
     pub busy_ms: Option<u64>,
@@ -164,6 +167,7 @@ impl HostRecord {
             occupancy: Occupancy::default(),
             quota: WriteQuota::default(),
             refusal_quota: WriteQuota::default(),
+            silence: None,
             silent_ms: None,
             busy_ms: None,
             completed_ms: None,
@@ -246,11 +250,21 @@ impl HostRecord {
             });
             copies.reserve_exact(changed.len());
             copies.extend(changed);
-            let mib = self.live_copies().map(|vm| vm.spec.memory_mib).sum();
-            self.live = (self.live_copies().count(), mib);
+            self.count_live();
         }
         self.report = Some(report);
         has_changed
+    }
+
+    /// Replaces the copies with those of a last word.
+    pub fn set_copies(&mut self, copies: Vec<Vm>) {
+        self.copies = copies.into();
+        self.count_live();
+    }
+
+    fn count_live(&mut self) {
+        let mib = self.live_copies().map(|vm| vm.spec.memory_mib).sum();
+        self.live = (self.live_copies().count(), mib);
     }
 
     /// Why the host may have guests that it does not list.
@@ -428,6 +442,38 @@ impl HostRecord {
         // A host that is being patched was empty, and has been closed since, unless the store is old.
         let HostIntent { outdated, had_vms_since_handover, .. } = self.intent;
         self.report.is_none() && (!self.is_patching() || outdated || had_vms_since_handover)
+    }
+
+    /// The same, and the store has no last word of it either.
+    pub fn is_wordless(&self) -> bool {
+        self.is_unknown() && self.last_boot_id().is_none()
+    }
+
+    /// Whether the host may have a VM that the registry puts on it, though it has reported no copy.
+    pub fn has_yet_to_tell_of(&self, entry: &Vm) -> bool {
+        self.is_wordless()
+            || self.unconfirmed.contains(&entry.spec.name)
+            || !self.reachable && entry.state == VmState::Unknown
+    }
+
+    /// Whether others may have put a domain here since the host last answered.
+    pub fn is_silent_in_service(&self) -> bool {
+        !self.reachable && self.may_hide_a_domain(0)
+    }
+
+    /// Whether the host's last word means nothing any more.
+    pub fn has_long_been_silent(&self) -> bool {
+        self.silence.as_ref().is_some_and(|it| it.is_long)
+    }
+
+    /// The boot ID in the host's last word, to any leader. `None` if its copies are not known.
+    pub fn last_boot_id(&self) -> Option<&str> {
+        self.boot_id().or_else(|| Some(&self.silence.as_ref()?.last_word.as_ref()?.boot_id))
+    }
+
+    /// The agent's clock at its latest report.
+    pub fn clock_us(&self) -> u64 {
+        self.report.as_ref().map_or(0, |report| report.watermark.clock_us)
     }
 
     pub fn boot_id(&self) -> Option<&str> {

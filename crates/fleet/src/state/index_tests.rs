@@ -38,13 +38,19 @@ impl Fleet {
         let before = (self.changes.made, self.moves.untold.clone());
         self.moves.note_news_of_all();
         self.settle_outcomes("");
-        assert_eq!(before, (self.changes.made, self.moves.untold.clone()));
+        let last = self.changes.unwritten.last();
+        assert_eq!(before, (self.changes.made, self.moves.untold.clone()), "{last:?}");
     }
 
-    /// After a whole report: panics if a stored outcome still waits for hosts that have all reported.
+    /// After a whole report: panics if a move that no host can list has not been retired.
     pub(super) fn check_all_is_retired(&self) {
-        let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
-        assert_eq!(self.moves.count_unexpected(is_unheard), 0);
+        for id in self.moves.ids() {
+            let may_list = |host: &HostRecord| host.report.is_none() || host.listed.contains(&id);
+            let is_listed =
+                self.moves.hosts_of(id).iter().filter_map(|it| self.hosts.get(it)).any(may_list);
+            let is_ordering = self.moves.get(id).is_some_and(|it| it.ordering);
+            assert!(is_listed || is_ordering || self.moves.is_retired(id));
+        }
     }
 
     fn plain_index(&self, copies: &[&Vm]) -> VmIndex {

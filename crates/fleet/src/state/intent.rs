@@ -1,4 +1,4 @@
-//! What operators asked for: all that the store keeps.
+//! All that the store keeps: what operators asked for, and what no agent could tell again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
@@ -14,12 +14,17 @@ use decant_api::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::last_words::{Silence, Testimony};
+
 /// The whole content of the store.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Intent {
     /// The known hosts, by name.
     pub hosts: BTreeMap<String, HostIntent>,
-    /// The VMs that were booted and not destroyed since, as last seen outside a move. The key is the
+    /// The hosts that do not answer.
+    pub silences: BTreeMap<String, Silence>,
+    /// The VMs that were booted and not destroyed since, as last seen outside a move. An entry is
+    /// `unknown` if its host has yet to tell of it. The key is the
     /// name, or `NAME/UUID` for a domain whose name another had first.
     pub vms: BTreeMap<String, Vm>,
     /// The boots that were ordered, and whose hosts have not said how they ended, by name.
@@ -36,6 +41,8 @@ pub struct Intent {
     pub orders: BTreeMap<MigrationId, MoveOrder>,
     /// The latest ends of moves that have given their events, by their cursors.
     pub told_ends: BTreeMap<u64, ToldEnd>,
+    /// Ends up to this cursor may be missing from those, since the store was lost or put back.
+    pub history_gap: u64,
     /// The hosts that have shown the store to be old or lost, each with the term that it knew. While
     /// there are any, the list of hosts may be incomplete.
     pub witnesses: BTreeMap<String, u64>,
@@ -55,7 +62,21 @@ impl Intent {
             Change::Rollout(rollout) => self.rollout = Some(rollout),
             Change::Rebalance(rebalance) => self.rebalance = Some(rebalance),
             Change::Witnesses(witnesses) => self.witnesses = witnesses,
+            Change::Silence(name, it) => set_or_remove(&mut self.silences, name, it.map(|it| *it)),
+            Change::HistoryGap(cursor) => self.history_gap = cursor,
         }
+    }
+
+    /// Drops hosts' last words, and returns those changes. They are worthless once a leader has not
+    /// kept them up to date.
+    pub fn forget_last_words(&mut self) -> Vec<Change> {
+        let silences = self.silences.keys().map(|name| Change::Silence(name.clone(), None));
+        let orders = self.orders.iter().filter(|(_, it)| it.testimony.is_some());
+        let orders = orders
+            .map(|(&id, it)| Change::Order(id, Some(MoveOrder { testimony: None, ..it.clone() })));
+        let changes = Vec::from_iter(silences.chain(orders));
+        changes.iter().for_each(|change| self.apply(change.clone()));
+        changes
     }
 }
 
@@ -86,6 +107,19 @@ pub struct Outcome {
     /// No leader is known to have made an event of this end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_untold: bool,
+    #[serde(flatten)]
+    pub(super) age: Age,
+}
+
+/// A move's place among the others. Earlier releases did not store it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Age {
+    /// Orders moves by their starts: the controller's time in microseconds, or just above the last move's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begun: Option<u64>,
+    /// Once no agent lists the move: how many moves had been forgotten by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired: Option<u64>,
 }
 
 /// The event of a move's end, and what a report says of that move.
@@ -142,8 +176,9 @@ struct StoredSummary {
     engine: MigrationEngine,
 }
 
-/// A move that was ordered. Its controller and both its hosts may forget it at once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A move that was ordered, or that both its hosts have reported. They and its controller may all
+/// forget it at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MoveOrder {
     /// The source and the destination.
     pub(super) hosts: [String; 2],
@@ -155,9 +190,49 @@ pub struct MoveOrder {
     /// A leader has seen the move end in doubt, which has no stored outcome, and given its event.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_ended: bool,
+    /// The rollout has counted the move as a failure. Earlier releases did not store this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) is_counted: Option<bool>,
+    /// The source's copy still had that epoch when its next move was ordered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_overtaken: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) testimony: Option<Box<Testimony>>,
+    #[serde(flatten)]
+    pub(super) age: Age,
 }
 
 impl MoveOrder {
+    pub(super) fn new(
+        hosts: [String; 2],
+        boots: [String; 2],
+        source_epoch: u64,
+        summary: Summary,
+    ) -> Self {
+        let (has_ended, is_overtaken, testimony, age) = Default::default();
+        let is_counted = Some(false);
+        Self {
+            hosts,
+            boots,
+            source_epoch,
+            summary,
+            has_ended,
+            is_counted,
+            is_overtaken,
+            testimony,
+            age,
+        }
+    }
+
+    pub(super) fn is_counted(&self) -> bool {
+        self.is_counted.unwrap_or(self.has_ended)
+    }
+
+    /// The move as it was before any host heard of it.
+    pub(super) fn unstarted(&self, id: MigrationId) -> Migration {
+        self.summary.unstarted(id, self.hosts.clone())
+    }
+
     /// The outcome of a move that no host reports.
     pub(super) fn failed(&self, kind: FailureKind, vm_outcome: VmOutcome, why: &str) -> Outcome {
         Outcome {
@@ -167,6 +242,7 @@ impl MoveOrder {
             summary: Some(self.summary.clone()),
             is_hearsay: false,
             is_untold: true,
+            age: self.age,
         }
     }
 }
@@ -211,20 +287,9 @@ impl Summary {
         }
     }
 
-    fn marks(&self) -> Vec<Mark> {
-        let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
-        let marks = [(Milestone::Started, self.started_us), (Milestone::Ended, self.ended_us)];
-        marks.into_iter().filter_map(mark).collect()
-    }
-}
-
-impl Outcome {
-    pub(super) fn show(&self, id: MigrationId) -> Migration {
-        let Self { hosts: [source, destination], failure, downtime_us, summary, .. } = self.clone();
-        let summary = summary.unwrap_or_default();
-        let timeline = summary.marks();
-        let Summary { vm, epoch, parameters, engine, total_bytes, sent_bytes, .. } = summary;
-        let (ticket, vm) = (String::new(), VmSpec::new(&vm, 0, ""));
+    fn unstarted(&self, id: MigrationId, [source, destination]: [String; 2]) -> Migration {
+        let &Self { epoch, parameters, engine, total_bytes, .. } = self;
+        let (ticket, vm) = (String::new(), VmSpec::new(&self.vm, 0, ""));
         let attempt = Attempt {
             id,
             ticket,
@@ -235,20 +300,29 @@ impl Outcome {
             parameters,
             timed_by_controller: false,
         };
-        Migration {
-            engine,
-            phase: final_phase(failure.as_ref()),
-            failure,
-            timeline,
-            ..attempt.unstarted(Stats {
-                total_bytes,
-                sent_bytes,
-                downtime_us,
-                lacks_source_counts: true,
-                lacks_destination_counts: true,
-                ..Stats::default()
-            })
-        }
+        Migration { engine, ..attempt.unstarted(Stats { total_bytes, ..Stats::default() }) }
+    }
+
+    fn marks(&self) -> Vec<Mark> {
+        let mark = |(milestone, at_us): (_, Option<_>)| Some(Mark { milestone, at_us: at_us? });
+        let marks = [(Milestone::Started, self.started_us), (Milestone::Ended, self.ended_us)];
+        marks.into_iter().filter_map(mark).collect()
+    }
+}
+
+impl Outcome {
+    pub(super) fn show(&self, id: MigrationId) -> Migration {
+        let Self { hosts, failure, downtime_us, summary, .. } = self.clone();
+        let summary = summary.unwrap_or_default();
+        let mut shown = summary.unstarted(id, hosts);
+        summary.restore(&mut shown);
+        shown.stats.downtime_us = downtime_us;
+        (shown.stats.lacks_source_counts, shown.stats.lacks_destination_counts) = (true, true);
+        Migration { phase: final_phase(failure.as_ref()), failure, ..shown }
+    }
+
+    pub(super) fn vm_outcome(&self) -> Option<VmOutcome> {
+        Some(self.failure.as_ref()?.vm_outcome)
     }
 }
 
@@ -529,6 +603,10 @@ pub enum Change {
     Order(MigrationId, Option<MoveOrder>),
     /// Records or forgets the event of a move's end.
     ToldEnd(u64, Option<ToldEnd>),
+    /// Records or ends a host's silence.
+    Silence(String, Option<Box<Silence>>),
+    /// Replaces [`Intent::history_gap`].
+    HistoryGap(u64),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
     /// Replaces the rebalance.

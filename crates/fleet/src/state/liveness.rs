@@ -3,18 +3,51 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use decant_api::{Vm, VmOutcome, VmSpec, VmState, word};
+use decant_api::{LIBVIRT, Vm, VmOutcome, VmSpec, VmState, word};
 
-use super::moves::MoveRecord;
-use super::names::{either, identity, is_alive, is_same_vm};
+use super::names::{MAX_NAMED, either, identity, is_alive, is_same_vm};
 use super::rivals::Certainty;
 use super::views::rank;
 use super::{Fleet, HostRecord};
 
-/// For so long, a VM on a silent host keeps the state that it was last reported in.
-pub(super) const LAST_WORD_MS: u64 = 5 * 60_000;
+/// The hosts that may hold a copy which no report shows. Finding them takes a pass over all.
+#[derive(Default)]
+struct Unseen<'a> {
+    /// See [`HostRecord::is_silent_in_service`].
+    silent: Vec<&'a String>,
+    /// See [`HostRecord::is_wordless`].
+    wordless: Vec<&'a String>,
+    /// Those of the wordless of which the store may have lost orders.
+    outdated: Vec<&'a String>,
+    /// See [`HostRecord::unconfirmed`]: each VM, and then its host.
+    unconfirmed: HashMap<&'a str, Vec<&'a String>>,
+}
+
+/// The silent hosts that may have one VM.
+struct Holders<'a> {
+    /// Those to which the store or a report traces it.
+    traced: BTreeSet<&'a String>,
+    /// Those that it could have reached with no trace.
+    others: &'a [&'a String],
+}
+
+impl<'a> Holders<'a> {
+    fn iter(&self) -> impl Iterator<Item = &'a String> {
+        let others = self.others.iter().filter(|it| !self.traced.contains(*it));
+        self.traced.iter().chain(others).copied()
+    }
+
+    /// The VM as `unknown`, unless no host may have it. `reason` is given the words for the hosts.
+    fn show(&self, vm: &Vm, reason: impl FnOnce(String) -> String) -> Option<Vm> {
+        let host = self.iter().next()?.clone();
+        let mut hosts = either(self.iter().take(MAX_NAMED));
+        hosts.extend(self.iter().nth(MAX_NAMED).map(|_| " or any other that does not answer"));
+        let reason = Some(reason(hosts) + "; see `decant host list`");
+        Some(Vm { host, state: VmState::Unknown, reason, ..vm.clone() })
+    }
+}
 
 impl Fleet {
     /// The authoritative copy (see [`rank`]) of each VM of these `names`, sorted by name. Any
@@ -39,15 +72,25 @@ impl Fleet {
             rivals.extend((is_same && self.surely_runs(copy)).then(|| copy.clone()));
             is_same
         });
-        self.revise_dead_copies(&mut best);
-        for vm in best.iter_mut().filter(|vm| self.is_out_of_sight(vm)) {
-            let (host, state) = (&vm.host, word(vm.state));
-            let reason = format!("it was {state} on host `{host}`, which has long been silent");
-            *vm = Cow::Owned(Vm {
-                state: VmState::Unknown,
-                reason: Some(reason),
-                ..vm.as_ref().clone()
-            });
+        let unseen = LazyCell::new(|| self.unseen());
+        for vm in &mut best {
+            let truth = match vm.state {
+                VmState::Failed => self.revise_dead_copy(vm, &unseen),
+                VmState::Unknown => {
+                    self.locate(vm, vm.reason.as_deref().unwrap_or_default(), &unseen)
+                }
+                state if self.hosts.get(&vm.host).is_some_and(HostRecord::has_long_been_silent) => {
+                    let (host, state) = (&vm.host, word(state));
+                    let last =
+                        format!("it was {state} on host `{host}`, which has long been silent");
+                    self.locate(vm, &last, &unseen)
+                }
+                _ if self.may_have_left_unheard(vm) => {
+                    self.locate(vm, &format!("it was to leave host `{}`", vm.host), &unseen)
+                }
+                _ => None,
+            };
+            truth.into_iter().for_each(|truth| *vm = Cow::Owned(truth));
         }
 
         let count = best.len();
@@ -73,45 +116,45 @@ impl Fleet {
         copy.state == VmState::Running && self.hosts.get(&copy.host).is_some_and(is_current)
     }
 
-    /// Whether a copy's host has been silent for so long that its last word means nothing.
-    pub(super) fn is_out_of_sight(&self, vm: &Vm) -> bool {
-        !matches!(vm.state, VmState::Failed | VmState::Unknown)
-            && self.hosts.get(&vm.host).is_some_and(|host| self.has_long_been_silent(host))
+    /// Whether only the registry puts a VM on its host, and the store has a later order to move it.
+    fn may_have_left_unheard(&self, vm: &Vm) -> bool {
+        self.hosts.get(&vm.host).is_some_and(HostRecord::is_wordless)
+            && self.moves.orders_of_vm(&vm.spec.name).any(|it| it.summary.epoch > vm.epoch)
     }
 
-    pub(super) fn has_long_been_silent(&self, host: &HostRecord) -> bool {
-        !host.reachable && host.silent_ms.is_some_and(|it| self.now_ms >= it + LAST_WORD_MS)
-    }
-
-    /// One pass over the hosts, however many VMs have died.
-    fn revise_dead_copies(&self, best: &mut [Cow<Vm>]) {
-        let opaque_hosts = LazyCell::new(|| self.opaque_hosts());
-        for vm in best.iter_mut().filter(|vm| vm.state == VmState::Failed) {
-            if let Some(truth) = self.revise_dead_copy(vm, &opaque_hosts) {
-                *vm = Cow::Owned(truth);
-            }
+    /// Names the hosts that may have a VM, of which `last` is the last that is known.
+    fn locate(&self, vm: &Vm, last: &str, unseen: &Unseen) -> Option<Vm> {
+        let mut holders = self.possible_holders(&vm.spec.name, vm.epoch, unseen);
+        let copies = self
+            .copies_of(&vm.spec.name)
+            .filter(|it| is_alive(it) && is_same_vm(&it.spec, &vm.spec));
+        holders.traced.extend(copies.map(|copy| &copy.host));
+        holders.traced.extend(self.silent_booter(&vm.spec.name));
+        if vm.spec.vmm == LIBVIRT {
+            holders.others = &unseen.silent;
+        } else if !holders.traced.is_empty() {
+            holders.others = &unseen.outdated;
         }
+        holders.show(vm, |hosts| format!("{last}; if it lives, it may be on {hosts}"))
     }
 
     /// What to show instead of a dead copy, unless the VM surely died with it.
-    fn revise_dead_copy(&self, dead: &Vm, opaque_hosts: &[OpaqueHost]) -> Option<Vm> {
+    fn revise_dead_copy(&self, dead: &Vm, unseen: &Unseen) -> Option<Vm> {
         let name = &dead.spec.name;
-        let moves = Vec::from_iter(self.moves.of_vm(name));
         let mut live = Vec::from_iter(self.copies_of(name));
         live.retain(|copy| is_alive(copy) && is_same_vm(&copy.spec, &dead.spec));
         let is_latest = self.entry_of(&dead.spec).is_none_or(|(_, last)| last.epoch <= dead.epoch);
-        let fatal_move = moves.iter().find(|record| {
-            is_latest
-                && record.attempt.epoch == dead.epoch
-                && record.vm_outcome() == Some(VmOutcome::Lost)
+        let fatal_move = self.moves.outcomes_of_vm(name).find_map(|(epoch, outcome)| {
+            let is_fatal = epoch == dead.epoch && outcome.vm_outcome() == Some(VmOutcome::Lost);
+            (is_latest && is_fatal).then_some(outcome)
         });
-        if let Some(record) = fatal_move {
+        if let Some(outcome) = fatal_move {
             // The source's copy died with the move, whatever a silent source last said of it.
             let is_doomed = |copy: &Vm| copy.epoch == dead.epoch || !self.is_reachable(&copy.host);
             // But one host could invent a move, so it needs some sign of it from the copy's host.
             let took_part = |copy: &Vm| {
-                record.involves(&copy.host)
-                    && (record.is_confirmed() || copy.epoch == dead.epoch && !copy.can_leave())
+                outcome.hosts.contains(&copy.host)
+                    && (!outcome.is_hearsay || copy.epoch == dead.epoch && !copy.can_leave())
             };
             live.retain(|copy| !(took_part(copy) && is_doomed(copy)));
         }
@@ -126,60 +169,100 @@ impl Fleet {
             return Some(survivor.clone());
         }
 
-        let mut hosts: BTreeSet<_> = live.iter().map(|copy| &copy.host).collect();
-        if fatal_move.is_none_or(|record| record.is_hearsay()) {
-            let possible_holders = self.possible_holders(name, &moves, opaque_hosts);
-            hosts.extend(possible_holders.into_iter().filter(|&host| *host != dead.host));
-            let unaccounted = moves.iter().filter(|record| {
-                record.attempt.epoch >= dead.epoch
-                    && record.may_have_arrived_unseen()
-                    && record.attempt.destination != dead.host
-                    && !self.is_reachable(&record.attempt.destination)
-            });
-            hosts.extend(unaccounted.map(|record| &record.attempt.destination));
+        let mut holders = match fatal_move.is_none_or(|outcome| outcome.is_hearsay) {
+            true => self.possible_holders(name, dead.epoch, unseen),
+            false => Holders { traced: BTreeSet::new(), others: &[] },
+        };
+        // Its own host has spoken, to some leader. The rest need not all be named.
+        let others = holders.others.iter().copied().filter(|&host| *host != dead.host);
+        let others = Vec::from_iter(others.take(holders.traced.len() + live.len() + MAX_NAMED + 1));
+        holders.traced.remove(&dead.host);
+        holders.traced.extend(live.iter().map(|copy| &copy.host));
+        Holders { others: &others, ..holders }
+            .show(dead, |hosts| format!("it may be on {hosts}, but not on `{}`", dead.host))
+    }
+
+    fn unseen(&self) -> Unseen<'_> {
+        let mut unseen = Unseen::default();
+        for (name, host) in self.hosts.iter().filter(|(_, host)| !host.reachable) {
+            unseen
+                .silent
+                .extend((host.is_silent_in_service() || host.is_wordless()).then_some(name));
+            unseen.wordless.extend(host.is_wordless().then_some(name));
+            unseen
+                .outdated
+                .extend((host.is_wordless() && host.intent.has_outdated_vms).then_some(name));
+            for vm in &host.unconfirmed {
+                unseen.unconfirmed.entry(vm).or_default().push(name);
+            }
         }
-        let (host, hosts) = (String::clone(hosts.first()?), either(hosts));
-        let reason =
-            format!("it may be on {hosts}, but not on `{}`; see `decant host list`", dead.host);
-        Some(Vm { host, state: VmState::Unknown, reason: Some(reason), ..dead.clone() })
+        unseen
     }
 
-    /// The known hosts that may hold a copy which no report shows.
-    pub(super) fn opaque_hosts(&self) -> Vec<OpaqueHost<'_>> {
-        let is_opaque = |host: &HostRecord| host.is_unknown() || !host.unconfirmed.is_empty();
-        self.hosts.iter().filter(|(_, host)| is_opaque(host)).collect()
+    /// The hosts that may hold a copy of `vm` that no report shows, with this `epoch` or a later one.
+    fn possible_holders<'a>(
+        &'a self,
+        vm: &'a str,
+        epoch: u64,
+        unseen: &'a Unseen<'a>,
+    ) -> Holders<'a> {
+        let silent = |name: &String| self.hosts.get(name).filter(|host| !host.reachable);
+        let entries = || self.entries_of(vm).map(|(_, entry)| entry);
+        let mut traced =
+            BTreeSet::from_iter(unseen.unconfirmed.get(vm).into_iter().flatten().copied());
+        let untold = entries().filter(|it| {
+            is_alive(it) && silent(&it.host).is_some_and(|host| host.has_yet_to_tell_of(it))
+        });
+        traced.extend(untold.map(|entry| &entry.host));
+        // Others may move a VM to a host that is not known here. A known one that is gone was removed.
+        let is_stranger = |name: &String| !self.hosts.contains_key(name);
+        for record in
+            self.moves.of_vm(vm).filter(|it| it.settled.is_none() && it.attempt.epoch >= epoch)
+        {
+            let to = &record.attempt.destination;
+            let is_unseen = silent(to).is_some() || record.is_hearsay() && is_stranger(to);
+            traced.extend((is_unseen && record.may_have_arrived_unseen()).then_some(to));
+        }
+        for (_, outcome) in self.moves.outcomes_of_vm(vm).filter(|(it, _)| *it >= epoch) {
+            let to = &outcome.hosts[1];
+            let may_have_arrived = match outcome.vm_outcome() {
+                // Any other has moved the VM's entry.
+                None => {
+                    outcome.is_hearsay && !self.is_reachable(to) && !self.was_removed_since(vm, to)
+                }
+                Some(VmOutcome::InDoubt) => silent(to).is_some_and(HostRecord::is_wordless),
+                Some(_) => false,
+            };
+            traced.extend(may_have_arrived.then_some(to));
+        }
+        // Each order is in the store before a host hears of it. But others move domains too.
+        let has_whole_trace = !traced.is_empty() && entries().all(|it| it.spec.vmm != LIBVIRT);
+        Holders {
+            traced,
+            others: if has_whole_trace { &unseen.outdated } else { &unseen.wordless },
+        }
     }
 
-    /// Those of the `opaque_hosts` that may hold a copy of `vm`. `moves` are the VM's.
-    ///
-    /// A VM moves only once the store has its host in the registry. So if that host reports sending
-    /// the VM to a host that has never reported, the VM cannot have gone on from there to a third.
-    pub(super) fn possible_holders<'a>(
-        &self,
-        vm: &str,
-        moves: &[&MoveRecord],
-        opaque_hosts: &[OpaqueHost<'a>],
-    ) -> Vec<&'a String> {
-        let is_unheard = |name| self.hosts.get(name).is_some_and(|host| host.is_unknown());
-        // Moves go by name, so they say nothing certain of one of several namesakes.
-        let mut entries = self.entries_of(vm).map(|(_, vm)| vm);
-        let last = entries.next().filter(|_| entries.next().is_none());
-        let departures = moves.iter().filter(|record| {
-            let attempt = &record.attempt;
-            last.is_some_and(|last| attempt.source == last.host && attempt.epoch >= last.epoch)
-                && record.may_have_arrived_unseen()
-                && is_unheard(&attempt.destination)
-        });
-        let sent_to: Vec<_> = departures.map(|record| &record.attempt.destination).collect();
-        let possible_holders = opaque_hosts.iter().copied().filter(|(name, host)| {
-            host.unconfirmed.iter().any(|it| it == vm)
-                || host.is_unknown() && (sent_to.is_empty() || sent_to.contains(name))
-        });
-        possible_holders.map(|(name, _)| name).collect()
+    fn was_removed_since(&self, vm: &str, host: &str) -> bool {
+        self.moves.of_vm(vm).any(|it| it.destination_removed && it.attempt.destination == host)
+    }
+
+    /// The hosts that must answer before a name is booted, resolved or called destroyed. Only a report
+    /// in this term will do for that, since nobody may have noticed yet that the store is old.
+    pub(super) fn hidden_holders(&self, vm: &str) -> Vec<String> {
+        let (unseen, entries) = (self.unseen(), Vec::from_iter(self.entries_of(vm).map(|it| it.1)));
+        let epoch = entries.iter().map(|it| it.epoch).min().unwrap_or(u64::MAX);
+        let mut holders = self.possible_holders(vm, epoch, &unseen);
+        if entries.iter().any(|it| it.spec.vmm == LIBVIRT && it.state == VmState::Unknown) {
+            holders.others = &unseen.silent;
+        }
+        holders.traced.retain(|&host| self.hosts.contains_key(host));
+        match holders.iter().next() {
+            Some(_) => holders.iter().cloned().collect(),
+            None => self.hosts_where(HostRecord::is_unknown),
+        }
     }
 }
-
-type OpaqueHost<'a> = (&'a String, &'a HostRecord);
 
 fn second_copy(vm: &Vm, other: &str, certainty: Certainty) -> String {
     let Vm { spec: VmSpec { name, .. }, host, .. } = vm;

@@ -1,8 +1,9 @@
 //! The controller's state machine. It has no sockets, files or clock.
 //!
 //! Agents are the truth about what runs where, and [`Intent`] is what operators want.
-//! [`Fleet::step`] compares the two and gives [`Order`]s. Nothing else has to survive a crash, so a
-//! new `Fleet` carries on from any moment.
+//! [`Fleet::step`] compares the two and gives [`Order`]s. The store also keeps whatever an answer
+//! rests on that no agent could tell again, so a new `Fleet` carries on from any moment with the same
+//! answers.
 
 mod backoff;
 mod boots;
@@ -29,6 +30,7 @@ mod host;
 mod index_tests;
 mod installs;
 mod intent;
+mod last_words;
 mod liveness;
 #[cfg(test)]
 mod lying_host_tests;
@@ -41,6 +43,7 @@ mod nova;
 mod nova_tests;
 mod old_store;
 mod orders;
+mod outcomes;
 mod overview;
 mod pace;
 mod paused_postcopy;
@@ -55,6 +58,7 @@ mod registry;
 mod repairs;
 mod report;
 mod requests;
+mod retired;
 mod returns;
 mod rivals;
 mod rollout;
@@ -65,9 +69,12 @@ mod rules;
 #[cfg(test)]
 mod script;
 mod shutdowns;
+mod silences;
 mod snapshot;
 #[cfg(test)]
 mod status_tests;
+#[cfg(test)]
+mod takeover_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -81,7 +88,9 @@ use std::sync::Arc;
 
 use decant_api::agent::{Delta, Report, boot_of};
 use decant_api::rules::VmRules;
-use decant_api::{Migration, MigrationId, Phase, Vm, VmOutcome};
+use decant_api::{Migration, Vm};
+#[cfg(test)]
+use decant_api::{MigrationId, Phase, VmOutcome};
 use indexmap::IndexMap;
 use rand::rngs::StdRng;
 
@@ -99,6 +108,7 @@ pub use intent::{
     Bookmark, Change, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent, RolloutIntent,
     RolloutStep, Summary, ToldEnd,
 };
+pub use last_words::Silence;
 use move_records::MoveRecords;
 use moves::MoveRecord;
 pub use names::Target;
@@ -200,7 +210,7 @@ impl Fleet {
             noted_ms: 0,
             due_hooks: Vec::new(),
             moves: MoveRecords::new(intent.outcomes, intent.orders, &mut changes),
-            told_ends: ToldEnds::new(intent.told_ends),
+            told_ends: ToldEnds::new(intent.told_ends, intent.history_gap),
             backoff: Backoff::default(),
             nova: None,
             refusals: Refusals::new(),
@@ -213,6 +223,8 @@ impl Fleet {
             now_ms: 0,
             random,
         };
+        intent.silences.into_iter().for_each(|(name, it)| fleet.inherit_silence(&name, it));
+        fleet.inherit_moves();
         intent.boots.into_values().for_each(|vm| fleet.expect_boot(vm, false));
         fleet
     }
@@ -234,7 +246,6 @@ impl Fleet {
         let listed = delta.report.migrations.iter().map(|view| view.id).collect();
         delta.migrations_gone = host.listed.difference(&listed).copied().collect();
         host.reachable = true;
-        host.unconfirmed.clear();
         if delta.report.traits.is_none() {
             // The agent may have been rolled back to a release that reports none.
             delta.report.needs.get_or_insert_default();
@@ -243,8 +254,7 @@ impl Fleet {
         self.needs_step = true;
         self.unheard.remove(&name);
         self.apply(delta);
-        let is_unheard = |name: &str| self.hosts.get(name).is_some_and(|it| it.report.is_none());
-        self.moves.retire_unexpected(&name, is_unheard, &mut self.changes);
+        self.retire_awaited(&name);
         self.close_if_it_may_reboot(&name);
         let host = &self.hosts[&name];
         let has_rebooted = |boot: &str| Some(boot_of(boot)) != host.boot_id().map(boot_of);
@@ -287,7 +297,11 @@ impl Fleet {
             let age_us = report.watermark.clock_us.saturating_sub(scanned_us);
             self.now_ms.saturating_sub(age_us.saturating_add(rivals::REPORT_AGE_US) / 1000)
         });
-        self.deregister_shut_off(&report, &vms_gone);
+        let is_same_boot = self.hosts[&name].last_boot_id() == Some(&report.boot_id);
+        self.end_silence(&name);
+        if is_same_boot {
+            self.deregister_shut_off(&name, &vms_gone);
+        }
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
         }
@@ -316,16 +330,16 @@ impl Fleet {
             // report, and that host must not pay for it.
             if self.moves.may_settle(&view) {
                 let message = view.failure.as_ref().map_or("", |it| &it.message);
-                self.charge(&name, 5, &[&view.vm, &view.source, &view.destination, message]);
+                self.charge(&name, 6, &[&view.vm, &view.source, &view.destination, message]);
             }
             let id = view.id;
-            self.needs_step |= self.moves.observe(&name, view, &mut self.changes);
+            self.needs_step |= self.moves.observe(&name, view, self.steady_ms(), &mut self.changes);
             self.renew_end(id);
             self.deregister_if_shut_down_in(id);
         }
         for id in migrations_gone {
             self.moves.forgotten(&name, id, |vm| self.hosts[&name].live_copy(vm).is_some());
-            self.retire_if_unlisted(id);
+            self.retire_if_unlisted(id, true);
         }
         self.close_boots_on(&name);
         self.settle_outcomes(&name);
@@ -338,6 +352,7 @@ impl Fleet {
         if let Some(host) = self.hosts.get_mut(name) {
             self.needs_step |= std::mem::take(&mut host.reachable);
             make_printable(host.unreachable_reason.insert(cause.to_string()));
+            self.begin_silence(name);
         }
         self.settle_outcomes(name);
     }
@@ -372,6 +387,7 @@ impl Fleet {
     pub fn step(&mut self, now_ms: u64) -> Vec<Order> {
         self.now_ms = now_ms;
         self.hosts.values_mut().for_each(|host| host.note_time(now_ms));
+        self.time_silences(now_ms);
         if !self.has_caught_up() {
             self.needs_step = false;
             return Vec::new();
@@ -444,64 +460,6 @@ impl Fleet {
         self.changes.last_outcome
     }
 
-    /// Call this after whatever may end one of a host's moves, so that a final outcome is frozen
-    /// before it is shown.
-    fn settle_outcomes(&mut self, host: &str) {
-        self.moves.note_news_of(host);
-        if self.has_caught_up() {
-            let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
-            // A host that reports in this term, and is not busy, has had its last command from any
-            // earlier one. If neither has lost its records since, each would list a move that began.
-            let is_unsent = |order: &MoveOrder, is_overtaken| {
-                let MoveOrder { hosts, boots, source_epoch, summary, .. } = order;
-                let idle = |side: usize| {
-                    let host = self.hosts.get(&hosts[side]).filter(|host| host.reachable)?;
-                    let report = host.report.as_ref()?;
-                    (report.boot_id == boots[side] && report.watermark.busy == 0).then_some(host)
-                };
-                let is_unmoved = |it: &Vm| it.can_leave() && it.epoch == *source_epoch;
-                idle(1).and(idle(0)).is_some_and(|source| {
-                    is_overtaken || source.live_copy(&summary.vm).is_some_and(is_unmoved)
-                })
-            };
-            self.moves.settle(is_reachable, is_unsent, &mut self.changes);
-        }
-    }
-
-    /// Tells the planner and the rollout of moves that have ended, once each.
-    fn learn_from_outcomes(&mut self, now_ms: u64) {
-        let ended: Vec<_> = (self.moves.open())
-            .filter(|it| {
-                it.outcome_pending && it.outcome(|host| self.is_reachable(host)).0.is_over()
-            })
-            .map(|it| self.merged(it))
-            .collect();
-        for migration in ended {
-            let record = self.moves.get_mut(migration.id).expect("it is open");
-            record.outcome_pending = false;
-            if migration.phase == Phase::Completed
-                && let Some(source) = self.hosts.get_mut(&migration.source)
-            {
-                source.completed_ms = Some(now_ms);
-            }
-            // Ignore a move that rests on one host's word: that host could invent failures, to keep
-            // a VM from moving or to pause a rollout. Ignore redirects too, and overruled cancels.
-            let is_to_go_again =
-                record.redirect.is_some() && !record.is_cancelled || record.is_drain_repeated;
-            if !record.is_confirmed() || is_to_go_again && migration.phase == Phase::Cancelled {
-                continue;
-            }
-            let features = |name| self.hosts.get(name).map_or(&[][..], HostRecord::features);
-            let (from, to) = (features(&migration.source), features(&migration.destination));
-            self.backoff.learn(&migration, from, to, now_ms);
-            self.note_move_of_rollout(&migration, now_ms);
-            if migration.failure.is_some_and(|failure| failure.vm_outcome != VmOutcome::Stayed) {
-                self.count_failure();
-            }
-        }
-        self.moves.close_finished();
-    }
-
     /// Changes a known host's intent, and queues it for the store.
     fn amend(&mut self, name: &str, change: impl FnOnce(&mut HostIntent)) {
         let host = self.hosts.get_mut(name).expect("the host is known");
@@ -521,13 +479,9 @@ impl Fleet {
         }
     }
 
-    fn retire_if_unlisted(&mut self, id: MigrationId) {
-        let Some(record) = self.moves.get(id) else { return };
-        let lists = |name| self.hosts.get(name).is_some_and(|host| host.listed.contains(&id));
-        if !(record.ordering || lists(&record.attempt.source) || lists(&record.attempt.destination))
-        {
-            self.moves.retire(id, &mut self.changes);
-        }
+    /// The time on the clock that steps go by, between two steps too.
+    fn steady_ms(&self) -> u64 {
+        self.now_ms.max(self.noted_ms)
     }
 
     fn merged(&self, record: &MoveRecord) -> Migration {

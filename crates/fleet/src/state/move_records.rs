@@ -1,25 +1,23 @@
 //! Every migration that the controller knows of, indexed so that a report touches only its own.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use decant_api::{Failure, FailureKind, Migration, MigrationId, Phase, VmOutcome};
 
-use super::intent::{Change, Changes, MoveOrder, Outcome, Summary};
-use super::moves::MoveRecord;
+use super::intent::{Age, Change, Changes, MoveOrder, Outcome, Summary};
+use super::moves::{MoveRecord, lost_records};
+use super::retired::Retired;
 use crate::planner::rates_differ;
-
-/// How many migrations are remembered after both agents have forgotten them.
-const HISTORY: usize = 1000;
 
 #[derive(Debug, Default)]
 pub(super) struct MoveRecords {
     all: BTreeMap<MigrationId, Box<MoveRecord>>,
+    /// These and the `inherited`.
     by_vm: ByName,
     by_number: BTreeMap<u64, MigrationId>,
     /// Each host's [active](Self::is_active) moves.
     active: ByName,
-    /// The active moves of the hosts that there has been news of, since the last [`Self::settle`].
+    /// The active moves of the hosts that there has been news of, since the last [`Self::take_news`].
     news: BTreeSet<MigrationId>,
     /// The moves that may still change, so that a step need not look at the rest.
     open: BTreeSet<MigrationId>,
@@ -32,18 +30,11 @@ pub(super) struct MoveRecords {
     inherited: BTreeMap<MigrationId, Outcome>,
     /// See [`Intent::orders`](super::Intent::orders).
     orders: BTreeMap<MigrationId, MoveOrder>,
-    /// The `inherited` orders that had not begun when this controller ordered their VM's next move.
-    overtaken: BTreeSet<MigrationId>,
-    /// The `inherited` attempts that may yet be reported, by a host that has not reported so far.
-    expected: BTreeSet<MigrationId>,
-    /// Those that were expected at the start, by each of their hosts.
-    expected_from: ByName,
-    /// The expected attempts that may have no host left to report them.
-    maybe_unexpected: BTreeSet<MigrationId>,
-    retired: VecDeque<MigrationId>,
-    /// How many `inherited` moves were [pending](Self::is_pending) at the start. The history is that
-    /// much longer, since a zone's leader may die with thousands.
-    backlog: usize,
+    /// The moves that a host which has not reported so far may still list.
+    awaiting: ByName,
+    retired: Retired,
+    /// The highest [`Age::begun`].
+    last_begun: u64,
     /// The highest epoch of each VM's attempts, those that never reached the source included.
     epochs: HashMap<String, u64>,
     count: u64,
@@ -67,13 +58,24 @@ impl MoveRecords {
         let is_told = |id: &_| orders.get(id).map_or(!inherited[id].is_untold, |it| it.has_ended);
         let untold = inherited.keys().copied().filter(|id| !is_told(id)).collect();
         let mut this = Self { untold, inherited, orders, ..Self::default() };
-        this.expected.extend(this.inherited.keys());
-        this.maybe_unexpected = this.expected.clone();
-        this.backlog = this.expected.iter().filter(|&&id| this.is_pending(id)).count();
-        for (&id, outcome) in &this.inherited {
-            outcome.hosts.iter().for_each(|host| this.expected_from.insert(host, id));
+        for (&id, Outcome { summary, age, .. }) in &this.inherited {
+            if let Some(Summary { vm, epoch, .. }) = summary {
+                this.by_vm.insert(vm, id);
+                let highest = this.epochs.entry(vm.clone()).or_default();
+                *highest = *epoch.max(highest);
+            }
+            this.last_begun = this.last_begun.max(age.begun.unwrap_or(0));
+            age.retired.into_iter().for_each(|place| this.retired.insert(id, place));
         }
-        Vec::from_iter(this.orders.keys().copied()).into_iter().for_each(|id| this.reindex(id));
+        let testified = this
+            .orders
+            .iter()
+            .filter_map(|(&id, it)| Some((it.testimony.clone()?, it.unstarted(id))));
+        for (testimony, attempt) in Vec::from_iter(testified) {
+            this.entry(&attempt, 0).inherit(*testimony);
+        }
+        this.news.extend(this.orders.keys());
+        this.news.clone().into_iter().for_each(|id| this.reindex(id));
         this
     }
 
@@ -82,12 +84,12 @@ impl MoveRecords {
         self.open.contains(&id) || self.unsettled.contains(&id) || self.orders.contains_key(&id)
     }
 
-    /// Whether a move has yet to get the event of its end, or its order a final outcome.
-    fn is_pending(&self, id: MigrationId) -> bool {
-        self.untold.contains(&id) || self.orders.contains_key(&id)
+    /// Every move that is known, from reports or from the store.
+    pub fn ids(&self) -> Vec<MigrationId> {
+        self.all.keys().chain(self.inherited.keys()).copied().collect()
     }
 
-    fn hosts_of(&self, id: MigrationId) -> Vec<String> {
+    pub fn hosts_of(&self, id: MigrationId) -> Vec<String> {
         let inherited = || Some(self.inherited.get(&id)?.hosts.clone());
         self.get(id).map(MoveRecord::hosts).or_else(inherited).map_or(Vec::new(), Vec::from)
     }
@@ -103,59 +105,112 @@ impl MoveRecords {
     }
 
     /// Notes a move that this controller orders, and queues the order for the store.
-    pub fn order(&mut self, attempt: &Migration, order: MoveOrder, changes: &mut Changes) {
-        changes.record(Change::Order(attempt.id, Some(order.clone())));
-        let copy = |it: &MoveOrder| (it.summary.vm.clone(), it.hosts[0].clone(), it.source_epoch);
-        let earlier = self.active.get(&attempt.source).filter(|id| {
-            self.inherited.contains_key(id) && self.orders.get(id).map(copy) == Some(copy(&order))
-        });
-        self.overtaken.extend(earlier);
-        let record = self.entry(attempt);
-        (record.ordered, record.ordering) = (true, true);
-        self.orders.insert(attempt.id, order);
-    }
-
-    /// Gives a final outcome to an earlier controller's move, if it never began.
-    fn settle_unsent(
+    pub fn order(
         &mut self,
-        id: MigrationId,
-        is_unsent: impl Fn(&MoveOrder, bool) -> bool,
+        attempt: &Migration,
+        order: MoveOrder,
+        now_ms: u64,
         changes: &mut Changes,
     ) {
-        let is_unsent = |order: &&_| is_unsent(order, self.overtaken.contains(&id));
-        let Some(order) = self.orders.get(&id).filter(is_unsent) else { return };
-        let why = "its controller lost the lead before it began";
-        let outcome = order.failed(FailureKind::Cancelled, VmOutcome::Stayed, why);
+        let is_of_same_copy = |it: &MoveOrder| {
+            (&it.hosts[0], &it.boots[0], it.source_epoch)
+                == (&order.hosts[0], &order.boots[0], order.source_epoch)
+        };
+        let mut earlier = Vec::from_iter(self.by_vm.get(&attempt.vm));
+        earlier.retain(|id| {
+            self.orders.get(id).is_some_and(|it| !it.is_overtaken && is_of_same_copy(it))
+        });
+        earlier
+            .into_iter()
+            .for_each(|id| self.amend_order(id, changes, |it| it.is_overtaken = true));
+        self.entry(attempt, now_ms).ordering = true;
+        self.store_order(attempt.id, order, changes);
+    }
+
+    /// Queues the order of a move that has a record for the store.
+    pub fn store_order(&mut self, id: MigrationId, mut order: MoveOrder, changes: &mut Changes) {
+        let record = self.all.get_mut(&id).expect("it has a record");
+        record.ordered = true;
+        order.age = Age { begun: Some(record.begun), retired: self.retired.place_of(id) };
+        changes.record(Change::Order(id, Some(order.clone())));
+        self.orders.insert(id, order);
+    }
+
+    /// A move's order, until its outcome is final.
+    pub fn order_of(&self, id: MigrationId) -> Option<&MoveOrder> {
+        self.orders.get(&id)
+    }
+
+    /// The moves that silent hosts listed in their last words, each after its host.
+    pub fn last_listed(&self) -> impl Iterator<Item = (&String, MigrationId)> {
+        self.orders.iter().flat_map(|(&id, order)| {
+            let views = order.hosts.iter().zip(order.testimony.iter().flat_map(|it| &it.views));
+            views.filter_map(move |(host, view)| view.as_ref()?.is_listed.then_some((host, id)))
+        })
+    }
+
+    pub fn orders_of_vm(&self, vm: &str) -> impl Iterator<Item = &MoveOrder> + use<'_> {
+        self.by_vm.get(vm).filter_map(|id| self.orders.get(&id))
+    }
+
+    /// Changes a move's order, if it has one, and queues that for the store.
+    pub fn amend_order(
+        &mut self,
+        id: MigrationId,
+        changes: &mut Changes,
+        change: impl FnOnce(&mut MoveOrder),
+    ) {
+        if let Some(order) = self.orders.get_mut(&id) {
+            change(order);
+            changes.record(Change::Order(id, Some(order.clone())));
+        }
+    }
+
+    fn final_outcome_mut(&mut self, id: MigrationId) -> Option<&mut Outcome> {
+        match self.all.get_mut(&id) {
+            Some(record) => record.settled.as_mut(),
+            None => self.inherited.get_mut(&id).filter(|_| !self.orders.contains_key(&id)),
+        }
+    }
+
+    /// Gives a final outcome to an ordered move that never began.
+    pub fn settle_unsent(&mut self, id: MigrationId, changes: &mut Changes) {
+        let (kind, why) = match self.get(id).and_then(|record| record.refusal.as_ref()) {
+            Some(Failure { kind, message, .. }) => (*kind, &**message),
+            None => (FailureKind::Cancelled, "its controller lost the lead before it began"),
+        };
+        let outcome = self.orders[&id].failed(kind, VmOutcome::Stayed, why);
+        // Nobody cancelled it, so its VM needs no backoff.
+        self.get_mut(id)
+            .into_iter()
+            .for_each(|record| record.outcome_pending &= kind != FailureKind::Cancelled);
+        self.freeze(id, outcome, changes);
+    }
+
+    fn freeze(&mut self, id: MigrationId, outcome: Outcome, changes: &mut Changes) {
         changes.record(Change::Outcome(id, Some(outcome.clone())));
-        changes.record(Change::Order(id, None));
-        self.orders.remove(&id);
-        self.inherited.insert(id, outcome);
+        if self.orders.remove(&id).is_some() {
+            changes.record(Change::Order(id, None));
+        }
+        match self.all.get_mut(&id) {
+            Some(record) => record.settled = Some(outcome),
+            None => drop(self.inherited.insert(id, outcome)),
+        }
         self.untold.insert(id);
+        self.unsettled.remove(&id);
         self.reindex(id);
     }
 
     /// Notes that a move's end has given its event: its final outcome, or else its doubt.
     pub fn mark_told(&mut self, id: MigrationId, is_final: bool, changes: &mut Changes) {
-        let inherited = self.inherited.get_mut(&id).filter(|_| !self.orders.contains_key(&id));
-        let outcome = match self.all.get_mut(&id) {
-            Some(record) => {
-                record.is_doubt_told |= !is_final;
-                record.settled.as_mut()
-            }
-            None => inherited,
-        };
-        match outcome {
+        self.get_mut(id).into_iter().for_each(|record| record.is_doubt_told |= !is_final);
+        match self.final_outcome_mut(id) {
             Some(_) if !is_final => return,
             Some(outcome) => {
                 outcome.is_untold = false;
                 changes.record(Change::Outcome(id, Some(outcome.clone())));
             }
-            None => {
-                if let Some(order) = self.orders.get_mut(&id) {
-                    order.has_ended = true;
-                    changes.record(Change::Order(id, Some(order.clone())));
-                }
-            }
+            None => self.amend_order(id, changes, |order| order.has_ended = true),
         }
         self.untold.remove(&id);
     }
@@ -173,7 +228,16 @@ impl MoveRecords {
     }
 
     pub fn of_vm(&self, vm: &str) -> impl Iterator<Item = &MoveRecord> + use<'_> {
-        self.by_vm.get(vm).map(|id| &*self.all[&id])
+        self.by_vm.get(vm).filter_map(|id| self.get(id))
+    }
+
+    /// The stored outcomes of a VM's moves, each with its epoch. Those in doubt are of orders that no
+    /// host has reported.
+    pub fn outcomes_of_vm(&self, vm: &str) -> impl Iterator<Item = (u64, &Outcome)> + use<'_> {
+        self.by_vm.get(vm).filter_map(|id| match self.get(id) {
+            Some(record) => Some((record.attempt.epoch, record.settled.as_ref()?)),
+            None => Some((self.inherited[&id].summary.as_ref()?.epoch, &self.inherited[&id])),
+        })
     }
 
     /// The moves that only the store knows of.
@@ -213,8 +277,40 @@ impl MoveRecords {
         self.epochs.get(vm).copied().unwrap_or(0)
     }
 
+    /// The [`Age::begun`] of an attempt that gets its record now.
+    fn begun(&self, attempt: &Migration, now_ms: u64) -> u64 {
+        let stored = self.inherited.get(&attempt.id);
+        if let Some(begun) = stored.and_then(|it| it.age.begun) {
+            return begun;
+        }
+        let next = (self.last_begun + 1).max(now_ms.saturating_mul(1000));
+        let started_us = attempt.timeline.first().map(|mark| mark.at_us);
+        let Some(started_us) = started_us.filter(|_| attempt.phase.is_over() || stored.is_some())
+        else {
+            return next;
+        };
+        // Its host's clock may be wrong, but each move of a VM raises the epoch.
+        let mut range = 0..next;
+        for other in self
+            .of_vm(&attempt.vm)
+            .map(|it| (it.attempt.epoch, Some(it.begun)))
+            .chain(self.outcomes_of_vm(&attempt.vm).map(|(epoch, it)| (epoch, it.age.begun)))
+        {
+            match other {
+                (epoch, Some(it)) if epoch < attempt.epoch => range.start = range.start.max(it + 1),
+                (epoch, Some(it)) if epoch > attempt.epoch => {
+                    range.end = range.end.min(it.saturating_sub(1))
+                }
+                _ => {}
+            }
+        }
+        started_us.min(range.end).max(range.start)
+    }
+
     /// The record of an attempt, made if there is none.
-    pub fn entry(&mut self, attempt: &Migration) -> &mut MoveRecord {
+    fn entry(&mut self, attempt: &Migration, now_ms: u64) -> &mut MoveRecord {
+        let begun = self.get(attempt.id).map_or_else(|| self.begun(attempt, now_ms), |it| it.begun);
+        self.last_begun = self.last_begun.max(begun);
         let mut has_changed = !attempt.phase.is_over() && self.open.insert(attempt.id);
         self.all.entry(attempt.id).or_insert_with(|| {
             has_changed = true;
@@ -222,13 +318,10 @@ impl MoveRecords {
             *epoch = attempt.epoch.max(*epoch);
             self.count += 1;
             self.by_number.insert(self.count, attempt.id);
-            self.by_vm.insert(&attempt.vm, attempt.id);
             let inherited = self.inherited.remove(&attempt.id);
+            self.by_vm.insert(&attempt.vm, attempt.id);
             for host in inherited.iter().flat_map(|it| &it.hosts) {
                 self.active.remove(host, attempt.id);
-            }
-            if inherited.is_some() && !self.expected.remove(&attempt.id) {
-                self.retired.retain(|&id| id != attempt.id);
             }
             let was_ordered_earlier = self.orders.contains_key(&attempt.id);
             let settled = inherited.filter(|_| !was_ordered_earlier);
@@ -239,7 +332,7 @@ impl MoveRecords {
                 attempt: attempt.clone(),
                 source: None,
                 destination: None,
-                ordered: false,
+                ordered: was_ordered_earlier,
                 was_ordered_earlier,
                 is_doubt_told: self.orders.get(&attempt.id).is_some_and(|it| it.has_ended),
                 planned: false,
@@ -250,6 +343,8 @@ impl MoveRecords {
                 unmeasured_since_ms: None,
                 ordering: false,
                 refusal: None,
+                forgotten_by: None,
+                answered_us: None,
                 source_lost: false,
                 destination_removed: false,
                 source_removed: false,
@@ -258,6 +353,7 @@ impl MoveRecords {
                 renewed_at: 0,
                 outcome_pending: !attempt.phase.is_over(),
                 number: self.count,
+                begun,
             })
         });
         if has_changed {
@@ -293,78 +389,50 @@ impl MoveRecords {
         self.news.extend(self.active.get(host));
     }
 
-    /// Freezes every outcome that the news has made final, and queues it for the store. `is_unsent`
-    /// says whether an earlier controller's move never began, and is told if it has been overtaken.
-    pub fn settle(
-        &mut self,
-        is_reachable: impl Fn(&str) -> bool,
-        is_unsent: impl Fn(&MoveOrder, bool) -> bool,
-        changes: &mut Changes,
-    ) {
-        for id in std::mem::take(&mut self.news) {
-            if self.unsettled.contains(&id) {
-                self.settle_reported(id, &is_reachable, changes);
-            } else if self.inherited.contains_key(&id) {
-                self.settle_unsent(id, &is_unsent, changes);
-            }
-        }
+    /// The moves with no final outcome that there has been news of.
+    pub fn take_news(&mut self) -> BTreeSet<MigrationId> {
+        let mut news = std::mem::take(&mut self.news);
+        news.retain(|id| self.unsettled.contains(id) || self.orders.contains_key(id));
+        news
     }
 
-    fn settle_reported(
+    /// Freezes an unsettled move's outcome and queues it for the store, if reports have made it final.
+    pub fn settle_reported(
         &mut self,
         id: MigrationId,
         is_reachable: impl Fn(&str) -> bool,
         changes: &mut Changes,
-    ) {
-        let record = self.all.get_mut(&id).expect("an unsettled attempt has a record");
-        let (phase, failure) = record.outcome(&is_reachable);
-        if phase.is_over() && failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::InDoubt)
-        {
-            let (hosts, downtime_us) = (record.hosts(), record.downtime_us());
-            let summary = Some(Summary::of(&record.merged(&is_reachable)));
-            let is_hearsay = record.is_hearsay();
-            record.settled =
-                Some(Outcome { hosts, failure, downtime_us, summary, is_hearsay, is_untold: true });
-            self.untold.insert(id);
-            changes.record(Change::Outcome(id, record.settled.clone()));
-            if self.orders.remove(&id).is_some() {
-                changes.record(Change::Order(id, None));
+    ) -> Option<Outcome> {
+        let record = self.all.get(&id)?;
+        let Some(failure) = record.final_outcome(&is_reachable) else {
+            if record.outcome(&is_reachable).0.is_over() && !record.is_doubt_told {
+                self.untold.insert(id);
             }
-            self.unsettled.remove(&id);
-            self.reindex(id);
-        } else if phase.is_over() && !record.is_doubt_told {
-            self.untold.insert(id);
-        }
+            return None;
+        };
+        let outcome = Outcome {
+            hosts: record.hosts(),
+            failure,
+            downtime_us: record.downtime_us(),
+            summary: Some(Summary::of(&record.merged(&is_reachable))),
+            is_hearsay: record.is_hearsay(),
+            is_untold: true,
+            age: Age { begun: Some(record.begun), retired: self.retired.place_of(id) },
+        };
+        self.freeze(id, outcome.clone(), changes);
+        Some(outcome)
     }
 
-    /// Retires the inherited outcomes that no host is left to report, now that `host` has.
-    pub fn retire_unexpected(
-        &mut self,
-        host: &str,
-        is_unheard: impl Fn(&str) -> bool,
-        changes: &mut Changes,
-    ) {
-        let mut told = std::mem::take(&mut self.maybe_unexpected);
-        told.extend(self.expected_from.get(host));
-        told.retain(|id| {
-            let is_told = || !self.inherited[id].hosts.iter().any(|host| is_unheard(host));
-            self.expected.contains(id) && is_told() && self.expected.remove(id)
-        });
-        if !told.is_empty() {
-            // The oldest that are not pending are dropped. What this term has seen is newer than these.
-            let started_us = |id: &_| match self.inherited.get(id) {
-                Some(outcome) => outcome.summary.as_ref().and_then(|it| it.started_us),
-                None => Some(u64::MAX),
-            };
-            let mut retired = Vec::from_iter(self.retired.iter().copied().chain(told));
-            retired.sort_by_cached_key(|id| Reverse((self.is_pending(*id), started_us(id))));
-            self.retired = retired.into();
-            self.drop_oldest(changes);
-        }
+    /// Notes that only a report of `host` can tell whether a move is still listed.
+    pub fn await_report(&mut self, host: &str, id: MigrationId) {
+        self.awaiting.insert(host, id);
+    }
+
+    pub fn take_awaiting(&mut self, host: &str) -> BTreeSet<MigrationId> {
+        self.awaiting.0.remove(host).unwrap_or_default()
     }
 
     pub fn host_removed(&mut self, host: &str) {
-        self.maybe_unexpected.extend(self.expected_from.get(host));
         let arrivals = self.all.values_mut().filter(|it| it.attempt.destination == host);
         arrivals.for_each(|record| record.destination_removed = true);
         self.for_each_open(|record| record.source_removed |= record.attempt.source == host);
@@ -376,9 +444,18 @@ impl MoveRecords {
     }
 
     /// Takes in one host's view. Returns whether its phase or its path's rate has changed.
-    pub fn observe(&mut self, host: &str, view: Migration, changes: &mut Changes) -> bool {
+    pub fn observe(
+        &mut self,
+        host: &str,
+        view: Migration,
+        now_ms: u64,
+        changes: &mut Changes,
+    ) -> bool {
+        if self.retired.remove(view.id) {
+            self.store_retirement(view.id, changes);
+        }
         let (phase, rate) = (view.phase, view.stats.path_rate);
-        let record = self.entry(&view);
+        let record = self.entry(&view, now_ms);
         let earlier = record.side(host).replace(view);
         if record.renew_figures() {
             changes.record(Change::Outcome(record.attempt.id, record.settled.clone()));
@@ -390,37 +467,51 @@ impl MoveRecords {
     /// records. `holds` says whether it still has a live copy of a VM.
     pub fn forgotten(&mut self, host: &str, id: MigrationId, holds: impl Fn(&str) -> bool) {
         let Some(record) = self.all.get_mut(&id) else { return };
-        // The outcome is in doubt: the move may have gone further than the host's last report.
-        let vm_outcome = VmOutcome::InDoubt;
         let is_source = host == record.attempt.source;
         if let Some(view) = record.side(host).as_mut().filter(|view| !view.phase.is_over()) {
-            let message = "it lost its records, as in a reboot".into();
-            view.phase = Phase::Failed;
-            view.failure = Some(Failure { kind: FailureKind::PeerLost, vm_outcome, message });
+            (view.phase, view.failure) = (Phase::Failed, Some(lost_records()));
             (view.stats.lacks_source_counts, view.stats.lacks_destination_counts) =
                 (is_source, !is_source);
             record.source_lost |= is_source && !holds(&record.attempt.vm);
         }
     }
 
-    /// Moves an attempt that no agent lists to the bounded history, and drops the oldest there.
-    pub fn retire(&mut self, id: MigrationId, changes: &mut Changes) {
-        self.retired.push_front(id);
-        self.drop_oldest(changes);
+    /// Moves an attempt that no agent lists to the bounded history. If that `is_news`, the oldest there
+    /// is dropped. Otherwise it may have been forgotten before those were, and pushes none out.
+    pub fn retire(&mut self, id: MigrationId, is_news: bool, changes: &mut Changes) {
+        if self.retired.place_of(id).is_none() {
+            self.retired.insert(id, self.retired.last + u64::from(is_news));
+            self.store_retirement(id, changes);
+            self.drop_expired(changes);
+        }
     }
 
-    fn drop_oldest(&mut self, changes: &mut Changes) {
-        for old in self.retired.split_off(self.retired.len().min(HISTORY + self.backlog)) {
-            self.hosts_of(old).iter().for_each(|host| self.active.remove(host, old));
-            let record = self.all.remove(&old);
-            if let Some(MoveRecord { attempt, number, .. }) = record.as_deref() {
-                self.by_number.remove(number);
-                self.by_vm.remove(&attempt.vm, old);
-                if self.epochs.get(&attempt.vm) == Some(&attempt.epoch) {
-                    self.epochs.remove(&attempt.vm);
+    fn store_retirement(&mut self, id: MigrationId, changes: &mut Changes) {
+        let place = self.retired.place_of(id);
+        self.amend_order(id, changes, |order| order.age.retired = place);
+        if let Some(outcome) = self.final_outcome_mut(id) {
+            outcome.age.retired = place;
+            changes.record(Change::Outcome(id, Some(outcome.clone())));
+        }
+    }
+
+    fn drop_expired(&mut self, changes: &mut Changes) {
+        while let Some(old) = self.retired.pop_expired() {
+            for host in self.hosts_of(old) {
+                self.active.remove(&host, old);
+                self.awaiting.remove(&host, old);
+            }
+            let (record, inherited) = (self.all.remove(&old), self.inherited.remove(&old));
+            record.iter().for_each(|record| _ = self.by_number.remove(&record.number));
+            let stored = inherited.as_ref().and_then(|it| it.summary.as_ref());
+            let reported = record.as_ref().map(|it| (&it.attempt.vm, it.attempt.epoch));
+            if let Some((vm, epoch)) = reported.or(stored.map(|it| (&it.vm, it.epoch))) {
+                self.by_vm.remove(vm, old);
+                if self.epochs.get(vm) == Some(&epoch) {
+                    self.epochs.remove(vm);
                 }
             }
-            if record.and_then(|it| it.settled).or(self.inherited.remove(&old)).is_some() {
+            if record.and_then(|it| it.settled).or(inherited).is_some() {
                 changes.record(Change::Outcome(old, None));
             }
             if self.orders.remove(&old).is_some() {
@@ -470,19 +561,20 @@ impl MoveRecords {
             by_vm.insert(&record.attempt.vm, id);
             by_number.insert(record.number, id);
         }
+        for (&id, outcome) in &self.inherited {
+            outcome.summary.iter().for_each(|it| by_vm.insert(&it.vm, id));
+        }
         for &id in self.all.keys().chain(self.inherited.keys()).filter(|&&id| self.is_active(id)) {
             self.hosts_of(id).iter().for_each(|host| active.insert(host, id));
         }
         assert_eq!((&by_vm, &active, &by_number), (&self.by_vm, &self.active, &self.by_number));
     }
 
-    /// The inherited outcomes that a pass over all of them would retire.
-    pub fn count_unexpected(&self, is_unheard: impl Fn(&str) -> bool) -> usize {
-        let is_told = |id: &&_| !self.inherited[*id].hosts.iter().any(|host| is_unheard(host));
-        self.expected.iter().filter(is_told).count()
+    pub fn is_retired(&self, id: MigrationId) -> bool {
+        self.retired.place_of(id).is_some()
     }
 
-    /// Has the next [`Self::settle`] look at every move.
+    /// Has the next [`Self::take_news`] look at every move.
     pub fn note_news_of_all(&mut self) {
         self.news.extend(self.all.keys().chain(self.inherited.keys()));
     }

@@ -1,10 +1,16 @@
 //! A migration, pieced together from what its two hosts say.
 
+use std::time::Duration;
+
 use decant_api::{Failure, FailureKind, Migration, Milestone, Phase, Stats, VmOutcome};
 use decant_core::timeout::SourceWatch;
 
 use super::downtime;
 use super::intent::{Outcome, Summary, final_phase};
+use super::last_words::{LastView, Testimony};
+
+/// The postcopy timeout's count is stored in steps of so many seconds.
+const UNHEARD_STEP_S: u64 = 2;
 
 /// What the controller knows of one migration.
 #[derive(Debug)]
@@ -13,9 +19,9 @@ pub(super) struct MoveRecord {
     pub attempt: Migration,
     pub source: Option<Migration>,
     pub destination: Option<Migration>,
-    /// This controller ordered the move.
+    /// The store has had an order of the move in this term.
     pub ordered: bool,
-    /// An earlier controller did, and saw no final outcome.
+    /// An earlier controller stored that, and saw no final outcome.
     pub was_ordered_earlier: bool,
     /// The move's end in doubt has given its event.
     pub is_doubt_told: bool,
@@ -34,6 +40,10 @@ pub(super) struct MoveRecord {
     pub ordering: bool,
     /// Why that order failed.
     pub refusal: Option<Failure>,
+    /// A host that has lost its records since the order, or has been removed.
+    pub forgotten_by: Option<String>,
+    /// The source's clock at its first report after the order had been carried out.
+    pub answered_us: Option<u64>,
     /// The source lost both its records and its copy during the move.
     pub source_lost: bool,
     /// An operator has vouched that the destination is off for good.
@@ -48,8 +58,10 @@ pub(super) struct MoveRecord {
     pub renewed_at: usize,
     /// The outcome has yet to be passed to the backoff and the rollout.
     pub outcome_pending: bool,
-    /// Counts up, to list attempts by age.
+    /// Counts the attempts that this controller has heard of.
     pub number: u64,
+    /// See [`Age::begun`](super::intent::Age::begun).
+    pub begun: u64,
 }
 
 /// Why the planner wants a move cancelled, to send its VM elsewhere.
@@ -156,6 +168,44 @@ impl MoveRecord {
         }
     }
 
+    /// The failure or else `None`, if the move has ended and is not in doubt.
+    pub fn final_outcome(&self, is_reachable: impl Fn(&str) -> bool) -> Option<Option<Failure>> {
+        let (phase, failure) = self.outcome(is_reachable);
+        let is_certain = failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::InDoubt);
+        (phase.is_over() && is_certain).then_some(failure)
+    }
+
+    /// What the store must keep, given which of the two hosts answer, and which list the move.
+    pub fn testimony(&self, answers: [bool; 2], lists: [bool; 2]) -> Option<Testimony> {
+        let last_view = |side: usize, view: &Option<Migration>| {
+            let mut view = view.as_ref().filter(|_| !(answers[side] && lists[side]))?.clone();
+            (view.stream_addresses, view.stats.rounds) = Default::default();
+            Some(LastView { view, is_listed: lists[side] })
+        };
+        let testimony = Testimony {
+            views: [last_view(0, &self.source), last_view(1, &self.destination)],
+            refusal: self.refusal.clone(),
+            forgotten_by: self.forgotten_by.clone(),
+            source_lost: self.source_lost,
+            source_removed: self.source_removed,
+            destination_removed: self.destination_removed,
+            unheard_s: self.watch.timer.unheard().as_secs() / UNHEARD_STEP_S * UNHEARD_STEP_S,
+        };
+        // Even an empty one says that both hosts took the order before they fell silent.
+        let is_unreported = !self.ordering && answers == [false; 2];
+        (is_unreported || testimony != Testimony::default()).then_some(testimony)
+    }
+
+    /// Takes up what an earlier leader has stored.
+    pub fn inherit(&mut self, testimony: Testimony) {
+        [self.source, self.destination] = testimony.views.map(|it| Some(it?.view));
+        (self.refusal, self.forgotten_by) = (testimony.refusal, testimony.forgotten_by);
+        (self.source_lost, self.source_removed) = (testimony.source_lost, testimony.source_removed);
+        self.destination_removed = testimony.destination_removed;
+        let unheard = Duration::from_secs(testimony.unheard_s);
+        self.watch.timer = SourceWatch::resume(unheard, &self.attempt.parameters);
+    }
+
     /// How many of these have been reported: the measured downtime, and each host's end.
     fn knowledge(&self) -> usize {
         let is_measured = self.source.as_ref().is_some_and(|it| it.stats.downtime_us.is_some());
@@ -166,14 +216,21 @@ impl MoveRecord {
     /// Gives the final outcome the figures that have come since one host's report settled it.
     /// Returns whether that has changed them.
     pub fn renew_figures(&mut self) -> bool {
-        if self.source.is_none() || self.knowledge() <= self.renewed_at {
+        let is_newly_confirmed =
+            self.settled.as_ref().is_some_and(|it| it.is_hearsay) && self.is_confirmed();
+        if self.source.is_none() || self.knowledge() <= self.renewed_at && !is_newly_confirmed {
             return false;
         }
         let Some(old) = &self.settled else { return false };
         let summary = Some(Summary::of(&self.merged(|_| true)));
-        let new = Outcome { summary, downtime_us: self.downtime_us(), ..old.clone() };
+        let new = Outcome {
+            summary,
+            downtime_us: self.downtime_us(),
+            is_hearsay: self.is_hearsay(),
+            ..old.clone()
+        };
         let has_changed = new != *old;
-        (self.settled, self.renewed_at) = (Some(new), self.knowledge());
+        (self.settled, self.renewed_at) = (Some(new), self.knowledge().max(self.renewed_at));
         has_changed
     }
 
@@ -209,11 +266,6 @@ impl MoveRecord {
         }
     }
 
-    /// The VM's final outcome, if the move has failed.
-    pub fn vm_outcome(&self) -> Option<VmOutcome> {
-        Some(self.settled.as_ref()?.failure.as_ref()?.vm_outcome)
-    }
-
     /// Whether the source says that the guest has yet to be paused.
     pub fn is_in_precopy(&self) -> bool {
         let phase = self.source.as_ref().map(|view| view.phase);
@@ -224,29 +276,29 @@ impl MoveRecord {
         host == self.attempt.source || host == self.attempt.destination
     }
 
-    /// Whether this controller ordered the move, or both hosts report it. One host could invent it.
+    /// Whether some controller ordered the move, or had it from both hosts. One host could invent it.
     pub fn is_confirmed(&self) -> bool {
-        self.ordered || self.source.is_some() && self.destination.is_some()
+        self.ordered
+            || self.source.is_some() && self.destination.is_some()
+            || self.settled.as_ref().is_some_and(|it| !it.is_hearsay)
     }
 
-    /// Whether the move rests on one host's word, for this controller and for every earlier one.
+    /// Whether the move rests on one host's word.
     pub fn is_hearsay(&self) -> bool {
-        !(self.is_confirmed() || self.was_ordered_earlier)
-            && self.settled.as_ref().is_none_or(|it| it.is_hearsay)
+        !self.is_confirmed()
     }
 
     /// Whether the VM may run on the destination, which has not said how the move ended.
     pub fn may_have_arrived_unseen(&self) -> bool {
         let has_told = self.destination.as_ref().is_some_and(|view| view.phase.is_over());
-        self.vm_outcome().is_none() && !has_told && !self.destination_removed
+        !has_told && !self.destination_removed
     }
 
     /// Merges the failures: the cause from the host that saw it first, and the VM's outcome from
     /// the host that can be sure of it.
     fn failure(&self) -> Option<Failure> {
         let account = |view: &Option<Migration>, host: &String| {
-            let failure = view.as_ref()?.failure.as_ref()?;
-            Some(Failure { message: format!("host `{host}`: {}", failure.message), ..*failure })
+            Some(by_host(host, view.as_ref()?.failure.as_ref()?))
         };
         let source = account(&self.source, &self.attempt.source);
         let destination = account(&self.destination, &self.attempt.destination);
@@ -257,7 +309,10 @@ impl MoveRecord {
             [&refusal, &source, &destination].map(|it| it.as_ref().map(|it| it.vm_outcome));
         let vm_outcome = [VmOutcome::Lost, VmOutcome::Stayed, VmOutcome::InDoubt]
             .into_iter()
-            .find(|&vm_outcome| vm_outcomes.contains(&Some(vm_outcome)))?;
+            .find(|&vm_outcome| vm_outcomes.contains(&Some(vm_outcome)));
+        let Some(vm_outcome) = vm_outcome else {
+            return Some(by_host(self.forgotten_by.as_ref()?, &lost_records()));
+        };
         // The VM went down with its source only once the destination is known not to have it.
         let vm_outcome = if self.source_lost && never_ran { VmOutcome::Lost } else { vm_outcome };
         // A source that merely lost its peer knows less than the peer does, but only of the peer's
@@ -301,6 +356,16 @@ impl MoveRecord {
     pub fn side(&mut self, host: &str) -> &mut Option<Migration> {
         if host == self.attempt.source { &mut self.source } else { &mut self.destination }
     }
+}
+
+/// The end of a move that its host has forgotten. It may have gone further than that last reported.
+pub(super) fn lost_records() -> Failure {
+    let message = "it lost its records, as in a reboot".into();
+    Failure { kind: FailureKind::PeerLost, vm_outcome: VmOutcome::InDoubt, message }
+}
+
+fn by_host(host: &str, failure: &Failure) -> Failure {
+    Failure { message: format!("host `{host}`: {}", failure.message), ..*failure }
 }
 
 fn has_ended(view: &Option<Migration>) -> bool {

@@ -13,6 +13,8 @@ pub struct Target {
     pub(super) spec: VmSpec,
     /// Set if only these hosts' copies are meant. Any other may be the one that must live.
     only_on: Option<Vec<String>>,
+    /// The hosts that had a live copy when a destroy began.
+    pub(super) lived_on: Vec<String>,
 }
 
 impl Target {
@@ -78,7 +80,7 @@ impl Fleet {
             }
         }
         let only_on = (runs_twice || host.is_some()).then_some(hosts);
-        Ok((Target { spec: vm.spec.clone(), only_on }, vm.clone()))
+        Ok((Target { spec: vm.spec.clone(), only_on, lived_on: Vec::new() }, vm.clone()))
     }
 
     /// Finds the held copy that `NAME` or `NAME@HOST` means, listed or not. libvirt's own migration
@@ -129,8 +131,13 @@ pub(super) fn runs_twice(list: &[Cow<Vm>], vm: &Vm) -> bool {
     namesakes(list, &vm.spec.name).iter().filter(same).count() > 1
 }
 
+/// A message names at most so many hosts of a longer list.
+pub(super) const MAX_NAMED: usize = 10;
+
 /// Lists hosts for a message, as in "host `a` or `b`".
 pub(super) fn either<'a>(hosts: impl IntoIterator<Item = &'a String>) -> String {
-    let names: Vec<_> = hosts.into_iter().map(|host| format!("`{host}`")).collect();
+    let mut hosts = hosts.into_iter();
+    let mut names = Vec::from_iter(hosts.by_ref().take(MAX_NAMED).map(|host| format!("`{host}`")));
+    names.extend(Some(hosts.count()).filter(|&rest| rest > 0).map(|rest| format!("{rest} more")));
     format!("host {}", names.join(" or "))
 }

@@ -27,7 +27,9 @@ impl Fleet {
         let _ = self.pause_rollout(
             "the store is older than what agents remember; check which hosts are being patched",
         );
+        self.mark_history_gap();
         for name in self.hosts_where(|_| true) {
+            self.forget_last_word(&name);
             let is_unheard = self.hosts[&name].report.is_none();
             self.amend(&name, |it| {
                 (it.outdated, it.has_outdated_vms) = (true, is_unheard);

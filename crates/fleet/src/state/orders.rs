@@ -81,7 +81,7 @@ impl Fleet {
                     (record.ordering, record.refusal) = (false, refusal);
                 }
                 self.settle_outcomes(source);
-                self.retire_if_unlisted(*id);
+                self.retire_if_unlisted(*id, true);
             }
             Order::Repair { host, repair } => {
                 self.repairing.retain(|other| other != order);
@@ -99,14 +99,15 @@ impl Fleet {
         }
     }
 
-    pub(super) fn unexpect(&mut self, host: &str, vm: &VmSpec, may_run: bool) {
-        if let Some(host) = self.hosts.get_mut(host) {
-            host.expected.retain(|spec| spec.name != vm.name);
-            if may_run && !host.reachable {
-                host.unconfirmed.push(vm.name.clone());
-            }
+    /// Ends an order's hold on a host. If the VM `may_run` there, a silent host has yet to tell.
+    pub(super) fn unexpect(&mut self, name: &str, vm: &VmSpec, may_run: bool) {
+        let Some(host) = self.hosts.get_mut(name) else { return };
+        host.expected.retain(|spec| spec.name != vm.name);
+        if !may_run && host.unconfirmed.contains(&vm.name) {
+            host.unconfirmed.retain(|it| *it != vm.name);
+            self.store_silence(name);
         }
-        self.refresh_occupants(host, &[&vm.name]);
+        self.refresh_occupants(name, &[&vm.name]);
     }
 
     /// The brownout goal of the drain of `source`, or of a running rollout.
@@ -179,14 +180,8 @@ impl Fleet {
         let mut summary = Summary::of(&view);
         summary.started_us = Some(self.now_ms.saturating_mul(1000));
         let boots = hosts.map(|it| self.hosts[it].boot_id().unwrap_or_default().into());
-        let order = MoveOrder {
-            hosts: hosts.map(String::from),
-            boots,
-            source_epoch: copy.epoch,
-            summary,
-            has_ended: false,
-        };
-        self.moves.order(&view, order, &mut self.changes);
+        let order = MoveOrder::new(hosts.map(String::from), boots, copy.epoch, summary);
+        self.moves.order(&view, order, self.steady_ms(), &mut self.changes);
         // The order may have overtaken an earlier controller's.
         self.settle_outcomes(source);
         self.host_mut(source).departing.push(vm.into());

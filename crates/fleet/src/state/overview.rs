@@ -89,7 +89,7 @@ impl Fleet {
         let is_unhealthy = |vm: &&Vm| {
             matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
         };
-        let best = self.best_copies(self.suspect_names(|host| self.has_long_been_silent(host)));
+        let best = self.best_copies(self.suspect_names(HostRecord::has_long_been_silent));
         let is_double = |vm: &Vm| {
             runs_twice(&best, vm) && self.certainty_of_rivals(vm) != Certainty::AwaitsScan
         };

@@ -30,11 +30,14 @@ impl Fleet {
     /// What to tell the hosts that wait for a peer in vain, each with its host. Call it every second or
     /// sooner while a postcopy is paused.
     pub(super) fn ends_of_waits(&mut self) -> Vec<(String, Repair)> {
+        let mut restarted = Vec::new();
         self.moves.for_each_open(|it| {
-            if paused(&it.destination).is_none() {
+            if it.destination.is_some() && paused(&it.destination).is_none() {
+                restarted.extend((!it.watch.timer.unheard().is_zero()).then_some(it.attempt.id));
                 it.watch = Watch::default();
             }
         });
+        restarted.into_iter().for_each(|id| self.store_testimony(id));
         let sources = self.moves.open().filter(|it| self.has_lost_its_destination(it));
         let mut repairs = Vec::from_iter(
             sources.map(|it| (it.attempt.source.clone(), Repair::StopWaiting(it.attempt.id))),
@@ -42,6 +45,7 @@ impl Fleet {
         let paused = self.moves.open().filter(|it| paused(&it.destination).is_some());
         for id in Vec::from_iter(paused.map(|it| it.attempt.id)) {
             repairs.extend(self.watch_source(id));
+            self.store_testimony(id);
         }
         repairs
     }

@@ -66,7 +66,7 @@ impl Fleet {
             planner::rebalance(snapshot, &self.plan.reservations, goal, is_requested);
         if let Goal::Back(origins) = goal {
             let is_unheard =
-                |it: &&Vm| self.hosts.get(&it.host).is_some_and(|it| it.report.is_none());
+                |it: &&Vm| self.hosts.get(&it.host).is_some_and(|it| it.last_boot_id().is_none());
             let unheard = self.registry.values().filter(is_unheard).filter(|it| is_alive(it));
             for Vm { spec, host, .. } in
                 unheard.filter(|it| origins.is_displaced(&it.spec, &it.host))

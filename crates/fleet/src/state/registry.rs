@@ -2,17 +2,17 @@
 //!
 //! Agents are the truth about what runs, but a host that dies cannot tell what it took with it. So
 //! the registry is kept in the store, and read only for VMs of which no host reports a copy.
+//! An entry leaves a host only by a final outcome, by that host's word, or by its removal.
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
 
-use decant_api::agent::Report;
-use decant_api::{LIBVIRT, MigrationId, Vm, VmSpec, VmState, WarningKind};
+use decant_api::{LIBVIRT, MigrationId, Vm, VmOutcome, VmSpec, VmState, WarningKind};
 
-use super::names::{Target, either, is_same_vm};
+use super::names::{Target, is_alive, is_same_vm};
 use super::validation::MAX_VMS;
 use super::views::rank;
-use super::{Change, Fleet, HostRecord};
+use super::{Change, Fleet, HostRecord, Outcome};
 
 impl Fleet {
     /// Records a copy that a host reports. A copy that is migrating is skipped, so that a move
@@ -22,20 +22,18 @@ impl Fleet {
             // The registry says only where a VM is, so a pause and a resume cost no write.
             return self.register(&Vm { state: VmState::Running, reason: None, ..copy.clone() });
         }
-        let VmSpec { name, memory_mib, vmm, .. } = &copy.spec;
+        let VmSpec { name, vmm, .. } = &copy.spec;
         let at_rest = matches!(copy.state, VmState::Running | VmState::Held | VmState::Failed);
         if !at_rest {
             return;
         }
-        // Settings but a domain's UUID are left out, since they may be big or secret.
-        let mut entry = Vm { spec: VmSpec::new(name, *memory_mib, vmm), ..copy.clone() };
-        let uuid = copy.spec.uuid();
-        if let Some(uuid) = uuid {
-            entry.spec.settings = serde_json::json!({ "uuid": uuid });
-        }
+        let (entry, uuid) = (as_entry(copy), copy.spec.uuid());
         let supersedes = |last: &Vm| match last.host == entry.host {
             true => *last != entry,
-            false => rank(&entry) > rank(last),
+            // The entry may be of an earlier VM of this name, whose epoch came from a faster clock.
+            false => {
+                rank(&entry) > rank(last) || entry.state == VmState::Running && self.is_gone(last)
+            }
         };
         let has_room = || self.index.entry_counts.get(&copy.host).is_none_or(|&it| it < MAX_VMS);
         // A host has one VM of a name, so an earlier one there is gone.
@@ -48,30 +46,100 @@ impl Fleet {
         };
         let reason = copy.reason.as_deref().unwrap_or_default();
         self.charge(&copy.host, 1, &[&key, vmm, uuid.unwrap_or_default(), reason]);
-        self.changes.record(Change::Vm(key.clone(), Some(entry.clone().into())));
+        self.put_entry(key, entry);
+    }
+
+    fn put_entry(&mut self, key: String, entry: Vm) {
         self.registry.get(&key).inspect(|earlier| self.index.count_out(&key, earlier));
         self.index.count_in(&key, &entry);
-        if let Some(earlier) = self.registry.insert(key, entry) {
-            self.reindex_name(&earlier.spec.name);
+        if let Some(earlier) = self.registry.insert(key.clone(), entry.clone()) {
+            self.note_replaced(&earlier);
         }
-        self.reindex_name(name);
+        self.reindex_name(&entry.spec.name);
+        self.changes.record(Change::Vm(key, Some(entry.into())));
+    }
+
+    fn note_replaced(&mut self, Vm { spec, host, .. }: &Vm) {
+        self.reindex_name(&spec.name);
+        // A silent host's last word may refer to the entry.
+        if self.hosts.get(host).is_some_and(|it| !it.reachable && it.copy(&spec.name).is_some()) {
+            self.store_silence(host);
+        }
+    }
+
+    /// Takes a VM's entry off the source of a move that has completed, or has lost it.
+    pub(super) fn register_outcome(&mut self, outcome: &Outcome) {
+        let [source, destination] = &outcome.hosts;
+        let Some(summary) = outcome.summary.as_ref().filter(|_| !outcome.is_hearsay) else {
+            return;
+        };
+        let (name, epoch) = (&summary.vm, summary.epoch);
+        let is_behind = |(_, vm): &(_, &Vm)| vm.host == *source && vm.epoch <= epoch;
+        let Some((key, last)) = self.entries_of(name).find(is_behind) else { return };
+        let runs_there = |it: &Vm| it.host == *source && it.can_leave();
+        let (host, state, reason) = match outcome.vm_outcome() {
+            // It is a later VM of that name.
+            _ if self.is_reachable(source) && self.copies_of(name).any(runs_there) => return,
+            None => {
+                (destination, VmState::Unknown, format!("it has moved to host `{destination}`"))
+            }
+            Some(VmOutcome::Lost) if is_alive(last) => (
+                source,
+                VmState::Failed,
+                format!("it was lost in its move to host `{destination}`"),
+            ),
+            Some(_) => return,
+        };
+        let entry = Vm { host: host.clone(), epoch, state, reason: Some(reason), ..last.clone() };
+        self.put_entry(key.clone(), entry);
+    }
+
+    /// Records that a host's VMs run there no more, whatever is added under its name.
+    pub(super) fn register_removal(&mut self, host: &str) {
+        let entries = self.registry.iter().filter(|(_, vm)| vm.host == host && is_alive(vm));
+        for (key, vm) in Vec::from_iter(entries.map(|(key, vm)| (key.clone(), vm.clone()))) {
+            let reason = Some(format!("it was last seen on host `{host}`, which was removed"));
+            self.put_entry(key, Vm { state: VmState::Unknown, reason, ..vm });
+        }
     }
 
     /// Records the VMs that their hosts no longer have. Otherwise a later leader that cannot hear
     /// such a host would list them as running.
     pub(super) fn register_losses(&mut self) {
-        let can_vouch = |host: &&HostRecord| {
-            host.reachable && host.report.as_ref().is_some_and(|it| it.watermark.busy == 0)
-        };
-        let is_gone = |entry: &Vm| {
-            let host = self.hosts.get(&entry.host).filter(can_vouch);
-            entry.state != VmState::Failed
-                && host.is_some_and(|host| host.copy(&entry.spec.name).is_none())
-        };
+        let is_lost = |entry: &Vm| is_alive(entry) && self.is_gone(entry);
         let mut names = Vec::from_iter(self.restless_names());
-        names.retain(|name| self.entries_of(name).any(|(_, entry)| is_gone(entry)));
-        let lost = self.missing(&names).into_iter().filter(|vm| vm.state == VmState::Failed);
-        lost.for_each(|vm| self.register(&vm));
+        names.retain(|name| self.entries_of(name).any(|(_, entry)| is_lost(entry)));
+        for vm in self.missing(&names) {
+            let is_news =
+                |(_, it): &(_, &Vm)| it.spec == vm.spec && it.state != vm.state && self.is_gone(it);
+            let key = self.entries_of(&vm.spec.name).find(is_news).map(|(key, _)| key.clone());
+            if let Some(key) = key {
+                self.charge(
+                    &vm.host,
+                    1,
+                    &[&key, &vm.spec.vmm, vm.reason.as_deref().unwrap_or_default()],
+                );
+                // A domain that a drain has shut down is no loss, though no leader saw it go.
+                match self.hosts.get(&vm.host).is_some_and(|host| host.is_to_restart(&vm.spec)) {
+                    true => self.remove_entry(key),
+                    false => self.put_entry(key, vm),
+                }
+            }
+        }
+    }
+
+    /// Whether an entry's host has been removed, or vouches that it has no such copy.
+    fn is_gone(&self, entry: &Vm) -> bool {
+        self.hosts.get(&entry.host).is_none_or(|host| {
+            host.reachable
+                && host.report.as_ref().is_some_and(|it| it.watermark.busy == 0)
+                && host.copy(&entry.spec.name).is_none()
+        })
+    }
+
+    /// The entry of this name that is on `host`.
+    pub(super) fn entry_on<'a>(&'a self, host: &str, name: &'a str) -> Option<&'a Vm> {
+        self.entries_of(name).map(|(_, vm)| vm).find(|vm| vm.host == host)
     }
 
     /// The entries of every VM that has this name, with their keys.
@@ -88,21 +156,20 @@ impl Fleet {
         self.entries_of(&spec.name).find(|(_, vm)| is_entry_of(vm, spec))
     }
 
-    /// Forgets the domains that were at rest on a host, and that its new `report` no longer lists.
+    /// Forgets the domains that were at rest on a host, and are `gone` from its report in the same boot.
     /// Others may shut a domain off or move it, and that is no loss. A reboot of its host is.
-    pub(super) fn deregister_shut_off(&mut self, report: &Report, gone: &[String]) {
-        let host = &self.hosts[&report.host];
-        let last = host.report.as_ref().filter(|last| last.boot_id == report.boot_id);
+    pub(super) fn deregister_shut_off(&mut self, name: &str, gone: &[String]) {
+        let host = &self.hosts[name];
         let is_shut_off = |Vm { spec, state, .. }: &&Vm| {
             spec.vmm == LIBVIRT
                 && matches!(state, VmState::Running | VmState::Paused)
                 && !host.departing.contains(&spec.name)
         };
-        let copies = last.into_iter().flat_map(|_| gone).filter_map(|name| host.copy(name));
+        let copies = gone.iter().filter_map(|vm| host.copy(vm));
         let entries = copies.filter(is_shut_off).filter_map(|copy| self.entry_of(&copy.spec));
-        let entries = entries.filter(|(_, vm)| vm.host == report.host);
+        let entries = entries.filter(|(_, vm)| vm.host == name);
         for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.charge(&report.host, 1, &[&key]);
+            self.charge(name, 1, &[&key]);
             self.remove_entry(key);
         }
     }
@@ -139,7 +206,7 @@ impl Fleet {
     fn remove_entry(&mut self, key: String) {
         if let Some(entry) = self.registry.swap_remove(&key) {
             self.index.count_out(&key, &entry);
-            self.reindex_name(&entry.spec.name);
+            self.note_replaced(&entry);
             self.changes.record(Change::Vm(key, None));
         }
     }
@@ -155,37 +222,48 @@ impl Fleet {
         });
         let is_missing = |vm: &&Vm| {
             let name = &vm.spec.name;
-            !(self.copies_of(name).any(|copy| is_entry_of(vm, &copy.spec))
+            let is_outdated = |copy: &Vm| {
+                copy.host != vm.host && !self.is_reachable(&copy.host) && rank(copy) < rank(vm)
+            };
+            !(self.copies_of(name).any(|copy| is_entry_of(vm, &copy.spec) && !is_outdated(copy))
                 || self.is_being_destroyed(&vm.spec, &vm.host)
                 || expected.get(name).into_iter().flatten().any(|it| is_entry_of(vm, it)))
         };
-        let unknown_hosts = LazyCell::new(|| either(&self.hosts_where(HostRecord::is_unknown)));
+        let may_hide_a_domain =
+            LazyCell::new(|| self.hosts.values().any(HostRecord::is_silent_in_service));
         let entries = names.iter().flat_map(|name| self.entries_of(name)).map(|(_, vm)| vm);
-        let presume = |vm: &Vm| self.presume_state(vm.clone(), || unknown_hosts.clone());
+        let presume = |vm: &Vm| self.presume_state(vm.clone(), || *may_hide_a_domain);
         entries.filter(is_missing).map(presume).collect()
     }
 
-    /// A missing VM has failed, unless its host has yet to report.
-    fn presume_state(&self, vm: Vm, unknown_hosts: impl Fn() -> String) -> Vm {
+    /// A missing VM has failed, unless its host has yet to report. But others may have moved a domain
+    /// to any silent host.
+    fn presume_state(&self, vm: Vm, may_hide_a_domain: impl Fn() -> bool) -> Vm {
         let name = &vm.host;
         let reason = match self.hosts.get(name) {
-            Some(host) if host.is_unknown() && host.intent.has_outdated_vms => {
-                let hosts = unknown_hosts();
-                let reason = format!(
-                    "only an old copy of the store tells of it; if it lives, it may be on {hosts}. \
-                     See `decant host list`"
-                );
+            Some(host) if host.is_wordless() && host.intent.has_outdated_vms => {
+                let reason = "only an old copy of the store tells of it".into();
                 return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
             }
             _ if vm.state == VmState::Failed => return vm,
-            Some(host) if host.is_unknown() || host.unconfirmed.contains(&vm.spec.name) => {
-                return vm;
-            }
+            Some(host) if host.has_yet_to_tell_of(&vm) => return vm,
             Some(_) => format!("it was last seen on host `{name}`, which no longer has it"),
             None => format!("it was last seen on host `{name}`, which was removed"),
         };
-        Vm { state: VmState::Failed, reason: Some(reason), ..vm }
+        let may_live = vm.spec.vmm == LIBVIRT && may_hide_a_domain();
+        let state = if may_live { VmState::Unknown } else { VmState::Failed };
+        Vm { state, reason: Some(reason), ..vm }
     }
+}
+
+/// A copy as the store keeps it. Settings but a domain's UUID are left out, since they may be big or
+/// secret.
+pub(super) fn as_entry(Vm { spec, host, epoch, state, reason }: &Vm) -> Vm {
+    let mut bare = VmSpec::new(&spec.name, spec.memory_mib, &spec.vmm);
+    if let Some(uuid) = spec.uuid() {
+        bare.settings = serde_json::json!({ "uuid": uuid });
+    }
+    Vm { spec: bare, host: host.clone(), epoch: *epoch, state: *state, reason: reason.clone() }
 }
 
 /// A stored entry may lack its domain's UUID, and then goes by its name.

@@ -40,6 +40,8 @@ pub enum Error {
         either(hosts)
     )]
     NotDestroyed { vm: String, hosts: Vec<String> },
+    #[error("the copy on host `{host}` was killed, but {rest}")]
+    PartlyDestroyed { host: String, rest: Box<Error> },
     #[error(
         "VM `{vm}` is moving to host `{host}`, and would die without its held copy's pages; \
          wait for the move to end, or kill the VM with `decant vm destroy {vm}`"
@@ -122,9 +124,12 @@ impl From<Error> for Problem {
                 ProblemKind::NotFound
             }
             NoRoom { .. } => ProblemKind::NoRoom,
-            Silent { .. } | Unknown { .. } | NotDestroyed { .. } | Unheard(_) | Unreachable(_) => {
-                ProblemKind::Unavailable
-            }
+            Silent { .. }
+            | Unknown { .. }
+            | NotDestroyed { .. }
+            | PartlyDestroyed { .. }
+            | Unheard(_)
+            | Unreachable(_) => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
         };
         Self::new(kind, error)
@@ -154,8 +159,12 @@ impl Fleet {
             });
         } else {
             let outdated = !self.witnesses.is_empty();
-            let intent =
-                HostIntent { outdated, migration_address, ..HostIntent::new(address, rack) };
+            let intent = HostIntent {
+                outdated,
+                has_outdated_vms: outdated,
+                migration_address,
+                ..HostIntent::new(address, rack)
+            };
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
             self.hosts.entry(name.into()).or_insert(HostRecord::new(intent)).last_change =
                 last_change;
@@ -177,15 +186,19 @@ impl Fleet {
         self.drop_from_rollout(name);
         self.unheard.remove(name);
         self.needs_step = true;
+        self.end_silence(name);
+        self.register_removal(name);
         let host = self.hosts.remove(name).expect("the host is known");
         host.copies().iter().for_each(|copy| self.reindex_copy(&copy.spec.name, name));
         for id in host.listed {
             self.moves.forgotten(name, id, |_| false);
-            self.retire_if_unlisted(id);
+            self.retire_if_unlisted(id, true);
         }
         self.moves.host_removed(name);
+        self.retire_awaited(name);
         self.close_boots_on(name);
         self.settle_outcomes(name);
+        self.register_losses();
         self.changes.record(Change::Host(name.into(), None));
         Ok(())
     }
@@ -292,13 +305,16 @@ impl Fleet {
         self.begin_destroying(target?)
     }
 
-    fn begin_destroying(&mut self, target: Target) -> Result<Target, Error> {
+    fn begin_destroying(&mut self, mut target: Target) -> Result<Target, Error> {
         self.check_no_silent_boot(target.name())?;
         if self.is_expected(target.name()) {
             return Err(Error::Moving(target.name().into()));
         } else if self.holders(&target).is_empty() {
             self.check_not_hidden(target.name())?;
         }
+        let live =
+            self.copies_in(&target).filter(|it| is_alive(it) && it.state != VmState::Incoming);
+        target.lived_on = live.map(|copy| copy.host.clone()).collect();
         self.backoff.reset(target.name());
         self.forget_destroyed(&target);
         self.destroying.push(target.clone());
@@ -364,6 +380,19 @@ impl Fleet {
             self.destroying.swap_remove(index);
         }
         self.needs_step = true;
+        if let Err(rest) = self.check_gone(target) {
+            let holders = self.holders(target);
+            return Err(match target.lived_on.iter().find(|host| !holders.contains(host)) {
+                Some(host) => Error::PartlyDestroyed { host: host.clone(), rest: rest.into() },
+                None => rest,
+            });
+        }
+        self.deregister(target);
+        self.forget_rules(&target.spec);
+        Ok(())
+    }
+
+    fn check_gone(&self, target: &Target) -> Result<(), Error> {
         let (vm, mut hosts) = (target.name().to_owned(), self.holders(target));
         if hosts.iter().any(|host| !self.is_reachable(host)) {
             hosts.retain(|host| !self.is_reachable(host));
@@ -371,10 +400,7 @@ impl Fleet {
         } else if !hosts.is_empty() {
             return Err(Error::NotDestroyed { hosts, vm });
         }
-        self.check_not_hidden(&vm)?;
-        self.deregister(target);
-        self.forget_rules(&target.spec);
-        Ok(())
+        self.check_not_hidden(&vm)
     }
 
     /// A VM's held copy, and what to tell its host.
@@ -425,13 +451,8 @@ impl Fleet {
 
     /// Fails if a host may hold a copy of a VM that no report shows.
     fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
-        let opaque_hosts = self.opaque_hosts();
-        if self.possible_holders(vm, &[], &opaque_hosts).is_empty() {
-            return Ok(());
-        }
-        let moves: Vec<_> = self.moves.of_vm(vm).collect();
-        let hosts = self.possible_holders(vm, &moves, &opaque_hosts).into_iter().cloned().collect();
-        Err(Error::Silent { hosts, vm: vm.into() })
+        let hosts = self.hidden_holders(vm);
+        if hosts.is_empty() { Ok(()) } else { Err(Error::Silent { hosts, vm: vm.into() }) }
     }
 
     fn choose(

@@ -15,6 +15,8 @@ pub struct Script {
     reports: BTreeMap<String, Report>,
     /// What earlier controllers saved.
     pub store: Intent,
+    /// Seeds each controller, so that no two draw the same IDs.
+    term: u64,
     pub now_ms: u64,
 }
 
@@ -22,7 +24,7 @@ impl Script {
     pub fn new() -> Self {
         let fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(1));
         let (reports, store) = Default::default();
-        let mut script = Self { fleet, reports, store, now_ms: 0 };
+        let mut script = Self { fleet, reports, store, term: 1, now_ms: 0 };
         script.add("a");
         script.add("b");
         script.says("a", Some((Running, 1)), None);
@@ -49,7 +51,10 @@ impl Script {
 
     pub fn with_a_new_controller(mut self) -> Self {
         self.fleet.take_changes().0.into_iter().for_each(|change| self.store.apply(change));
-        Self { fleet: Fleet::new(self.store.clone(), StdRng::seed_from_u64(2)), ..self }
+        self.term += 1;
+        self.fleet = Fleet::new(self.store.clone(), StdRng::seed_from_u64(self.term));
+        self.fleet.note_time(self.now_ms);
+        self
     }
 
     pub fn add(&mut self, host: &str) {

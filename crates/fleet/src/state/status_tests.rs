@@ -1,7 +1,7 @@
 //! What operators are told of VMs, outcomes and obstacles is true, and the same in every view.
 
 use decant_api::agent::{Attempt, Resolve};
-use decant_api::controller::{Drain, ResolveVm, StartVm};
+use decant_api::controller::{AddHost, Drain, ResolveVm, StartVm};
 use decant_api::events::EventKind;
 use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmSpec, VmState, word};
 
@@ -57,7 +57,8 @@ fn a_vm_that_moved_out_of_sight_is_unknown_and_only_its_destination_is_named() {
 
 #[test]
 fn with_no_record_of_a_move_every_host_that_was_never_heard_is_named() {
-    let (mut script, _) = moved_unseen();
+    let mut script = Script::new();
+    script.add("c");
     script.add("d");
     let mut script = script.with_a_new_controller();
     script.reboots("a");
@@ -298,7 +299,7 @@ fn a_vm_is_unknown_once_its_host_has_long_been_silent() {
     script.fleet.handle_unreachable("a", "cut off");
     script.step();
     assert_eq!(script.fleet.vm_states(), [Running]);
-    script.now_ms += liveness::LAST_WORD_MS;
+    script.now_ms += silences::LAST_WORD_MS;
     script.step();
     assert!(shown_as(&script, "unknown").contains("`a`"));
     script.says("a", Some((Running, 1)), None);
@@ -399,20 +400,24 @@ fn a_move_gets_an_outcome_though_its_controller_and_both_hosts_forget_it() {
     }
 }
 
+fn is_busy(script: &mut Script, host: &str, copy: Option<(VmState, u64)>) {
+    let mut busy = script.report(host, copy, None);
+    busy.watermark.busy = 1;
+    script.fleet.handle_report(busy);
+}
+
 #[test]
-fn a_move_that_its_controller_never_sent_has_stayed_once_both_hosts_vouch_for_that() {
+fn a_move_that_its_controller_never_sent_has_stayed_once_its_source_vouches_for_that() {
     let mut script = Script::new();
     script.drain("a");
     let attempt = script.expect_move();
     let vm_outcome = |script: &Script| failure(script, &attempt).unwrap().vm_outcome;
     let mut script = script.with_a_new_controller();
-    script.fleet.handle_unreachable("b", "cut off");
-    script.says("a", Some((Running, 1)), None);
-    assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
-    let mut busy = script.report("a", Some((Running, 1)), None);
-    busy.watermark.busy = 1;
-    script.fleet.handle_report(busy);
+    script.fleet.handle_unreachable("a", "cut off");
     script.says("b", None, None);
+    assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
+    script.fleet.handle_unreachable("b", "cut off");
+    is_busy(&mut script, "a", Some((Running, 1)));
     assert_eq!(vm_outcome(&script), VmOutcome::InDoubt);
     script.says("a", Some((Running, 1)), None);
     let script = script.with_a_new_controller();
@@ -433,21 +438,18 @@ fn c22_a_source_with_no_postcopy_timeout_is_told_that_its_destination_was_remove
 }
 
 #[test]
-fn m29_a_move_that_was_never_sent_has_stayed_though_its_vm_moves_before_both_hosts_are_idle() {
+fn m29_a_move_that_was_never_sent_has_stayed_though_its_vm_moves_before_its_source_is_idle() {
     let mut script = Script::new();
     script.drain("a");
     let unsent = script.expect_move();
     let mut script = script.with_a_new_controller();
-    let mut busy = script.report("b", None, None);
-    busy.watermark.busy = 1;
-    script.fleet.handle_report(busy);
-    script.says("a", Some((Running, 1)), None);
+    script.says("b", None, None);
+    is_busy(&mut script, "a", Some((Running, 1)));
     let next = script.expect_move();
-    script.says("a", None, Some(going(&next, Phase::Completed)));
     assert_eq!(failure(&script, &unsent).unwrap().vm_outcome, VmOutcome::InDoubt);
-    let idle =
-        script.report("b", Some((Running, next.epoch)), Some(going(&next, Phase::Completed)));
-    script.fleet.handle_report(idle);
+    let mut script = script.with_a_new_controller();
+    script.fleet.handle_unreachable("b", "cut off");
+    script.says("a", None, Some(going(&next, Phase::Completed)));
     assert_eq!(failure(&script, &unsent).unwrap().vm_outcome, VmOutcome::Stayed);
 }
 
@@ -493,4 +495,103 @@ fn drain_just_after_a_move(is_taken_over: bool) {
     script.now_ms += 10_000;
     let Drain::Blocked { blockers } = script.progress("b") else { panic!("it waits for ever") };
     assert!(blockers[0].reason.contains("has a copy of it already"), "{blockers:?}");
+}
+
+#[test]
+fn a_vm_that_died_with_a_removed_host_stays_failed_when_that_name_is_added_again() {
+    let mut script = Script::new();
+    script.fleet.handle_unreachable("a", "off");
+    script.fleet.remove_host("a").unwrap();
+    script.fleet.add_host("a", AddHost::at(([127, 0, 0, 1], 1).into())).unwrap();
+    shown_as(&script, "failed");
+}
+
+#[test]
+fn a_vm_is_not_listed_on_the_host_that_it_has_left_though_nobody_answers() {
+    let (script, _) = moved_unseen();
+    let mut script = script.with_a_new_controller();
+    ["a", "b", "c"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    shown_as(&script, "unknown");
+    assert_eq!(script.fleet.vms()[0].host, "c");
+}
+
+#[test]
+fn with_an_old_store_a_vm_may_have_gone_on_to_any_host_that_was_not_heard() {
+    let (mut script, attempt) = moved_unseen();
+    script.fleet.handle_old_store("a", 5);
+    let mut script = script.with_a_new_controller();
+    script.says("a", None, Some(going(&attempt, Phase::Completed)));
+    ["b", "c"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    assert!(shown_as(&script, "unknown").contains("`c` or `b`"));
+}
+
+#[test]
+fn a_silence_is_timed_across_leaders_and_then_both_hosts_of_a_move_are_named() {
+    let (mut script, _) = Script::draining();
+    for _ in 0..=10 {
+        ["a", "b"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+        assert_eq!(script.fleet.vm_states(), [VmState::Leaving]);
+        script.step();
+        script.now_ms += silences::LAST_WORD_MS / 10;
+        script = script.with_a_new_controller();
+    }
+    // Not even a leader whose clock is far behind believes the last word again.
+    script.now_ms = 0;
+    ["a", "b"].into_iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    script.step();
+    assert!(shown_as(&script, "unknown").contains("`a` or `b`"));
+}
+
+#[test]
+fn a_reason_stays_short_however_many_hosts_may_have_the_vm() {
+    let mut script = Script::new();
+    let hosts = Vec::from_iter((0..200).map(|number| format!("host{number}")));
+    hosts.iter().for_each(|host| script.add(host));
+    let mut script = script.with_a_new_controller();
+    ["a", "b"].into_iter().for_each(|host| script.reboots(host));
+    hosts.iter().for_each(|host| script.fleet.handle_unreachable(host, "cut off"));
+    let reason = shown_as(&script, "unknown");
+    assert!(reason.len() < 300 && reason.contains("any other that does not answer"), "{reason}");
+}
+
+#[test]
+fn a_lost_vm_is_one_failure_of_the_rollout_whichever_leaders_see_its_move_end() {
+    for is_the_proxys in [false, true] {
+        let (ordering, attempt) = Script::draining();
+        let mut script = if is_the_proxys { Script::new() } else { ordering };
+        script.says("b", Some((Incoming, 2)), Some(going(&attempt, Phase::Active)));
+        script.says("a", Some((VmState::Leaving, 2)), Some(going(&attempt, Phase::Active)));
+        script.fleet.start_rollout(Default::default(), 0).unwrap();
+        for _ in 0..2 {
+            script = script.with_a_new_controller();
+            script.reboots("a");
+            script.says("b", Some((Failed, 2)), failed(&attempt, VmOutcome::Lost));
+            assert_eq!(script.fleet.rollout().unwrap().failures, 1);
+        }
+    }
+}
+
+#[test]
+fn a_vms_moves_keep_their_order_under_any_leader_and_any_clock() {
+    let (mut script, first) = Script::draining();
+    let mut stayed = failed(&first, VmOutcome::Stayed).unwrap();
+    stayed.timeline.push(Mark { milestone: Milestone::Started, at_us: u64::MAX / 2 });
+    script.says("b", None, Some(stayed.clone()));
+    script.says("a", Some((Running, 2)), Some(stayed.clone()));
+    let second = script.fleet.migrate_vm("vm", Default::default()).unwrap();
+    let ids = [first.id, second.attempt.id];
+    script.fleet.finished(&Order::Move(second.into()), stayed.failure);
+    let listed = script.with_a_new_controller().fleet.migrations();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), ids);
+}
+
+#[test]
+fn a_destroy_that_cannot_reach_the_destination_says_that_it_killed_the_held_copy() {
+    let (mut script, attempt) = Script::draining();
+    script.fleet.handle_unreachable("b", "cut off");
+    script.says("a", Some((VmState::Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    script.says("a", None, failed(&attempt, VmOutcome::InDoubt));
+    let words = script.fleet.confirm_destroyed(&target).unwrap_err().to_string();
+    assert!(words.starts_with("the copy on host `a` was killed, but VM `vm` may be on host `b`"));
 }

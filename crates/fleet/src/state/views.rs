@@ -47,17 +47,18 @@ impl Fleet {
 
     /// Those of them that pass a query's filters.
     pub fn migrations_where(&self, query: &MigrationQuery) -> Vec<Migration> {
-        // A move with no time is one that this controller ordered, or else an old one from the store.
         let reported = self.moves.all().filter_map(|record| {
             let Migration { id, vm, source, destination, .. } = &record.attempt;
             let phase = record.outcome(|host| self.is_reachable(host)).0;
-            let age = (started_us(record).unwrap_or(u64::MAX), record.number);
+            let age = record.begun;
             query.matches(vm, [source, destination], phase).then_some((age, *id, phase))
         });
         let inherited = self.moves.inherited().iter().filter_map(|(&id, outcome)| {
             let (summary, phase) =
                 (outcome.summary.as_ref(), final_phase(outcome.failure.as_ref()));
-            let age = (summary.and_then(|it| it.started_us).unwrap_or(0), u64::MAX);
+            // An earlier release stored no time for a move that did not start, except in its event.
+            let by_a_clock = || summary?.started_us.or(self.told_ends.cursor_of(id, true));
+            let age = outcome.age.begun.or_else(by_a_clock).unwrap_or(0);
             query
                 .matches(summary.map_or("", |it| &it.vm), outcome.hosts.each_ref(), phase)
                 .then_some((age, id, phase))
@@ -86,9 +87,7 @@ impl Fleet {
 
     fn oldest_first<'a>(&self, records: impl Iterator<Item = &'a MoveRecord>) -> Vec<Migration> {
         let mut all: Vec<_> = records.collect();
-        all.sort_by_key(|record| {
-            (record.attempt.timeline.is_empty(), started_us(record), record.number)
-        });
+        all.sort_by_key(|record| record.begun);
         all.into_iter().map(|record| self.merged(record)).collect()
     }
 
@@ -203,9 +202,4 @@ pub(super) fn rank(copy: &Vm) -> impl Ord + use<> {
 fn abridge(Migration { stream_addresses, resume_error, stats, .. }: &mut Migration) {
     (*stream_addresses, *resume_error) = Default::default();
     (stats.rounds, stats.switchover_reason, stats.throttle_refusal) = Default::default();
-}
-
-/// When a move started. This is known only of moves that an earlier controller ordered.
-fn started_us(record: &MoveRecord) -> Option<u64> {
-    record.attempt.timeline.first().map(|mark| mark.at_us)
 }

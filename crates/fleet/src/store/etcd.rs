@@ -24,6 +24,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// By default etcd takes 128 operations in one transaction.
 const BATCH: usize = 100;
+/// By default etcd takes 1.5 MiB in a request.
+const BATCH_BYTES: usize = 512 << 10;
 /// Subtracted from each lease's time, to allow for clock drift.
 const DRIFT_MARGIN: Duration = Duration::from_millis(100);
 
@@ -90,7 +92,7 @@ impl Lease {
 
     pub async fn write(&self, records: Vec<Record>) -> Result<(), Error> {
         let mut writes = self.writes.lock().await;
-        for batch in records.chunks(BATCH) {
+        for batch in batches(&records) {
             // etcd refuses a transaction that names a key twice. The last value wins.
             let latest: BTreeMap<_, _> = batch
                 .iter()
@@ -128,6 +130,20 @@ impl Lease {
             }
         }
     }
+}
+
+/// Parts records into as few transactions as etcd takes.
+fn batches(mut records: &[Record]) -> impl Iterator<Item = &[Record]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |(_, value): &&Record| {
+            let earlier = bytes;
+            bytes += value.as_ref().map_or(0, Vec::len);
+            earlier < BATCH_BYTES
+        };
+        let count = records.iter().take(BATCH).take_while(has_room).count();
+        records.split_off(..count).filter(|batch| !batch.is_empty())
+    })
 }
 
 /// Reads every record, page by page.

@@ -1,8 +1,8 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
-//! Records are JSON under plain keys: `term`, `saves`, `gaps`, `witnesses`, `rollout`, `rebalance`,
-//! `hosts/NAME`, `vms/NAME`, `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and
-//! `told-ends/CURSOR`.
+//! Records are JSON under plain keys: `term`, `saves`, `gaps`, `last-words-term`, `witnesses`,
+//! `history-gap`, `rollout`, `rebalance`, `terms/TERM`, `hosts/NAME`, `silences/HOST`, `vms/NAME`,
+//! `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and `told-ends/CURSOR`.
 
 mod embedded;
 mod etcd;
@@ -29,12 +29,17 @@ use etcd::Lease;
 pub use gateway::EtcdConfig;
 use gateway::Gateway;
 pub(crate) use gateway::Resolver;
-use lineage::{Gaps, Position};
+use lineage::{Lineage, Position};
 use replica::Replica;
 
 const TERM: &str = "term";
 const STORE_REVISION: &str = "saves";
 const GAPS: &str = "gaps";
+const TERMS: &str = "terms/";
+/// The last term whose leader kept hosts' last words up to date. One of f0f1ece6 does not.
+const LAST_WORDS_TERM: &str = "last-words-term";
+const HISTORY_GAP: &str = "history-gap";
+const SILENCES: &str = "silences/";
 const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
 const REBALANCE: &str = "rebalance";
@@ -119,16 +124,28 @@ impl Store {
                 (contents, Backend::Etcd(lease))
             }
         };
-        let Contents { position: last, mut gaps, intent } = contents;
+        let Contents { position: last, mut lineage, last_words_term, mut intent } = contents;
         let floor = intent.witnesses.values().copied().max();
         let term = last.0.max(floor.unwrap_or(0)).saturating_add(1);
         let revision = lineage::first_revision();
-        gaps.skip(last, (term, revision));
-        floor.into_iter().for_each(|floor| gaps.forgive(floor));
-        let gaps_record = (GAPS.into(), Some(encode(&gaps)));
-        let records = vec![number(TERM, term), number(STORE_REVISION, revision), gaps_record];
-        let leadership = Leadership { term, store_revision: revision.into(), gaps, backend };
-        leadership.write(records).await?;
+        let ended = lineage.skip(last, (term, revision)).into_iter();
+        let mut of_the_past =
+            Vec::from_iter(ended.map(|(term, it)| (format!("{TERMS}{term}"), Some(encode(&it)))));
+        if last_words_term != last.0 {
+            of_the_past.extend(intent.forget_last_words().into_iter().map(record));
+        }
+        floor.into_iter().for_each(|floor| lineage.forgive(floor));
+        let gaps = (GAPS.into(), Some(encode(&lineage.gaps)));
+        let of_this_term = vec![
+            number(TERM, term),
+            number(STORE_REVISION, revision),
+            number(LAST_WORDS_TERM, term),
+            gaps,
+        ];
+        let leadership = Leadership { term, store_revision: revision.into(), lineage, backend };
+        // Apart, since only a short write is atomic.
+        leadership.write(of_the_past).await?;
+        leadership.write(of_this_term).await?;
         Ok((leadership, intent))
     }
 
@@ -172,7 +189,7 @@ async fn win(gateway: &Arc<Gateway>) -> Result<(Lease, Contents), Error> {
 pub struct Leadership {
     term: u64,
     store_revision: AtomicU64,
-    gaps: Gaps,
+    lineage: Lineage,
     backend: Backend<Lease>,
 }
 
@@ -190,7 +207,7 @@ impl Leadership {
     /// Whether the store lacks a save that some leader told an agent of.
     pub fn is_behind(&self, watermark: &Watermark) -> bool {
         let told = (watermark.term, watermark.store_revision);
-        told > (self.term, self.store_revision()) || self.gaps.contains(told)
+        told > (self.term, self.store_revision()) || self.lineage.lacks(told)
     }
 
     /// Whether other controllers may be waiting to take over.
@@ -263,6 +280,8 @@ fn record(change: Change) -> Record {
         Change::ToldEnd(cursor, it) => (format!("{TOLD_ENDS}{cursor}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
         Change::Rebalance(it) => (REBALANCE.into(), Some(encode(&it))),
+        Change::Silence(name, it) => (format!("{SILENCES}{name}"), it.as_ref().map(encode)),
+        Change::HistoryGap(cursor) => number(HISTORY_GAP, cursor),
         Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
     }
 }
@@ -279,7 +298,8 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 #[derive(Debug, Default)]
 struct Contents {
     position: Position,
-    gaps: Gaps,
+    lineage: Lineage,
+    last_words_term: u64,
     intent: Intent,
 }
 
@@ -296,7 +316,11 @@ impl Contents {
         match kind {
             TERM => self.position.0 = from_slice(json)?,
             STORE_REVISION => self.position.1 = from_slice(json)?,
-            GAPS => self.gaps = from_slice(json)?,
+            GAPS => self.lineage.gaps = from_slice(json)?,
+            TERMS => _ = self.lineage.terms.insert(from_slice(name.as_bytes())?, from_slice(json)?),
+            LAST_WORDS_TERM => self.last_words_term = from_slice(json)?,
+            HISTORY_GAP => intent.apply(Change::HistoryGap(from_slice(json)?)),
+            SILENCES => intent.apply(Change::Silence(name.into(), from_slice(json)?)),
             WITNESSES => intent.apply(Change::Witnesses(from_slice(json)?)),
             ROLLOUT => intent.apply(Change::Rollout(from_slice(json)?)),
             REBALANCE => intent.apply(Change::Rebalance(from_slice(json)?)),
@@ -398,11 +422,9 @@ mod tests {
         found_out.expect("it is taken for a new store");
     }
 
-    /// The records are all that a controller of 39a7c91 had stored, in the middle of a drain and a rollout.
-    #[tokio::test]
-    async fn a_store_of_the_last_release_opens_whole() {
-        let old: BTreeMap<String, Value> =
-            serde_json::from_str(include_str!("../../tests/data/store-39a7c91.json")).unwrap();
+    /// Opens all that a controller had stored. Gives those records, and the ones that are written back.
+    async fn reopen(json: &str) -> [BTreeMap<String, Value>; 2] {
+        let old: BTreeMap<String, Value> = serde_json::from_str(json).unwrap();
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
         let file = Embedded::open(&directory.path().join("store")).unwrap();
         let records = old.iter().map(|(key, value)| (key.clone(), Some(encode(value))));
@@ -416,32 +438,58 @@ mod tests {
             store_revision,
             ..Default::default()
         }));
+        let fleet = crate::state::Fleet::new(intent.clone(), rand::make_rng());
+        let place = |vm: &decant_api::Vm| (vm.spec.name.clone(), vm.epoch);
+        assert!(fleet.vms().iter().map(place).eq(intent.vms.values().map(place)));
+        assert_eq!(fleet.migrations().len(), intent.outcomes.len() + intent.orders.len());
 
-        let Intent {
-            hosts,
-            vms,
-            rollout,
-            outcomes,
-            orders,
-            witnesses: _,
-            rules: _,
-            told_ends: _,
-            ..
-        } = intent;
+        let Intent { hosts, vms, rollout, rebalance, outcomes, orders, rules, told_ends, .. } =
+            intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
+            .chain(rules.into_iter().map(|(key, it)| Change::Rules(key, Some(it.into()))))
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))
             .chain(orders.into_iter().map(|(id, it)| Change::Order(id, Some(it))))
-            .chain(rollout.map(Change::Rollout));
+            .chain(told_ends.into_iter().map(|(cursor, it)| Change::ToldEnd(cursor, Some(it))))
+            .chain(rollout.map(Change::Rollout))
+            .chain(rebalance.map(Change::Rebalance));
         let parse = |(key, value): Record| (key, serde_json::from_slice(&value.unwrap()).unwrap());
         let mut written: BTreeMap<_, Value> = changes.map(record).map(parse).collect();
         written.extend([TERM, STORE_REVISION, GAPS].map(|key| (key.into(), old[key].clone())));
+        [old, written]
+    }
+
+    /// It was in the middle of a drain and a rollout.
+    #[tokio::test]
+    async fn a_store_of_39a7c91_opens_whole() {
+        let [mut expected, written] =
+            reopen(include_str!("../../tests/data/store-39a7c91.json")).await;
         // The one migration: a VM that has the old default for its postcopy timeout gets the new.
-        let mut expected = old;
         for vm in ["vms/slow", "vms/web"] {
             expected.get_mut(vm).unwrap()["spec"]["goals"]["grace_ms"] = 600_000.into();
         }
         assert_eq!(written, expected);
+    }
+
+    /// It had rules and a rebalance, and was in the middle of a drain, a rollout and a move.
+    #[tokio::test]
+    async fn a_store_of_f0f1ece6_opens_whole() {
+        let [old, written] = reopen(include_str!("../../tests/data/store-f0f1ece6.json")).await;
+        assert_eq!(written, old);
+    }
+
+    #[tokio::test]
+    async fn last_words_are_dropped_once_a_leader_has_not_kept_them_up_to_date() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let file = Embedded::open(&directory.path().join("store")).unwrap();
+        let store = Store(Backend::Embedded(file.clone()));
+        let silences = async || store.lead().await.unwrap().1.silences.len();
+        let silence = json!({ "since_ms": 1, "is_long": false, "last_word": null });
+        file.write(vec![(format!("{SILENCES}a"), Some(encode(&silence)))]).await.unwrap();
+        assert_eq!([silences().await, silences().await], [1, 1]);
+        // A controller of f0f1ece6 leads.
+        file.write(vec![number(TERM, 3)]).await.unwrap();
+        assert_eq!([silences().await, silences().await], [0, 0]);
     }
 
     /// Controllers of two releases may share etcd, so each must read what the other writes.

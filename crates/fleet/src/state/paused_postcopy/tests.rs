@@ -64,12 +64,24 @@ fn a_controller_that_is_cut_off_or_frozen_does_not_count_that_time() {
 }
 
 #[test]
-fn a_new_leader_begins_the_timeout_afresh() {
-    let (script, attempt) = paused_postcopy();
-    let mut script = script.with_a_new_controller();
-    script.fleet.handle_unreachable("a", "no route");
-    script.says("b", Some((VmState::Postcopy, 2)), stalled(&attempt, AN_HOUR_S));
-    assert_eq!(verdict(&mut script, |_| {}), Some((603, SourceLoss::Silent)));
+fn the_timeout_goes_on_across_leaders_unless_one_of_them_hears_the_source() {
+    for (is_heard, left_s) in [(false, 103), (true, 603)] {
+        let (mut script, attempt) = paused_postcopy();
+        script.fleet.handle_unreachable("a", "no route");
+        for _ in 0..5 {
+            for second in 0..=100 {
+                if is_heard && second == 100 {
+                    script.fleet.handle_machine_heard("a");
+                }
+                assert_eq!(script.step(), []);
+                script.now_ms += 1000;
+            }
+            script = script.with_a_new_controller();
+            script.fleet.handle_unreachable("a", "no route");
+            script.says("b", Some((VmState::Postcopy, 2)), stalled(&attempt, AN_HOUR_S));
+        }
+        assert_eq!(verdict(&mut script, |_| {}), Some((left_s, SourceLoss::Silent)));
+    }
 }
 
 #[test]
