@@ -1,6 +1,7 @@
 #!/bin/bash
 # The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's daemons die after the commit, and root tries `virsh resume`
-# there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and must not store it as it ends.
+# there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and would store it as it ends.
+# So the guest must not run on b. It must go on at a, with its data and its bitmap.
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
@@ -21,12 +22,16 @@ echo "306: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}; touch $W/killed; until [ -e $W/tr
 decant vm migrate web --to b --no-wait --postcopy never || fail "the order"
 await 120 test -e "$W/killed" || fail "no commit"
 end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused"; touch "$W/tried"
-await 120 runs b web && grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
-guest b 'write -P 85 0 4M'; guest b flush
-before=$(cksum <"$image")
-start_agent a
-has_left() { local names; names=$(v a list --all --name) && [ -z "$names" ]; }
-await 120 has_left || bug "a keeps the domain: $(state a web)"
-[ "$(cksum <"$image")" = "$before" ] || bug "a's copy has written the image that the guest uses on b"
+grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
+# shellcheck disable=SC2317,SC2329 # `await` calls it.
+is_decided() { runs b web || [ -z "$(state b web)" ]; }
+await 120 is_decided || fail "b keeps a paused copy"
+! runs b web || bug "the guest runs on b, and a's copy will write its image as it ends"
+start_agent a; await 120 runs a web || bug "the guest runs nowhere: $(state a web)"
+guest a 'write -P 85 0 4M'; migrate web b
 runs b web && [ "$(stat -c %u "$image")" = 64055 ] || bug "the guest has lost its disk"
+v b destroy --graceful web >/dev/null || fail "the stop"
+on a qemu-img check "$image" && on a qemu-io -rc 'read -P 85 0 4M' "$image" || bug "the image is damaged"
+on a qemu-img info "$image" >"$W/info"
+if ! grep -q 'name: one' "$W/info" || grep -q in-use "$W/info"; then bug "the bitmap is lost"; fi
 fine "its disk is whole"

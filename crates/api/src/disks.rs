@@ -26,6 +26,16 @@ pub struct Image {
     pub only_defined: bool,
     /// What the destination must find there.
     pub expected: Expected,
+    /// The sound bitmaps that the source will store in it, each as `TARGET/NAME`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bitmaps: Vec<String>,
+}
+
+impl Image {
+    /// One that is in no pool, that a QEMU has open, and that has no bitmaps.
+    pub fn new(path: PathBuf, expected: Expected) -> Self {
+        Self { path, volume: None, only_defined: false, expected, bitmaps: Vec::new() }
+    }
 }
 
 /// The path of a marker beside an image.
@@ -110,6 +120,10 @@ pub enum Expected {
         /// The disk's backing files, which the copy may leave out if the destination has them too.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         base: Option<Base>,
+        /// Whether the copy has all that the guest sees, and must not lie on a backing file that the
+        /// proxy's caller has chosen.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_flat: bool,
     },
 }
 

@@ -142,7 +142,7 @@ pub fn kill_copy(connection: &mut Connection, domain: &Domain) -> Result<(), Err
     let Some(qemu) = find_qemu(domain).map_err(failed)? else { return Ok(()) };
     let xml = connection.xml(domain, XmlView::Live)?;
     // Storage that does not answer must not keep a stale copy alive.
-    let owners = DiskOwner::of_all(&DomainXml::parse(&xml)?).unwrap_or_default();
+    let owners = DiskOwner::of_all(connection, &DomainXml::parse(&xml)?).unwrap_or_default();
     tpm_placeholder::prepare(connection, domain, owners).map_err(failed)?;
     qemu.kill();
     let deadline = Instant::now() + CLEANUP_TIMEOUT;

@@ -178,7 +178,8 @@ impl Departure {
             process: process.identity().map_err(|_| Error::Exited)?,
             regions: regions.unwrap_or_default(),
             autostart: offer.autostart,
-            disk_owners: DiskOwner::of_all_but(&xml, &copied).map_err(|error| failed(&error))?,
+            disk_owners: DiskOwner::of_all_but(&mut job, &xml, &copied)
+                .map_err(|error| failed(&error))?,
             mirrored_disks: mirrored.len(),
             keeps_definition: false,
             stamp: None,

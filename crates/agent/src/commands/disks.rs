@@ -85,9 +85,7 @@ impl Agent {
             let paths = host.inventory.entries[name].kind.images(&vm.settings).map_err(refusal)?;
             drop(host);
             let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
-            let mark = |path: PathBuf| {
-                Ok(Image { expected: marks.add(&path)?, path, volume: None, only_defined: false })
-            };
+            let mark = |path: PathBuf| Ok(Image::new(path.clone(), marks.add(&path)?));
             let images =
                 paths.into_iter().map(mark).collect::<Result<_, String>>().map_err(refusal)?;
             self.check_not_swapped(vm)?;

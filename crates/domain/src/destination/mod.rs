@@ -171,7 +171,7 @@ impl Arrival {
         if let Some(proven) = proven {
             let started = helper.ok().filter(JoinHandle::is_finished).and_then(|it| it.join().ok());
             proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)?;
-            proven.check_network_disks(&mut connection, domain, pid)?;
+            proven.check_nodes(&mut connection, domain, pid)?;
         }
         if self.copy.stays_paused {
             self.copy.activate(&mut connection)?;

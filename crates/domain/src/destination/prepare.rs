@@ -75,7 +75,7 @@ impl Arrival {
             (true, false) => tpm_placeholder::expect_tpm(&mut job, domain).map_err(failed)?,
             (false, _) => {}
         }
-        OwnersBeforePrepare::note(domain, &xml).map_err(failed)?;
+        OwnersBeforePrepare::note(&mut job, domain, &xml).map_err(failed)?;
         let timeout = prepare_timeout(memory_mib);
         let sockets;
         let invitation = match &offer.stream {
@@ -110,7 +110,7 @@ impl Arrival {
             Some(_) => accepted.check_images(&settings, &process).map_err(failed)?,
         }
         // Before the copies get other names.
-        let disk_owners = DiskOwner::of_all(&xml).map_err(failed)?;
+        let disk_owners = DiskOwner::of_all(job, &xml).map_err(failed)?;
         let proven = disks.after_prepare(job, process.pid());
         prepared.proven = Some(proven.map_err(failed)?);
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;

@@ -41,6 +41,8 @@ pub struct ArrivingDisks {
     expected: Vec<Expected>,
     /// The proven images that are on the network.
     served: Vec<ServedImage>,
+    /// See [`Image::bitmaps`].
+    bitmaps: Vec<String>,
     chooser: Chooser,
     targets: Vec<Target>,
     booking: Arc<Booking>,
@@ -88,6 +90,7 @@ impl Libvirt {
             _ => None,
         });
         let served = served.collect();
+        let bitmaps = images.iter().flat_map(|it| it.bitmaps.clone()).collect();
         let Checked { images, targets, local } =
             self.check_images(&storage, (&mut connection, domain), images, chooser)?;
         let (images, expected) = images.into_iter().unzip();
@@ -97,6 +100,7 @@ impl Libvirt {
             proven: Proven::hold(images)?,
             expected,
             served,
+            bitmaps,
             chooser,
             booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
             targets,
@@ -418,6 +422,7 @@ impl ArrivingDisks {
             uuid: self.domain.uuid.0,
             images,
             nodes,
+            bitmaps: self.bitmaps.clone(),
             others,
             copies: Vec::new(),
             state,
@@ -470,6 +475,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         is_encrypted,
         original,
         original_holds_data,
+        is_flat,
         ..
     } = image.expected.clone()
     else {
@@ -485,6 +491,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         is_encrypted,
         original,
         original_holds_data,
+        is_flat,
         backing: None,
     })
 }

@@ -34,12 +34,7 @@ impl Libvirt {
             let Source::File(path) = source else { return None };
             if known.iter().all(|it| it.path != *path) {
                 let expected = self.mark_base(marks, path, &mut budget)?;
-                known.push(Image {
-                    path: path.clone(),
-                    volume: None,
-                    only_defined: false,
-                    expected,
-                });
+                known.push(Image::new(path.clone(), expected));
             }
             known.iter().find(|it| it.path == *path).cloned()
         };

@@ -7,6 +7,8 @@ use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
+use crate::disks::activation::activate;
+use crate::disks::error::DiskError;
 use crate::disks::is_drive_of;
 
 /// How long a migration that has failed may take to let go of the bitmaps that it was sending.
@@ -71,6 +73,48 @@ impl NodesWithBitmaps {
             ))),
         }
     }
+}
+
+/// A domain's writable qcow2 disks, with each sound bitmap as `TARGET/NAME`.
+pub(crate) fn sound_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> Result<Vec<(Disk, Vec<String>)>, Error> {
+    let mut disks = libvirt.disks(domain, false)?;
+    disks.retain(|it| it.is_writable && it.format == "qcow2");
+    if disks.is_empty() {
+        return Ok(Vec::new());
+    }
+    let drives = libvirt.qmp(domain, "query-block", json!({}))?;
+    let with_names = |disk: Disk| {
+        let own = drives.as_array().into_iter().flatten().filter(|it| is_drive_of(it, &disk.alias));
+        let names =
+            own.flat_map(|it| unstored_in(&it["inserted"])).filter_map(|it| it["name"].as_str());
+        let names = names.map(|name| format!("{}/{name}", disk.target)).collect();
+        (disk, names)
+    };
+    Ok(disks.into_iter().map(with_names).collect())
+}
+
+/// Between Finish and Resume: has QEMU take its disks, and fails unless it finds the `expected` bitmaps sound.
+///
+/// A resume that the blocker refuses on the source has loaded them again, and marked them as in use. That
+/// copy would store them under the guest as it ends. So the mark serves as a lock, where storage has none.
+pub(crate) fn check_loaded(
+    expected: &[String],
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> Result<(), DiskError> {
+    if expected.is_empty() {
+        return Ok(());
+    }
+    activate(libvirt, domain)?;
+    let found = Vec::from_iter(sound_bitmaps(libvirt, domain)?.into_iter().flat_map(|it| it.1));
+    expected.iter().find(|it| !found.contains(it)).map_or(Ok(()), |name| {
+        Err(DiskError::Refused(format!(
+            "the bitmap `{name}` is missing or in use, as after a resume on the source; try again"
+        )))
+    })
 }
 
 /// Call it after a migration by QEMU's stream has failed. QEMU never again stores a bitmap that it has

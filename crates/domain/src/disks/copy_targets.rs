@@ -40,6 +40,8 @@ pub(crate) struct Wanted {
     pub original: Option<Box<Expected>>,
     /// Whether that is a device which was seen to hold data.
     pub original_holds_data: bool,
+    /// Whether it must not lie on a backing file that the caller has chosen.
+    pub is_flat: bool,
     /// The proven backing file for a new overlay, and its format.
     pub backing: Option<(PathBuf, String)>,
 }
@@ -148,13 +150,16 @@ impl Target {
             check_blank(&occupant, false, advice)?;
         } else if !occupant.is_plainly_blank() {
             // The caller's copy may leave out what the overlay that it has chosen lies on.
-            let wanted = Wanted { backing: occupant.backing().filter(|_| is_ordered), ..wanted };
+            let wanted = Wanted {
+                backing: occupant.backing().filter(|_| is_ordered && !wanted.is_flat),
+                ..wanted
+            };
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
         let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         let place = if is_replaceable && !is_vouched { Place::BlankFile } else { Place::Given };
         let is_empty_overlay = header.has_backing_file();
-        if place == Place::BlankFile && is_empty_overlay {
+        if is_empty_overlay && (place == Place::BlankFile || is_replaceable && wanted.is_flat) {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::BlankOverlay)));
         }
         Ok(Self {

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Finding, Image, ServedImage};
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Connection, Domain};
+use decant_libvirt::{Connection, Domain, XmlView};
 use decant_vmm::disks::{Marks, can_grow_on_fuse, find_image, is_unlocked, verify};
 use decant_vmm::storage::Storage;
 
 use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
-use crate::disks::marking::{Marked, Purpose, check_fit_to_leave, note_originals};
+use crate::disks::flattening::flatten;
+use crate::disks::marking::{Marked, Purpose, check_fit_to_leave, list_bitmaps, note_originals};
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Order};
 use crate::disks::text;
@@ -57,7 +58,6 @@ impl Libvirt {
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         let Examined { marks, images, .. } =
             self.have_examined(&mut libvirt, domain, (&plan, order), Some(carrier), examine)?;
-        check_fit_to_leave(marks.pid(), Purpose::Move).map_err(text)?;
         Ok((marks, images))
     }
 
@@ -84,18 +84,38 @@ impl Libvirt {
                 ));
             }
         }
-        let (copies, mut asked): (Vec<_>, _) =
+        let (mut settled, mut asked): (Vec<_>, _) =
             marked.into_iter().partition(|it| matches!(it.image.expected, Expected::Vacant { .. }));
-        let images = copies.into_iter().map(|it| it.image).collect();
-        let mut examined = Examined { marks, images, may_miss_growth: false, unlocked: Vec::new() };
+        let (images, unlocked) = Default::default();
+        let mut examined = Examined { marks, images, may_miss_growth: false, unlocked };
+        let mut differences = Vec::new();
         while !asked.is_empty() {
             let findings = examine(asked.iter().map(|it| it.image.clone()).collect())?;
             if findings.len() != asked.len() {
                 return Err("the destination did not answer for every image".into());
             }
-            let again = asked.into_iter().zip(findings).map(|(it, found)| examined.note(it, found));
-            asked = again.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+            for (mut marked, finding) in std::mem::take(&mut asked).into_iter().zip(findings) {
+                match examined.note(&mut marked, finding) {
+                    Ok(true) => settled.extend((!marked.image.only_defined).then_some(marked)),
+                    Ok(false) => asked.push(marked),
+                    Err(why) if marked.handling == Handling::Compared && carrier.is_some() => {
+                        differences.push((marked.path, why));
+                    }
+                    Err(why) => return Err(why),
+                }
+            }
         }
+        if let Some(carrier) = carrier {
+            if !differences.is_empty() {
+                let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
+                let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
+                let flattened = plan.flattened_for(&differences, &sent)?;
+                flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;
+            }
+            check_fit_to_leave(examined.marks.pid(), Purpose::Move).map_err(text)?;
+            list_bitmaps(libvirt, domain, &mut settled).map_err(text)?;
+        }
+        examined.images = settled.into_iter().map(|it| it.image).collect();
         Ok(examined)
     }
 
@@ -151,16 +171,15 @@ impl Libvirt {
 }
 
 impl Examined {
-    /// Gives the image again if it is not shared, and is to be compared instead.
-    fn note(&mut self, mut marked: Marked, finding: Finding) -> Result<Option<Marked>, String> {
-        let Marked { image, path, handling } = &mut marked;
+    /// `false` if the image is not shared, and is to be compared instead.
+    fn note(&mut self, marked: &mut Marked, finding: Finding) -> Result<bool, String> {
+        let Marked { image, path, handling } = marked;
         let is_file = !matches!(image.expected, Expected::Device { .. });
         match finding.difference {
             None if image.only_defined => {}
             None => {
                 self.may_miss_growth |= *handling == Handling::Shared && finding.may_miss_growth;
                 self.unlocked.extend(finding.is_unlocked.then(|| path.clone()));
-                self.images.push(marked.image);
             }
             Some(why) if *handling == Handling::SharedOrCompared && is_file => {
                 *handling = Handling::Compared;
@@ -168,11 +187,11 @@ impl Examined {
                     true => self.marks.add_unopened(path, true)?.ok_or(why)?,
                     false => self.marks.hash(path)?,
                 };
-                return Ok(Some(marked));
+                return Ok(false);
             }
             Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
             Some(why) => return Err(why),
         }
-        Ok(None)
+        Ok(true)
     }
 }

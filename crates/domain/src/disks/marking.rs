@@ -14,6 +14,7 @@ use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
+use crate::disks::bitmap_storage::sound_bitmaps;
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::open_images::check_not_swapped;
@@ -52,7 +53,7 @@ impl Marked {
             Source::File(path) | Source::Device(path) => (path, None),
             Source::Volume(pool, name) => (path.clone(), Some(Volume { pool, name })),
         };
-        let image = Image { path: named, volume, only_defined: false, expected };
+        let image = Image { volume, ..Image::new(named, expected) };
         Self { image, path, handling }
     }
 }
@@ -78,8 +79,9 @@ impl Libvirt {
         if carrier == Some(MigrationEngine::Decant) {
             self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
         }
-        let images = marked.into_iter().map(|it| it.image).collect();
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
+        list_bitmaps(&mut libvirt, domain, &mut marked).map_err(text)?;
+        let images = marked.into_iter().map(|it| it.image).collect();
         Ok((plan.measured(&mut libvirt, domain).map_err(text)?, marks, images))
     }
 
@@ -111,6 +113,7 @@ impl Libvirt {
                         it.is_device() && Alone::new(&path, &disk.format, true).shows_data()
                     }),
                     base: None,
+                    is_flat: false,
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));
@@ -205,6 +208,25 @@ impl Libvirt {
     }
 }
 
+/// Says which bitmaps each shared image will have.
+pub(crate) fn list_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    marked: &mut [Marked],
+) -> Result<(), decant_libvirt::Error> {
+    for (disk, names) in sound_bitmaps(libvirt, domain)? {
+        let path = disk.image.as_ref().map(|it| libvirt.path_of(it)).transpose()?.flatten();
+        let is_it = |it: &&mut Marked| match &it.image.expected {
+            Expected::Served(served) => served.is_top && served.target == disk.target,
+            _ => it.handling == Handling::Shared && Some(&it.path) == path.as_ref(),
+        };
+        if let Some(own) = marked.iter_mut().find(is_it) {
+            own.image.bitmaps = names;
+        }
+    }
+    Ok(())
+}
+
 /// Fails if a disk hangs or is locked by another. With QEMU's stream there is no later step at which
 /// to look, since QEMU decides when to pause.
 pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
@@ -259,7 +281,7 @@ pub(crate) fn note_originals(
 ///
 /// Unless QEMU is told to detect zeros, an image with preallocated metadata arrives in full. So does
 /// a raw one before QEMU 10.1, unless holes may be punched in it.
-fn thin_bytes(
+pub(crate) fn thin_bytes(
     libvirt: &mut Connection,
     (disk, path): (&Disk, &Path),
     format: &str,

@@ -15,6 +15,7 @@ pub(crate) mod descriptors;
 pub(crate) mod error;
 pub(crate) mod examination;
 pub(crate) mod file_conflicts;
+mod flattening;
 pub(crate) mod flush;
 pub(crate) mod guest_state;
 mod labels;

@@ -88,6 +88,16 @@ pub fn check_not_swapped(libvirt: &mut Connection, domain: &Domain) -> Result<()
     Images::of(libvirt, domain)?.map_or(Ok(()), |it| it.check(&file_of(domain.uuid)))
 }
 
+/// The device and inode that each of a domain's paths was seen to lead to. It touches no storage.
+pub(crate) fn recorded_files(
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> BTreeMap<PathBuf, (u64, u64)> {
+    let Ok(Some(images)) = Images::of(libvirt, domain) else { return BTreeMap::new() };
+    let files = images.load(&file_of(domain.uuid)).into_iter();
+    files.map(|(index, file)| (images.paths[&index].clone(), file)).collect()
+}
+
 /// Whether one of a domain's images does not answer. Only the first call waits to find that out.
 pub fn has_hung_image(libvirt: &mut Connection, domain: &Domain) -> bool {
     let Ok(Some(images)) = Images::of(libvirt, domain) else { return false };

@@ -12,6 +12,7 @@ use decant_libvirt::{Connection, Domain, DomainXml};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::disks::plan::is_device;
 use decant_vmm::Process;
 use decant_vmm::storage::{Handle, Storage};
 
@@ -25,15 +26,33 @@ pub struct DiskOwner {
 }
 
 impl DiskOwner {
-    /// Of each disk that the guest may write.
-    pub fn of_all(xml: &DomainXml<'_>) -> io::Result<Vec<Self>> {
-        Self::of_all_but(xml, &[])
+    /// Of each file that the guest may write as a disk.
+    pub fn of_all(libvirt: &mut Connection, xml: &DomainXml<'_>) -> io::Result<Vec<Self>> {
+        Self::of_all_but(libvirt, xml, &[])
     }
 
     /// The same, but for the disks that are `copied`, by their targets. No other host's QEMU has those.
-    pub(crate) fn of_all_but(xml: &DomainXml<'_>, copied: &[&str]) -> io::Result<Vec<Self>> {
+    pub(crate) fn of_all_but(
+        libvirt: &mut Connection,
+        xml: &DomainXml<'_>,
+        copied: &[&str],
+    ) -> io::Result<Vec<Self>> {
+        let mut paths = Vec::new();
+        for disk in xml.disks().iter().filter(|it| !copied.contains(&&*it.target)) {
+            // Each host has its own node for a device, and a volume of a pool that is not active has no path.
+            let files = disk.sources().filter(|it| disk.writes_to(it));
+            paths
+                .extend(files.filter_map(|it| {
+                    libvirt.path_of(it).ok()?.filter(|path| !is_device(it, path))
+                }));
+        }
+        Self::of_files(&paths)
+    }
+
+    /// Of those files that exist.
+    pub fn of_files(paths: &[PathBuf]) -> io::Result<Vec<Self>> {
         let storage = Storage::spawn()?;
-        let owner = |(_, path)| {
+        let owner = |path: &PathBuf| {
             let handle = storage.find(path)?;
             let (path, file) = (path_of(&storage, handle)?, storage.stat(handle)?);
             Ok(Self { path, inode: file.inode, user: file.user, group: file.group })
@@ -42,8 +61,7 @@ impl DiskOwner {
         let is_missing = |it: &io::Result<Self>| {
             it.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
         };
-        let shared = xml.writable_files().filter(|(target, _)| !copied.contains(target));
-        shared.map(owner).filter(|it| !is_missing(it)).collect()
+        paths.iter().map(owner).filter(|it| !is_missing(it)).collect()
     }
 
     /// Gives back the disks that root has now.
@@ -85,9 +103,9 @@ impl OwnersBeforePrepare {
     const DIRECTORY: &str = "/run/libvirt/decant-owners";
 
     /// Settles an earlier note first, or root would pass for the owner.
-    pub fn note(domain: &Domain, xml: &DomainXml<'_>) -> io::Result<()> {
+    pub fn note(libvirt: &mut Connection, domain: &Domain, xml: &DomainXml<'_>) -> io::Result<()> {
         Self::load(&Self::path(domain)).inspect(|it| DiskOwner::restore_all(&it.owners));
-        let note = Self { name: domain.name.clone(), owners: DiskOwner::of_all(xml)? };
+        let note = Self { name: domain.name.clone(), owners: DiskOwner::of_all(libvirt, xml)? };
         fs::create_dir_all(Self::DIRECTORY)?;
         fs::write(Self::path(domain), serde_json::to_vec(&note)?)
     }

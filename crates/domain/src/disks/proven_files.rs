@@ -13,6 +13,7 @@ use decant_vmm::storage::Storage;
 use serde::{Deserialize, Serialize};
 
 use crate::Libvirt;
+use crate::disks::bitmap_storage::check_loaded;
 use crate::disks::descriptors::{FileId, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::guest_state::GuestState;
@@ -30,6 +31,9 @@ pub struct ProvenFiles {
     /// The proven images that are on the network.
     #[serde(default)]
     pub(crate) nodes: Vec<ProvenNode>,
+    /// The bitmaps that the shared images must have.
+    #[serde(default)]
+    pub(crate) bitmaps: Vec<String>,
     /// Firmware, UEFI variables, and storage that an operator has vouched for.
     pub(crate) others: Vec<FileId>,
     pub(crate) copies: Vec<PartialCopy>,
@@ -107,14 +111,15 @@ impl ProvenFiles {
         }
     }
 
-    /// As [`Self::before_resume`], for the disks that are on the network.
-    pub fn check_network_disks(
+    /// As [`Self::before_resume`], for what only QEMU can tell: of network disks, and of bitmaps.
+    pub fn check_nodes(
         &self,
         libvirt: &mut Connection,
         domain: &Domain,
         pid: i32,
     ) -> Result<(), DiskError> {
-        check_nodes(&self.nodes, libvirt, (domain, pid))
+        check_nodes(&self.nodes, libvirt, (domain, pid))?;
+        check_loaded(&self.bitmaps, libvirt, domain)
     }
 
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
@@ -183,6 +188,7 @@ mod tests {
             uuid: [0; 16],
             images: images.into(),
             nodes: vec![],
+            bitmaps: vec![],
             others: vec![],
             copies: vec![],
             state: GuestState::default(),

@@ -23,7 +23,8 @@ pub fn remove(connection: &mut Connection, domain: &Domain) -> Result<bool, Erro
     }
     tracing::warn!(vm = domain.name, "removing an incoming domain whose QEMU never started");
     let xml = connection.xml(domain, XmlView::Live)?;
-    let owners = DomainXml::parse(&xml).ok().and_then(|xml| DiskOwner::of_all(&xml).ok());
+    let owners =
+        DomainXml::parse(&xml).ok().and_then(|xml| DiskOwner::of_all(connection, &xml).ok());
     let owners = owners.unwrap_or_default();
     if let Err(error) = tpm_placeholder::prepare(connection, domain, owners.clone()) {
         tracing::warn!(vm = domain.name, %error, "cannot remove it and keep its TPM's state");

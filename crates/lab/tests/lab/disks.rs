@@ -346,8 +346,9 @@ fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exi
             original: None,
             original_holds_data: false,
             base: None,
+            is_flat: false,
         };
-        let images = [Image { path: (&path).into(), volume: None, only_defined: false, expected }];
+        let images = [Image::new((&path).into(), expected)];
         hosts.0.testbed.host("b").enter(|| {
             let host = Libvirt { local_directories: vec![LOCAL.into()], ..Libvirt::default() };
             let web = Domain { name: "web".into(), uuid: Uuid([1; 16]) };

@@ -8,7 +8,6 @@ use std::process::{Child, Command, Stdio};
 
 use decant_api::disks::{Expected, Image};
 use decant_domain::DiskOwner;
-use decant_libvirt::DomainXml;
 use decant_vmm::disks::{Marks, check_descriptors};
 use decant_vmm::{Installation, Launcher, Vmm};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
@@ -27,7 +26,7 @@ fn with_disk() -> Guest {
 fn mark(guest: &Guest, source: &dyn Vmm) -> Result<(Marks, Image), String> {
     let marks = Marks::new(source.attachment().pid).unwrap();
     let expected = marks.add(&guest.disk())?;
-    Ok((marks, Image { path: guest.disk(), volume: None, only_defined: false, expected }))
+    Ok((marks, Image::new(guest.disk(), expected)))
 }
 
 fn verify(guest: &Guest, image: &Image) -> Result<(), String> {
@@ -258,13 +257,10 @@ fn l22_a_disk_whose_only_name_is_a_mount_is_given_back_to_its_owner() {
     let (home, file) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let disk = home.path().join("disk");
     fs::write(&disk, "").unwrap();
-    let xml = format!(
-        "<domain><devices><disk><source file={disk:?}/><target dev='vda'/></disk></devices></domain>"
-    );
     let owner = with_mount(file.path(), &disk, || {
         fs::remove_file(&file).unwrap();
         chown(&disk, Some(64055), None).unwrap();
-        let owners = DiskOwner::of_all(&DomainXml::parse(&xml).unwrap()).unwrap();
+        let owners = DiskOwner::of_files(std::slice::from_ref(&disk)).unwrap();
         chown(&disk, Some(0), None).unwrap();
         DiskOwner::restore_all(&owners);
         fs::metadata(&disk).unwrap().uid()

@@ -14,7 +14,7 @@ use decant_domain::workarounds::interrupts;
 use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
 use decant_http::AgentClient;
-use decant_libvirt::{Domain, DomainXml, XmlView};
+use decant_libvirt::{Domain, DomainXml, XmlView, flags};
 use decant_trust::Principal;
 use decant_vmm::Vmm;
 use decant_vmm::disks::Marks;
@@ -145,9 +145,14 @@ impl SetUp<'_> {
 
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
         let Self { libvirt, domain, .. } = self;
-        let own = Departure::offer_stream(libvirt, domain, self.complete(stream.clone())?);
+        let (marks, images) = self.mark_callers_disks(MigrationEngine::Libvirt)?;
+        let mut stream = self.complete(stream.clone())?;
+        if images.iter().any(|it| matches!(it.expected, Expected::Vacant { is_flat: true, .. })) {
+            stream.flags = stream.flags & !flags::NON_SHARED_INC | flags::NON_SHARED_DISK;
+        }
+        let own = Departure::offer_stream(libvirt, domain, stream);
         let own = own.map_err(StartError::of_carrier)?;
-        self.start(&own, own.clone(), |_| self.mark_callers_disks(MigrationEngine::Libvirt))
+        self.start(&own, own.clone(), |_| Ok((marks, images)))
     }
 
     /// Proves the disks where the caller has put them, whatever this host's lists say.

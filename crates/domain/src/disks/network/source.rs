@@ -150,7 +150,7 @@ impl Libvirt {
                     .filter(|_| !can_grow),
             };
             let (path, expected) = (served.name.clone().into(), Expected::Served(served));
-            images.push(Image { path, volume: None, only_defined: false, expected });
+            images.push(Image::new(path, expected));
         }
         Ok(images)
     }

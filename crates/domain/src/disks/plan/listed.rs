@@ -11,6 +11,7 @@ use decant_vmm::disks::is_within;
 use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined, is_device};
 use crate::Libvirt;
 use crate::disks::descriptors::is_named_in;
+use crate::disks::open_images::recorded_files;
 
 impl DiskPlan {
     /// Fails if the domain would get its own copy of a local image, by which it sees another
@@ -23,12 +24,20 @@ impl DiskPlan {
         if self.images.iter().all(|it| it.handling == Handling::Shared) {
             return Ok(Ok(()));
         }
+        let own = recorded_files(libvirt, domain);
         for other in libvirt.active_domains()?.iter().filter(|it| it.uuid != domain.uuid) {
             let disks = match libvirt.disks(other, false) {
                 Err(error) if error.is_no_domain() => continue,
                 disks => disks?,
             };
-            if let Some(path) = self.shared_with(&disks, |it| libvirt.path_of(it).ok().flatten()) {
+            // The other domain may have one of these files by another path.
+            let theirs = recorded_files(libvirt, other);
+            let path_of = |source: &Source| {
+                let path = libvirt.path_of(source).ok()??;
+                let same = own.iter().find(|(_, file)| theirs.get(&path) == Some(file));
+                Some(same.map_or(path, |it| it.0.clone()))
+            };
+            if let Some(path) = self.shared_with(&disks, path_of) {
                 return Ok(Err(format!(
                     "`{}` has {} open too, and one of the two writes to it, so a copy would part \
                      them; use one in `directories`",
