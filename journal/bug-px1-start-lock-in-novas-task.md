@@ -7,5 +7,6 @@
 **Cause.** `drained` asked Nova, and the lock asked only whether the host was empty.
 
 **Fix.** Both ask `can_lock`. That needs a list of Nova's with no task, which was asked for once the host was empty. See [may-reboot.md](may-reboot.md).
+Nova lists a server on a host only once that has claimed it. So a drain also follows each build and resize that had no host when the service was disabled.
 
-**Test.** `libvirt_refuses_no_start_while_nova_may_be_rebooting_a_server`.
+**Test.** `libvirt_refuses_no_start_while_nova_may_be_rebooting_a_server`, `a_drain_waits_only_for_the_servers_that_were_being_placed_when_it_began`.

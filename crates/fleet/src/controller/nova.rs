@@ -60,8 +60,14 @@ impl Leader {
     }
 
     async fn survey(&self, nova: &Nova, survey: Survey) {
-        let servers = nova.servers_at(&survey.nova_host, &survey.expected).await;
-        let servers = servers.map_err(|it| it.to_string());
+        let servers = async {
+            let mut expected = survey.expected.clone();
+            if survey.expects_latecomers {
+                expected.extend(nova.servers_being_placed().await?);
+            }
+            nova.servers_at(&survey.nova_host, &expected).await
+        };
+        let servers = servers.await.map_err(|it| it.to_string());
         self.update(|fleet| fleet.handle_survey(&survey, servers));
     }
 

@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(600);
 /// A crash leaves a migration `running` for ever. One that is under way is updated every few seconds.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1800);
+/// A crash leaves a server in `BUILD` for ever too. Placing one takes seconds.
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// The statuses of a migration that will start no domain. One that is `finished` may yet be reverted.
 const ENDED: [&str; 7] =
     ["completed", "done", "confirmed", "reverted", "cancelled", "failed", "error"];
@@ -91,10 +93,23 @@ impl Nova {
         for id in expected {
             if servers.iter().all(|it| it.id != *id) {
                 let server = self.server(id).await?;
-                servers.extend(server.filter(|it| it.host == host || it.is_unconfirmed()));
+                servers.extend(
+                    server.filter(|it| {
+                        it.host == host || it.is_unconfirmed() || it.is_being_placed()
+                    }),
+                );
             }
         }
         Ok(servers)
+    }
+
+    /// The IDs of the servers, in the whole cloud, for which the scheduler may have just chosen a host.
+    pub async fn servers_being_placed(&self) -> Result<Vec<String>, Error> {
+        let query = [("all_tenants", "1"), ("status", "BUILD"), ("status", "RESIZE")];
+        let listed = self.pages(&["servers", "detail"], &query, ["servers", "id"]).await?;
+        let recent = listed.iter().filter(|it| !is_older(&it["updated"], PLACEMENT_TIMEOUT));
+        let servers: Vec<_> = recent.map(server).collect::<Result<_, _>>()?;
+        Ok(servers.into_iter().filter(NovaServer::is_being_placed).map(|it| it.id).collect())
     }
 
     async fn list_servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {
@@ -247,9 +262,13 @@ impl Nova {
 }
 
 fn is_abandoned(migration: &Value) -> bool {
-    let updated = migration["updated_at"].as_str().or(migration["created_at"].as_str());
-    let age = updated.and_then(|it| humantime::parse_rfc3339_weak(it).ok()?.elapsed().ok());
-    age.is_some_and(|age| age > ABANDONED_AFTER)
+    let key = if migration["updated_at"].is_null() { "created_at" } else { "updated_at" };
+    is_older(&migration[key], ABANDONED_AFTER)
+}
+
+fn is_older(time: &Value, limit: Duration) -> bool {
+    let age = time.as_str().and_then(|it| humantime::parse_rfc3339_weak(it).ok()?.elapsed().ok());
+    age.is_some_and(|age| age > limit)
 }
 
 fn not_moved(error: Error) -> NotMoved {

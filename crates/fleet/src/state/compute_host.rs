@@ -75,6 +75,12 @@ impl NovaServer {
         self.status == "VERIFY_RESIZE"
     }
 
+    /// Whether it may be on its way to a host that no record names yet, since that has not claimed it.
+    pub fn is_being_placed(&self) -> bool {
+        self.status == "BUILD" && self.host.is_empty()
+            || self.task.as_deref() == Some("resize_prep")
+    }
+
     /// Why it keeps Nova's `host` from being drained, though it does not run there: its tenant may have
     /// it started there at any time, and it would not outlive a refusal.
     pub fn why_parked(&self, host: &str) -> Option<String> {
@@ -140,6 +146,8 @@ pub(super) struct ComputeHost {
     pub was_empty: bool,
     /// The IDs of those that were not idle, in the last list that Nova gave.
     pub expected: Vec<String>,
+    /// That list had the servers that were being placed when the service was disabled.
+    pub knows_latecomers: bool,
     /// Why a server that does not run here [keeps the host](NovaServer::why_parked) from being drained.
     pub parked: Option<String>,
     /// Nova has long had a task under way, and nothing has moved.

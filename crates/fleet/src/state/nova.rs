@@ -53,6 +53,9 @@ pub struct Survey {
     pub nova_host: String,
     /// The IDs of the servers that must not pass for gone, only because a list lacks them.
     pub expected: Vec<String>,
+    /// The same goes for each server that is being placed, which may have been sent to the host just
+    /// before its service was disabled. Later surveys do not ask, or a busy cloud would always have one.
+    pub expects_latecomers: bool,
     /// See [`HostRecord::live_migrations_ended`].
     ended: u64,
     was_empty: bool,
@@ -148,7 +151,7 @@ impl Fleet {
                 }
                 let is_disabled = it.service.as_ref().is_some_and(NovaService::stays_disabled);
                 if !(listed.is_ok() && is_disabled && needs_survey) {
-                    (it.servers, it.surveying) = Default::default();
+                    (it.servers, it.surveying, it.knows_latecomers) = Default::default();
                 }
                 if !(needs_survey || awaits_turn && it.parked.is_some()) {
                     (it.expected, it.parked) = Default::default();
@@ -195,6 +198,7 @@ impl Fleet {
                 host: name.clone(),
                 nova_host: service.host.clone(),
                 expected: compute.expected.clone(),
+                expects_latecomers: was_closed && !compute.knows_latecomers,
                 ended: host.live_migrations_ended,
                 was_empty: host.is_empty(),
                 was_closed,
@@ -210,6 +214,7 @@ impl Fleet {
                 if let Ok(servers) = &servers {
                     let active = servers.iter().filter(|it| !it.is_idle());
                     it.expected = active.map(|it| it.id.clone()).collect();
+                    it.knows_latecomers |= survey.expects_latecomers;
                     it.parked = servers.iter().find_map(|it| it.why_parked(&survey.nova_host));
                 }
                 if survey.was_closed {

@@ -126,7 +126,7 @@ impl Cloud {
         json!({
             "id": id,
             "status": if moving_to.is_some() { "MIGRATING" } else { status },
-            "OS-EXT-SRV-ATTR:host": format!("{host}.example"),
+            "OS-EXT-SRV-ATTR:host": (!host.is_empty()).then(|| format!("{host}.example")),
             "OS-EXT-STS:task_state": moving_to.as_ref().map(|_| "migrating"),
         })
     }
@@ -203,7 +203,8 @@ impl Cloud {
                     .keys()
                     .filter(|id| Some(*id) > query.get("marker"))
                     .map(|id| self.server(id));
-                match ids.find(|it| it["OS-EXT-SRV-ATTR:host"] == query["host"]) {
+                let host = query.get("host");
+                match ids.find(|it| host.is_none_or(|host| it["OS-EXT-SRV-ATTR:host"] == *host)) {
                     Some(server) => {
                         json!({ "servers": [server], "servers_links": [{ "rel": "next" }] })
                     }

@@ -277,6 +277,20 @@ async fn a_cell_that_is_down_for_any_time_does_not_pass_for_an_empty_host() {
     }
 }
 
+#[tokio::test]
+async fn a_drain_waits_only_for_the_servers_that_were_being_placed_when_it_began() {
+    let unplaced = || cloud::Server { host: String::new(), status: "BUILD", moving_to: None };
+    let site = Site::start(|cloud| cloud.servers = [("early".into(), unplaced())].into()).await;
+    site.drain().await;
+    eventually(async || site.cloud.lock().disabled.contains_key("a")).await;
+    let listings = site.cloud.lock().listings;
+    eventually(async || site.cloud.lock().listings > listings + 2).await;
+    assert_eq!(site.api.host("a").await.unwrap().drain, Some(Drain::Draining));
+    site.cloud.lock().servers.insert("late".into(), unplaced());
+    site.cloud.lock().servers.get_mut("early").unwrap().host = "b".into();
+    site.await_drained().await;
+}
+
 fn move_to_b() -> LiveMigration {
     LiveMigration {
         vm: decant_api::VmSpec::new("instance-1", 1, "libvirt"),
