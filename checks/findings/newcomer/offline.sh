@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag
+# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -65,6 +65,20 @@ bad-flag)
     ! enroll --local-storage /srv/vms/mine 2>said && grep -q 'must not overlap' said || bug "directories that the agent refuses are taken"
     cmp before $config && ! grep restart ~/systemctl || bug "a working agent was disturbed"
     enroll --fallback-uri 'qemu+ssh://{host}/system' || bug "the mended flag is refused" ;;
+kept-file)
+    enroll && chmod 600 $config && enroll --fallback-uri 'qemu+ssh://{host}/system' || setup_failed "enroll failed"
+    [ "$(stat -c %a $config)" = 600 ] || bug "the file's mode has changed"
+    sed -i 's/^inject = true/& # for the engine/' $config
+    enroll || bug "a setting with a comment is refused"
+    sed -i 's/^inject = .*/inject = false # true is for the engine/' $config
+    ! enroll || bug "a comment is taken for the setting" ;;
+follower)
+    stand_in decant '[ "$1" = host ] || exec real-decant "$@"; echo "$DECANT_CONTROLLER" >~/asked'
+    DECANT_CONTROLLER=127.0.0.1:7400,127.0.0.2:7400 enroll || setup_failed "enroll failed"
+    [ "$(cat ~/asked)" = 127.0.0.1:7400,127.0.0.2:7400 ] || bug "only this machine's controller is asked" ;;
+no-authority)
+    mkdir /etc/decant/controller; touch /etc/decant/controller/ca.pem
+    ! enroll && [ ! -e ~/certs ] && [ ! -e /etc/decant/host ] || bug "a second authority was made" ;;
 *) setup_failed "name a case" ;;
 esac
 fixed "$1"
