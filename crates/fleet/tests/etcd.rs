@@ -360,3 +360,20 @@ async fn a_user_keeps_the_lead_while_its_tokens_expire_and_each_mistake_is_named
         assert!(complaint.contains(hint), "{complaint}");
     }
 }
+
+#[tokio::test]
+async fn a_running_controller_takes_up_new_certificates_for_etcd() {
+    let (mut etcd, own) = (Etcd::start(), TempDir::new().unwrap());
+    make_certs(own.path());
+    etcd.config.certs = Some(own.path().into());
+    let api = ControllerClient::new(start_controller(&etcd, None).await, None);
+    for file in ["ca.pem", "cert.pem", "key.pem"] {
+        fs::copy(etcd.dir.path().join(file), own.path().join(file)).unwrap();
+    }
+    let leads = async {
+        while api.hosts().await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, leads).await.expect("it never leads");
+}

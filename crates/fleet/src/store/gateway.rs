@@ -59,7 +59,9 @@ impl EtcdConfig {
 
 #[derive(Debug)]
 pub(super) struct Gateway {
-    http: reqwest::Client,
+    /// With the contents of the files that it was made from.
+    http: parking_lot::Mutex<(Option<Pems>, reqwest::Client)>,
+    certs: Option<PathBuf>,
     /// Runs the calls and times them, so that a busy controller does not take etcd for silent.
     pub runtime: SideRuntime,
     endpoints: Vec<Url>,
@@ -96,13 +98,10 @@ impl Gateway {
                 "give `endpoints` like `http://IP:2379`; or `https://...`, with `certs`".into(),
             )
         })?;
-        let builder = ClientBuilder::new().no_proxy().dns_resolver(Resolver);
-        let builder = match &config.certs {
-            Some(dir) => with_certs(builder, dir)?,
-            None => builder.tls_certs_only([]),
-        };
+        let pems = config.certs.as_deref().map(read_pems).transpose()?;
         Ok(Self {
-            http: builder.build().map_err(failure)?,
+            http: client(pems.as_ref()).map(|client| (pems, client))?.into(),
+            certs: config.certs.clone(),
             runtime,
             endpoints,
             current: AtomicUsize::new(0),
@@ -192,9 +191,22 @@ impl Gateway {
         let member = &self.endpoints[index % self.endpoints.len()];
         let answer = self.call_member(member, method, &request).await;
         answer.map_err(|cause| {
+            self.reload_certificates();
             let _ = self.current.compare_exchange(index, index + 1, Relaxed, Relaxed);
             Error::Etcd(format!("{}: {cause}", member.origin().ascii_serialization()))
         })
+    }
+
+    /// Takes up renewed files. While they are half written, the last good ones stay in use.
+    fn reload_certificates(&self) {
+        let Some(Ok(pems)) = self.certs.as_deref().map(read_pems) else { return };
+        let mut http = self.http.lock();
+        if http.0.as_ref() != Some(&pems) {
+            match client(Some(&pems)) {
+                Ok(client) => *http = (Some(pems), client),
+                Err(error) => tracing::warn!(%error, "cannot use the renewed certificates"),
+            }
+        }
     }
 
     /// A token is fetched only when etcd asks for one, so its authentication can be turned on under
@@ -239,7 +251,7 @@ impl Gateway {
         let mut url = member.clone();
         url.set_path(&format!("v3/{method}"));
         let headers = token.map(|token| (AUTHORIZATION, token)).into_iter().collect();
-        self.http.post(url).headers(headers).json(body)
+        self.http.lock().1.post(url).headers(headers).json(body)
     }
 
     async fn post(
@@ -352,14 +364,34 @@ fn explain_text(status: StatusCode, text: &str) -> String {
     }
 }
 
-fn with_certs(builder: ClientBuilder, dir: &Path) -> Result<ClientBuilder, Error> {
+/// `ca.pem`, `cert.pem` and `key.pem`.
+#[derive(PartialEq)]
+struct Pems([Vec<u8>; 3]);
+
+impl std::fmt::Debug for Pems {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Pems")
+    }
+}
+
+fn read_pems(dir: &Path) -> Result<Pems, Error> {
     let read = |name| {
         let path = dir.join(name);
         std::fs::read(&path).map_err(|error| failure(format!("{}: {error}", path.display())))
     };
-    let authority = Certificate::from_pem(&read("ca.pem")?).map_err(failure)?;
-    let identity = Identity::from_pem(&[read("cert.pem")?, read("key.pem")?].concat());
-    Ok(builder.tls_certs_only([authority]).identity(identity.map_err(failure)?))
+    Ok(Pems([read("ca.pem")?, read("cert.pem")?, read("key.pem")?]))
+}
+
+fn client(pems: Option<&Pems>) -> Result<reqwest::Client, Error> {
+    let builder = ClientBuilder::new().no_proxy().dns_resolver(Resolver);
+    let Some(Pems([authorities, own @ ..])) = pems else {
+        return builder.tls_certs_only([]).build().map_err(failure);
+    };
+    let with_certs = || {
+        let builder = builder.tls_certs_only(Certificate::from_pem_bundle(authorities)?);
+        builder.identity(Identity::from_pem(&own.join(&b'\n'))?).build()
+    };
+    with_certs().map_err(|it| failure(format!("ca.pem, cert.pem or key.pem: {}", innermost(&it))))
 }
 
 fn encode(bytes: impl AsRef<[u8]>) -> String {
