@@ -119,6 +119,16 @@ pub async fn certificate_expiry(
     server: &Principal,
     identity: &Identity,
 ) -> io::Result<SystemTime> {
+    let certificate = server_certificate(address, server, identity).await?;
+    identity.expiry_of(&certificate).map_err(io::Error::other)
+}
+
+/// The verified certificate of the `server` at `address`. Fails too if it refuses ours.
+pub async fn server_certificate(
+    address: SocketAddr,
+    server: &Principal,
+    identity: &Identity,
+) -> io::Result<rustls::pki_types::CertificateDer<'static>> {
     let connecting = async {
         let mut stream = secure(TcpStream::connect(address).await?, server, identity).await?;
         // In TLS 1.3 a server refuses a client after the client's side of the handshake is over, so
@@ -131,7 +141,7 @@ pub async fn certificate_expiry(
     };
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     let chain = stream.get_ref().1.peer_certificates().expect("the server has been verified");
-    identity.expiry_of(&chain[0]).map_err(io::Error::other)
+    Ok(chain[0].clone())
 }
 
 /// Fails unless something listens at `address`.

@@ -91,9 +91,13 @@ impl Authority {
     /// holder's directory, or a copy of its `cert.pem`.
     pub fn record(&self, path: &Path) -> Result<Principal, Error> {
         let path = if path.is_dir() { path.join(CERT) } else { path.into() };
-        let certificate: CertificateDer = credentials::read(&path)?;
-        let principal = Principal::of(&certificate)?;
-        let pem = to_pem("CERTIFICATE", &certificate);
+        self.record_certificate(&credentials::read(&path)?)
+    }
+
+    /// The same, for a certificate that a daemon has presented.
+    pub fn record_certificate(&self, certificate: &CertificateDer) -> Result<Principal, Error> {
+        let principal = Principal::of(certificate)?;
+        let pem = to_pem("CERTIFICATE", certificate);
         let path = self.dir.join(ISSUED);
         let issued = OpenOptions::new().append(true).create(true).open(&path);
         issued

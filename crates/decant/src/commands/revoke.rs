@@ -1,7 +1,7 @@
 //! `decant certs revoke` and `publish-revocations`: brings the revocation list to every daemon.
 
 use decant_api::RevocationList;
-use decant_http::{AgentClient, ControllerClient};
+use decant_http::{AgentClient, ControllerClient, server_certificate};
 use decant_trust::{Authority, Crl, Principal};
 use futures_util::{StreamExt, future::join_all, stream};
 use serde::Serialize;
@@ -33,6 +33,7 @@ pub async fn revoke_and_publish(
     holders: &[Principal],
     session: &SessionArgs,
 ) -> Result<CrlDelivery, Error> {
+    record_certificates_in_use(authority, holders, session).await?;
     let (daemons, mut missed) = find_daemons(session).await;
     let fetching = stream::iter(&daemons).map(|(_, daemon)| daemon.revocations());
     let lists: Vec<_> = fetching.buffered(DAEMONS_AT_ONCE).collect().await;
@@ -55,6 +56,33 @@ pub async fn revoke_and_publish(
         }
     }
     Ok(CrlDelivery { number: crl.number(), revoked_certificates: crl.count(), reached, missed })
+}
+
+/// Asks each daemon among `holders` for its certificate. The authority's directory lacks that if it
+/// was put back to before a renewal. A daemon that does not answer is later named as not reached.
+async fn record_certificates_in_use(
+    authority: &Authority,
+    holders: &[Principal],
+    session: &SessionArgs,
+) -> Result<(), Error> {
+    let (Ok(open), Ok(Some(identity))) = (session.open(), session.identity()) else {
+        return Ok(());
+    };
+    for holder in holders {
+        let addresses = match holder {
+            Principal::Host(name) => {
+                Vec::from_iter(open.controller.host(name).await.map(|it| it.address))
+            }
+            _ if *holder == Principal::controller() => session.controller.clone(),
+            _ => continue,
+        };
+        for address in addresses {
+            if let Ok(certificate) = server_certificate(address, holder, &identity).await {
+                authority.record_certificate(&certificate)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Agents are told directly, since the certificate that is revoked may be the controller's. Also

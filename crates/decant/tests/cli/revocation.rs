@@ -110,3 +110,13 @@ fn the_doctor_finds_a_missing_or_bad_list_and_neither_stops_a_daemon() {
     site.expect("doctor --agent-config agent.toml", 1, "hosts/a/crl.pem is not a numbered X.509");
     site.expect_soon(doctor, "every daemon enforces list 1");
 }
+
+#[test]
+fn a_host_is_revoked_though_the_authoritys_directory_is_from_before_its_renewal() {
+    let mut site = site();
+    site.kill("agent");
+    site.expect("certs renew --dir certs", 0, "made");
+    site.launch("agent");
+    site.expect("certs revoke --dir authority authority/hosts/a", 0, "certificates revoked: 2");
+    site.expect_soon("host list", "its certificate was revoked");
+}
