@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use decant_api::{DomainSettings, MigrationEngine};
 use decant_libvirt::files::Role;
 use decant_libvirt::vetting::Verdict;
-use decant_libvirt::{Connection, Domain, DomainXml, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 
 use crate::workarounds::interrupts;
 use crate::{Libvirt, check_no_mapped_file, read_status};
@@ -17,15 +17,15 @@ pub fn of_domain(
     domain: &Domain,
     xml: &str,
 ) -> Result<Option<String>, Error> {
+    // What may pass comes first, since it keeps a domain from being shut down for what does not.
+    if let Some(reason) = why_busy(connection, domain)? {
+        return Ok(Some(DomainSettings::why_for_now(reason)));
+    }
     if let Some(reason) = interrupts::why_not(domain, xml) {
         return Ok(Some(reason));
     }
     if let Err(reason) = check_harmless(&DomainXml::parse(xml)?) {
         return Ok(Some(reason));
-    }
-    if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
-        let why = "libvirt migrates no domain that has a block job; see `virsh blockjob`";
-        return Ok(Some(DomainSettings::why_for_now(why)));
     }
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";
@@ -35,6 +35,17 @@ pub fn of_domain(
 /// Refuses a domain whose arrival would destroy files on any destination.
 fn check_harmless(xml: &DomainXml<'_>) -> Result<(), String> {
     xml.check_name().and_then(|()| check_no_mapped_file(xml))
+}
+
+/// What shows that a backup or the like is under way, and keeps libvirt from migrating the domain.
+fn why_busy(connection: &mut Connection, domain: &Domain) -> Result<Option<&'static str>, Error> {
+    if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
+        return Ok(Some("libvirt migrates no domain that has a block job; see `virsh blockjob`"));
+    }
+    Ok((connection.count_disk_only_snapshots(domain)? > 0).then_some(
+        "libvirt migrates no domain that has snapshots; see `virsh snapshot-delete --metadata`. \
+         One is of its disks alone, as a backup's is",
+    ))
 }
 
 /// Where distributions put QEMU, besides the default `emulators`.
@@ -76,6 +87,22 @@ impl Libvirt {
         let consent = risks.first().map(|it| format!("it needs `fallback_uri` or the proxy: {it}"));
         let cloud = xml.cloud().map(|it| format!("{it} runs it, and must order its moves"));
         (Some(carrier), blockers.into_iter().chain(consent).chain(cloud).collect())
+    }
+
+    /// Why a running domain must not be asked to shut down just now, if so.
+    pub fn why_no_shutdown(
+        connection: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Option<&'static str>, Error> {
+        if !connection.xml(domain, XmlView::Live)?.contains("<on_poweroff>destroy<") {
+            return Ok(Some("its `on_poweroff` is not `destroy`, so it would not stay off"));
+        }
+        if connection.job(domain, false)?.is_some() {
+            return Ok(Some(
+                "it has a backup, a dump or the like under way; see `virsh domjobinfo`",
+            ));
+        }
+        why_busy(connection, domain)
     }
 
     /// Whether libvirt's own migration can be encrypted from here, unless it need not be.

@@ -179,6 +179,12 @@ impl Connection {
         Ok(Decoder::new(&self.call(COUNT_SNAPSHOTS, domain.encode().u32(0))?).u32()?)
     }
 
+    /// How many of those were taken of a running domain's disks, with no memory.
+    pub fn count_disk_only_snapshots(&mut self, domain: &Domain) -> Result<u32, Error> {
+        const DISK_ONLY: u32 = 1 << 7;
+        Ok(Decoder::new(&self.call(COUNT_SNAPSHOTS, domain.encode().u32(DISK_ONLY))?).u32()?)
+    }
+
     /// Whether the domain starts when its host boots.
     pub fn autostart(&mut self, domain: &Domain) -> Result<bool, Error> {
         Ok(Decoder::new(&self.call(GET_AUTOSTART, domain.encode())?).u32()? != 0)

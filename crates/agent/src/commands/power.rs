@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use decant_api::{Problem, ProblemKind};
+use decant_domain::Libvirt;
 use decant_domain::definition::{resume_autostart, suspend_autostart};
 use decant_libvirt::{Connection, Domain};
 
@@ -17,6 +18,11 @@ impl Agent {
     /// Its autostart is off meanwhile, since by the next boot it may run on another host.
     pub fn shut_down_domain(&self, uuid: &str) -> Result<(), Problem> {
         self.switch_domain(uuid, |libvirt, domain, is_active| {
+            if is_active
+                && let Some(why) = Libvirt::why_no_shutdown(libvirt, domain).map_err(internal)?
+            {
+                return Err(Problem::new(ProblemKind::Conflict, why));
+            }
             self.shut_down.add(uuid, &domain.name).map_err(internal)?;
             suspend_autostart(libvirt, domain).map_err(internal)?;
             if is_active { libvirt.shut_down(domain).map_err(internal) } else { Ok(()) }
