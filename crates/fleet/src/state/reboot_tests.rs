@@ -133,3 +133,14 @@ fn a_host_that_failed_its_patch_in_a_store_of_39a7c91_is_not_skipped_as_patched(
     script.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
     assert_eq!(script.fleet.rollout().unwrap().skipped, []);
 }
+
+#[test]
+fn a_silent_host_whose_hook_may_go_on_is_removed_only_on_the_operators_word() {
+    let mut script = handed_over(true);
+    let run = script.fleet.take_due_hooks().remove(0);
+    script.fleet.handle_hook_end(&run, HookEnd::Exited(255));
+    script.fleet.handle_unreachable("b", "it is cut off");
+    assert_eq!(script.fleet.remove_host("b"), Err(Error::UnfinishedHook("b".into())));
+    script.fleet.patch_done("b").unwrap();
+    script.fleet.remove_host("b").unwrap();
+}

@@ -180,9 +180,9 @@ impl Fleet {
             return Err(Error::Patching(name.into()));
         } else if host.reachable && !host.is_empty() {
             return Err(Error::NotEmpty(name.into()));
-        } else if host.reachable {
-            self.check_no_hook(name)?;
         }
+        // The cut that ends a hook's `ssh` makes its host silent too. Added again, it would be open.
+        self.check_no_hook(name)?;
         self.drop_from_rollout(name);
         self.unheard.remove(name);
         self.needs_step = true;
