@@ -59,6 +59,7 @@ impl Nova {
                 zone: text(&it["zone"]).unwrap_or_default(),
                 is_up: it["state"] == "up",
                 disabled: (it["status"] == "disabled").then(reason),
+                heartbeat: text(&it["updated_at"]),
             })
         };
         Ok(list(&answer, "services")?.iter().filter_map(service).collect())
@@ -179,7 +180,18 @@ impl Nova {
 
     /// Checks what can be known of a move without asking for it.
     pub async fn check(&self, order: &LiveMigration) -> Result<(), NotMoved> {
-        let LiveMigration { server: id, nova_hosts: [source, _], .. } = order;
+        let LiveMigration { server: id, nova_hosts: [source, destination], peers, .. } = order;
+        for peer in peers {
+            let may_meet = |it: NovaServer| {
+                it.host == *destination && !it.is_idle()
+                    || matches!(&*it.status, "MIGRATING" | "RESIZE")
+            };
+            if self.server(peer).await.map_err(not_moved)?.is_some_and(may_meet) {
+                return Err(NotMoved::Transient(format!(
+                    "server {peer}, of its anti-affinity group, may be on its way to `{destination}`"
+                )));
+            }
+        }
         match self.server(id).await.map_err(not_moved)? {
             None => Err(NotMoved::Server(format!(
                 "Nova has no server {id}; if that was deleted, end its domain with `virsh destroy`"

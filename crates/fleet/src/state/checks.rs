@@ -53,7 +53,8 @@ impl Fleet {
         let boot = boot_of(host.boot_id()?).to_owned();
         let wrong_kernel = checks.kernel.as_ref().and_then(|it| wrong_kernel(host.kernel(), it));
         let soak_ms = if host.intent.turn.is_canary { checks.min_ready_ms } else { 0 };
-        let by_nova = host.compute.as_ref().and_then(|it| it.why_unhealthy()).map(String::from);
+        let by_nova =
+            host.compute.as_ref().and_then(|it| it.why_unhealthy(&boot)).map(String::from);
         let probation = &mut host.probation;
         let since_ms = *probation.since_ms.get_or_insert(now_ms);
         let Some((checked_boot, failure)) = probation.result.take() else {
@@ -132,6 +133,13 @@ fn wrong_kernel(kernel: Option<&str>, expected: &str) -> Option<String> {
 }
 
 impl HostRecord {
+    /// The host's boot, while it is back from its patch and being checked.
+    pub(super) fn checked_boot(&self) -> Option<&str> {
+        self.boot_id()
+            .map(boot_of)
+            .filter(|_| self.is_patching() && self.probation.since_ms.is_some())
+    }
+
     /// Whether the host is out only until its shut-down domains run again.
     pub(super) fn has_passed_checks(&self) -> bool {
         let boot = self.probation.ready.as_ref().map(|(boot, _)| boot.as_str());

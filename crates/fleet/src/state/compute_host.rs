@@ -3,6 +3,7 @@
 use decant_api::VmSpec;
 use decant_api::agent::why_suspended;
 use decant_api::controller::{Blocker, ComputeService, ComputeStatus};
+use decant_api::rules::VmRules;
 
 use crate::planner::{Mobility, NovaHost};
 
@@ -13,7 +14,11 @@ const AUTOMATIC: &str = "AUTO: ";
 /// So many calls in a row must fail before a drain is blocked for it.
 const FAILURES_TO_BLOCK: u32 = 3;
 const DOWN: &str = "its compute service is down";
+const SILENT: &str = "its compute service has not reported to Nova since its patch";
 pub(super) const UNANSWERED: &str = "Nova has not answered yet";
+/// Nova's request has no place for them, and its own settings rule the move.
+pub(super) const KEEPS_NO_PARAMETERS: &str = "Nova makes its moves, and would not keep to lasting \
+    parameters; set Nova's own, and remove any that it has with `decant vm unset --parameters`";
 
 /// A `nova-compute` service.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +33,8 @@ pub struct NovaService {
     pub is_up: bool,
     /// The reason, which may be empty, if it is disabled.
     pub disabled: Option<String>,
+    /// When Nova last heard from it, by Nova's clock. It is only compared with itself.
+    pub heartbeat: Option<String>,
 }
 
 impl NovaService {
@@ -136,9 +143,21 @@ impl Failures {
     }
 }
 
+/// Whether a patched host's compute service lives. Nova calls a dead one `up` for a minute more.
+#[derive(Clone, Debug, PartialEq)]
+enum Pulse {
+    /// The list that was under way may be from before the patch.
+    Unread,
+    Last(Option<String>),
+    Beats,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct ComputeHost {
+    /// Without its heartbeat, so that none calls for a plan.
     pub service: Option<NovaService>,
+    /// The boot in which the host is being checked, and what its service has shown since.
+    pulse: Option<(String, Pulse)>,
     /// The servers that are on the host, or on their way to or from it. They were listed while the
     /// service was disabled, and after the host's last move had ended.
     pub servers: Option<Vec<NovaServer>>,
@@ -164,9 +183,28 @@ impl ComputeHost {
     }
 
     /// Why the host is not fit to return from its patch.
-    pub fn why_unhealthy(&self) -> Option<&str> {
-        let of_service = self.service.as_ref().map(|it| (!it.is_up).then_some(DOWN));
-        self.trouble().or(of_service.unwrap_or(Some(UNANSWERED)))
+    pub fn why_unhealthy(&self, boot: &str) -> Option<&str> {
+        self.trouble().or(match &self.service {
+            None => Some(UNANSWERED),
+            Some(service) if !service.is_up => Some(DOWN),
+            Some(_) => (!self.beats_in(boot)).then_some(SILENT),
+        })
+    }
+
+    pub fn beats_in(&self, boot: &str) -> bool {
+        matches!(&self.pulse, Some((checked, Pulse::Beats)) if checked == boot)
+    }
+
+    /// Takes the heartbeat out of a service that was just listed. `boot` is the host's, if its checks are due.
+    pub fn note_heartbeat(&mut self, boot: Option<String>) {
+        let Some(heartbeat) = self.service.as_mut().map(|it| it.heartbeat.take()) else { return };
+        let pulse = match self.pulse.take().filter(|(last, _)| Some(last) == boot.as_ref()) {
+            None => Pulse::Unread,
+            Some((_, Pulse::Unread)) => Pulse::Last(heartbeat),
+            Some((_, Pulse::Last(last))) if last == heartbeat => Pulse::Last(last),
+            Some(_) => Pulse::Beats,
+        };
+        self.pulse = boot.map(|boot| (boot, pulse));
     }
 
     /// Whether Nova runs nothing here, is doing nothing here, and will put nothing here.
@@ -182,7 +220,7 @@ impl ComputeHost {
 
     /// For one of Nova's domains that runs here, and that this controller is not moving.
     pub fn mobility(&self, spec: &VmSpec) -> Mobility {
-        if self.refusal(spec).is_some() {
+        if self.refusal(spec, None).is_some() {
             Mobility::Refused
         } else if self.service.is_none() || self.server(spec).is_some_and(NovaServer::is_busy) {
             Mobility::Leaving
@@ -192,7 +230,10 @@ impl ComputeHost {
     }
 
     /// Why one of Nova's domains cannot leave.
-    pub fn refusal(&self, spec: &VmSpec) -> Option<String> {
+    pub fn refusal(&self, spec: &VmSpec, rules: Option<&VmRules>) -> Option<String> {
+        if rules.is_some_and(|it| it.parameters.is_some()) {
+            return Some(KEEPS_NO_PARAMETERS.into());
+        }
         let of_server = |it: &NovaServer| it.refusal().or_else(|| self.why_stuck(it));
         let is_down = self.service.as_ref().is_some_and(|it| !it.is_up);
         let of_host = self.trouble().or(is_down.then_some("its host's compute service is down"));

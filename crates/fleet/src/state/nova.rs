@@ -74,6 +74,9 @@ pub struct LiveMigration {
     pub hosts: [String; 2],
     /// Nova's names for them.
     pub nova_hosts: [String; 2],
+    /// The IDs of the other servers of its anti-affinity group, but for those that this leader is
+    /// moving. Nova may have accepted a move of one, to a host that the plan does not know.
+    pub peers: Vec<String>,
 }
 
 /// Why Nova has not moved a server.
@@ -143,11 +146,13 @@ impl Fleet {
             }
             let (needs_survey, awaits_turn) =
                 (host.needs_survey(), self.patch_status(&name, host) == Patch::Due);
+            let checked_boot = host.checked_boot().map(String::from);
             self.amend_compute(&name, |it| {
                 it.listing.note(listed.as_ref().err());
                 if listed.is_ok() {
                     let service = identify(&name, alike);
                     it.service = service.map_err(|why| it.listing = Failures::lasting(why)).ok();
+                    it.note_heartbeat(checked_boot);
                 }
                 let is_disabled = it.service.as_ref().is_some_and(NovaService::stays_disabled);
                 if !(listed.is_ok() && is_disabled && needs_survey) {
@@ -241,6 +246,11 @@ impl Fleet {
             host.needs_survey() && !self.is_clear_in_nova(host) && !is_blocked()
                 || host.compute.as_ref().is_some_and(|it| **it == ComputeHost::default())
                 || self.due_switch(name, host).is_some()
+                || host
+                    .compute
+                    .as_ref()
+                    .zip(host.checked_boot())
+                    .is_some_and(|(it, boot)| !it.beats_in(boot))
         })
     }
 
@@ -278,10 +288,23 @@ impl Fleet {
         let vm = self.hosts.get(hosts[0])?.live_copy(vm)?.spec.clone();
         Some(LiveMigration {
             server: vm.domain()?.uuid,
+            peers: self.peers_of(&vm),
             vm,
             hosts: hosts.map(String::from),
             nova_hosts: [source?.clone(), destination?.clone()],
         })
+    }
+
+    fn peers_of(&self, vm: &VmSpec) -> Vec<String> {
+        let Some(group) = self.rules_of(vm).and_then(|it| it.anti_affinity_group.as_ref()) else {
+            return Vec::new();
+        };
+        let is_followed =
+            |name: &String| self.hosts_of(name).any(|(_, it)| it.departing.contains(name));
+        let members =
+            self.rules.values().filter(|it| it.anti_affinity_group.as_ref() == Some(group));
+        let peers = members.filter(|it| it.uuid.as_deref() != vm.uuid() && !is_followed(&it.vm));
+        peers.filter_map(|it| it.uuid.clone()).collect()
     }
 
     /// Makes a planned move due, or returns `false` if it must wait for one of the driver's rounds.
@@ -411,7 +434,7 @@ impl Fleet {
             report.cloud = view.refusal.map(String::from);
             for spec in report.vms.iter_mut().map(|it| &mut it.spec).filter(|it| is_novas(it)) {
                 let unanswered = || compute.service.is_none().then(|| UNANSWERED.into());
-                let why = compute.refusal(spec).or_else(unanswered);
+                let why = compute.refusal(spec, self.rules_of(spec)).or_else(unanswered);
                 let engine = why.is_none().then_some(MigrationEngine::Decant);
                 let uuid = spec.domain().expect("it is Nova's").uuid;
                 let domain = DomainSettings { uuid, engine, why };
@@ -429,6 +452,12 @@ fn short_name(host: &str) -> String {
 fn identify(name: &str, alike: &[&NovaService]) -> Result<NovaService, String> {
     // A host that was renamed leaves a service behind, which is down.
     let up = Vec::from_iter(alike.iter().copied().filter(|it| it.is_up));
+    // A host is down while it reboots too, so a full name never means another's service.
+    if let Some(own) =
+        alike.iter().find(|it| name.contains('.') && it.host.eq_ignore_ascii_case(name))
+    {
+        return Ok((*own).clone());
+    }
     match (alike, &up[..]) {
         ([service], _) | (_, [service]) => Ok((*service).clone()),
         ([], _) => Err(format!(

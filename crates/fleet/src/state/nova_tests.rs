@@ -3,8 +3,10 @@
 use decant_api::agent::Report;
 use decant_api::controller::Drain;
 use decant_api::rollout::{Stage, StartRollout};
+use decant_api::rules::{SetVmRules, VmRules};
 use decant_api::{DomainSettings, Vm, VmState};
 
+use super::rollout_tests::handovers;
 use super::script::Script;
 use super::{DISABLED_REASON, LiveMigration, NovaServer, NovaService};
 
@@ -36,7 +38,14 @@ fn draining(home: &str) -> Script {
 
 fn service(host: &str, disabled: Option<&str>) -> NovaService {
     let (id, zone, disabled) = (host.into(), "nova".into(), disabled.map(Into::into));
-    NovaService { id, host: format!("{host}.example"), zone, is_up: true, disabled }
+    NovaService {
+        id,
+        host: format!("{host}.example"),
+        zone,
+        is_up: true,
+        disabled,
+        heartbeat: None,
+    }
 }
 
 /// Gives `a`'s reason for being disabled, and returns whether each switch disables.
@@ -241,4 +250,41 @@ fn a_compute_host_that_only_nova_knows_for_one_is_not_drained_while_nova_leaves_
     ["a", "b"].into_iter().for_each(|host| script.says(host, None, None));
     script.fleet.handle_services(Ok(vec![]));
     assert!(script.blocker().contains("its cell must be up"));
+}
+
+#[test]
+fn a_patched_host_returns_only_once_its_compute_service_has_reported_again() {
+    let mut script = draining("b");
+    script.fleet.uncordon("a").unwrap();
+    let request = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
+    script.fleet.start_rollout(request, 0).unwrap();
+    script.step();
+    lists(&mut script, OURS);
+    surveys(&mut script, vec![]);
+    assert_eq!(handovers(&mut script), ["a"]);
+    script.reboots("a");
+    script.fleet.patch_done("a").unwrap();
+    let mut stage_after = |heartbeat: &str| {
+        let a = NovaService { heartbeat: Some(heartbeat.into()), ..service("a", OURS) };
+        script.fleet.handle_services(Ok(vec![a, service("b", None)]));
+        script.now_ms += 10_000;
+        script.step();
+        script.fleet.rollout().unwrap().hosts.remove(0).stage
+    };
+    assert!((0..6).all(|_| stage_after("before the reboot") == Stage::Returning));
+    assert_eq!(stage_after("since"), Stage::Patched);
+}
+
+#[test]
+fn a_server_gets_no_lasting_parameters_and_one_that_has_some_is_not_moved_without_them() {
+    let mut script = draining("a");
+    let request = SetVmRules { parameters: Some(Default::default()), ..SetVmRules::default() };
+    assert!(script.fleet.set_vm_rules("instance", request).is_err());
+
+    let rules = VmRules { parameters: Some(Default::default()), ..VmRules::default() };
+    script.fleet.rules = std::sync::Arc::new([("1".into(), rules)].into());
+    lists(&mut script, OURS);
+    surveys(&mut script, server("ACTIVE", None));
+    assert_eq!(asks(&mut script), []);
+    assert!(script.blocker().contains("vm unset --parameters"));
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use decant_api::VmSpec;
 use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
 
+use super::compute_host::{KEEPS_NO_PARAMETERS, is_novas};
 use super::intent::set_or_remove;
 use super::names::is_alive;
 use super::validation::check_parameters;
@@ -36,6 +37,10 @@ impl Fleet {
         let SetVmRules { pinned, anti_affinity_group, host_selector, parameters, unset_parameters } =
             request;
         let mut rules = self.find_rules(vm)?;
+        if parameters.is_some() && self.select(vm, is_alive).is_ok_and(|(_, it)| is_novas(&it.spec))
+        {
+            return Err(Error::Invalid(format!("`{vm}` is a server: {KEEPS_NO_PARAMETERS}")));
+        }
         rules.pinned = pinned.unwrap_or(rules.pinned);
         rules.anti_affinity_group =
             anti_affinity_group.or(rules.anti_affinity_group).filter(|it| !it.is_empty());

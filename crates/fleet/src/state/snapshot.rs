@@ -88,9 +88,13 @@ impl Fleet {
         let changed = Vec::from_iter(names.iter().filter_map(|name| host.occupant(name)));
         vms.reserve_exact(changed.len());
         for (spec, mobility) in changed {
-            let mut vm = planner::Vm::new(spec, mobility, self.rules.get(rules::key_of(spec)));
+            let rules = self.rules.get(rules::key_of(spec));
+            let mut vm = planner::Vm::new(spec, mobility, rules);
             if let Some(compute) = host.compute.as_ref().filter(|_| is_novas(spec)) {
-                (vm.is_novas, vm.refusal) = (true, compute.refusal(spec).map(Into::into));
+                (vm.is_novas, vm.refusal) = (true, compute.refusal(spec, rules).map(Into::into));
+                if vm.mobility == Mobility::Movable && vm.refusal.is_some() {
+                    vm.mobility = Mobility::Refused;
+                }
             }
             if vm.mobility == Mobility::Movable && host.is_to_restart(spec) {
                 (vm.mobility, vm.refusal) = (Mobility::Refused, Some(WAS_ASKED.into()));

@@ -168,6 +168,7 @@ impl Cloud {
                 "state": if self.down == Some(host) { "down" } else { "up" },
                 "status": if self.disabled.contains_key(host) { "disabled" } else { "enabled" },
                 "disabled_reason": self.disabled.get(host),
+                "updated_at": self.listings.to_string(),
             })) }),
             ("PUT", _) if self.forbids_switches => return refusal(403, "Policy doesn't allow it."),
             ("PUT", ["os-services", host]) => {

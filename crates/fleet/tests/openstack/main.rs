@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use decant_api::controller::{AddHost, ComputeStatus, Drain, MigrateVm};
 use decant_api::rollout::{Policy, StartRollout, State};
+use decant_api::rules::SetVmRules;
 use decant_fleet::controller::{Config, Controller};
 use decant_fleet::openstack::{self, Nova};
 use decant_fleet::state::{DISABLED_REASON, LiveMigration};
@@ -73,10 +74,10 @@ impl Site {
         self.api.drain("a").await.unwrap();
     }
 
-    async fn start_rollout(&self) {
+    async fn start_rollout(&self, check_timeout_ms: u64) {
         let mut policy = Policy { reboot: false, ..Policy::default() };
         (policy.checks.doctor, policy.checks.min_ready_ms, policy.checks.timeout_ms) =
-            (false, 0, 1000);
+            (false, 0, check_timeout_ms);
         self.api.start_rollout(&StartRollout { policy, ..StartRollout::default() }).await.unwrap();
     }
 
@@ -161,7 +162,7 @@ async fn a_spread_asks_nova_and_goes_round_a_host_that_its_scheduler_refuses() {
 #[tokio::test]
 async fn a_rollout_enables_every_service_but_one_that_someone_else_had_disabled() {
     let site = Site::start(|cloud| _ = cloud.disabled.insert("c".into(), "bad DIMM".into())).await;
-    site.start_rollout().await;
+    site.start_rollout(20_000).await;
     eventually(async || site.api.rollout().await.unwrap().state == State::Finished).await;
     eventually(async || site.cloud.lock().disabled.len() == 1).await;
     let cloud = site.cloud.lock();
@@ -172,7 +173,7 @@ async fn a_rollout_enables_every_service_but_one_that_someone_else_had_disabled(
 #[tokio::test]
 async fn a_patched_host_whose_service_is_down_fails_and_stays_disabled() {
     let site = Site::start(|cloud| cloud.down = Some("b")).await;
-    site.start_rollout().await;
+    site.start_rollout(1000).await;
     let rollout = async || format!("{:?}", site.api.rollout().await.unwrap());
     eventually(async || rollout().await.contains("failed its checks: its compute service is down"))
         .await;
@@ -295,9 +296,27 @@ fn move_to_b() -> LiveMigration {
     LiveMigration {
         vm: decant_api::VmSpec::new("instance-1", 1, "libvirt"),
         server: "1".into(),
+        peers: vec!["2".into()],
         hosts: ["a", "b"].map(String::from),
         nova_hosts: ["a.example", "b.example"].map(String::from),
     }
+}
+
+#[tokio::test]
+async fn a_server_waits_for_a_move_in_its_group_that_this_leader_did_not_ask_for() {
+    let site = Site::start(|cloud| {
+        cloud.is_slow = true;
+        let peer = cloud.servers.get_mut("2").unwrap();
+        (peer.host, peer.moving_to) = ("b".into(), Some("c".into()));
+    })
+    .await;
+    let rule = SetVmRules { anti_affinity_group: Some("db".into()), ..SetVmRules::default() };
+    for name in ["instance-1", "instance-2"] {
+        site.api.set_vm_rules(name, &rule).await.unwrap();
+    }
+    site.drain().await;
+    site.await_blocker("of its anti-affinity group, may be on its way").await;
+    assert_eq!(site.cloud.lock().migrations, []);
 }
 
 #[tokio::test]
