@@ -41,4 +41,4 @@ That costs one AIO context for the agent's life. Where it can get none, as when 
 
 **Second reader, of the signal.** No fault found. A host without AIO had no test: `known_issue_k20_without_aio_…` shows the held thread, and `a_disk_is_woken_without_aio_too` the write.
 
-**The proxy** refuses a domain whose disk could not be woken, by whichever way it would go.
+**The proxy** refuses a domain whose disk could not be woken, by whichever way it would go (`proxy/admission.py doorbell`).

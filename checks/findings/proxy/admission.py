@@ -5,6 +5,7 @@
   log      another domain on b has the console's log
   uefi     the domain has UEFI variables, which only decant's own move keeps. Its caller's XML leaves their path to libvirt
   agent    b's agent is down
+  doorbell the domain has a disk with an I/O thread, which decant could not wake. An ivshmem doorbell stands in for a VFIO device
   device   the caller has a device copied that both hosts share
   header   b has a file at the copy's place, whose header names another disk
   mount    another file is mounted over the disk, just before Prepare or in precopy. In `late` it is mounted just before Finish
@@ -13,6 +14,8 @@
 import os
 import re
 import signal
+import socket
+import struct
 import sys
 import threading
 from pathlib import Path
@@ -149,8 +152,23 @@ def blank(a, b):
     return ["a caller that is not peer to peer cannot copy a disk"] * bool(migrate(a, "--copy-storage-inc"))
 
 
+def doorbell(a, b):
+    server, memory, clients = socket.create_server(f"{W}/shared/bell", family=socket.AF_UNIX), os.memfd_create("bell"), []
+    os.ftruncate(memory, 1 << 20), os.chmod(f"{W}/shared/bell", 0o777)
+
+    def greet():
+        """Sends each QEMU the protocol's version, its ID, and the shared memory."""
+        while client := server.accept()[0]:
+            clients.append(client), client.sendall(struct.pack("qq", 0, 0)), socket.send_fds(client, [struct.pack("q", -1)], [memory])
+
+    threading.Thread(target=greet, daemon=True).start()
+    bell = f"<shmem name='bell' role='master'><model type='ivshmem-doorbell'/><server path='{W}/shared/bell'/></shmem>"
+    define(a, "<devices>(.*)type='raw'", rf"<iothreads>1</iothreads><devices>{bell}\1type='raw' iothread='1'"), a.virsh("start web")
+    return refusals(a, b, OWN + FOR_LIBVIRT[:1], "cannot wake that disk")
+
+
 def test():
-    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount, late, blank)}[sys.argv[1]]
+    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount, late, blank, doorbell)}[sys.argv[1]]
     a, b = Host("a"), Host("b")
     a.allow_postcopy(), b.allow_postcopy()
     return case(a, b)

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """The destination's agent fails when libvirt has started its QEMU, and libvirtd never notices that it has hung up.
 
-libvirt's own migration, or with `stream` QEMU's stream, follows at once, and must not meet that QEMU.
+QEMU's stream follows at once, and must not meet that QEMU. Without the argument `stream` the call allows postcopy.
 """
 import glob
 from rig import *
@@ -19,7 +19,7 @@ def test():
     a.virsh("start web")
     said = a.virsh(f"migrate --live --p2p {'--postcopy' * (WAY != 'stream')} web qemu+tcp://b/system", proxied=True, check=False)
     say(a.log("proxy"))
-    assert taken and a.has_served_by("stream" if WAY == "stream" else "libvirt"), "b did not fail after its Prepare"
+    assert taken and a.has_served_by("stream"), "b did not fail after its Prepare"
     return [] if b.state("web").startswith("running") else [f"web did not move: {said}"]
 
 taken = []

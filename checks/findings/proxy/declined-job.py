@@ -12,9 +12,9 @@ def test():
     a.start("agent")
     a.start("proxy")
     a.allow_postcopy(), b.allow_postcopy()
-    # Only an agent can prove the disks. This one refuses the engine.
+    # Only an agent can prove the disks. This one refuses the engine, and has room for the stream only with `stream`.
     text = open(f"{b.dir}/agent.toml").read()
-    open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false"))
+    open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false").replace("1000000", "1000000" if WAY == "stream" else "1"))
     b.start("agent")
     # The source refuses the first after its Begin. The destination refuses the second.
     for vm, disk_more in ("web", "<shareable/>"), ("db", ""):

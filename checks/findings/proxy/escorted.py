@@ -42,7 +42,7 @@ def test():
     a.boot_guest(mib=64, disk_more="<shareable/>")
     CASE == "unanswered" and a.virsh("desc web --config --title 'edited & kept'")
     a.slow(20)
-    said = migrate(a, f"{'--p2p' * (CASE == 'postcopy')} --postcopy --persistent --undefinesource web qemu+tcp://b/system")
+    said = migrate(a, f"{('--p2p ' + PASSED_ON) * (CASE == 'postcopy')} --postcopy --persistent --undefinesource web qemu+tcp://b/system")
     wait(lambda: said or '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 60, "precopy")
     assert not said, said
     if CASE.endswith("early"):

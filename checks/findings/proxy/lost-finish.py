@@ -53,7 +53,7 @@ def test():
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
     a.boot_guest(mib=32, disk_more="<shareable/>")
     a.virsh("autostart web")
-    manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": "--p2p --postcopy"}.get(CASE, f"--p2p {PASSED_ON}")
+    manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": f"--p2p --postcopy {PASSED_ON}"}.get(CASE, f"--p2p {PASSED_ON}")
     command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://{RELAY}/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     if CASE == "postcopy":

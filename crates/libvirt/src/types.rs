@@ -213,7 +213,7 @@ impl From<&str> for Parameter {
 
 /// The statistics of a domain's job, by libvirt's names (`VIR_DOMAIN_JOB_*`).
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct JobStats(pub(crate) BTreeMap<String, Parameter>);
+pub struct JobStats(pub BTreeMap<String, Parameter>);
 
 impl JobStats {
     /// The value called `name`, or 0 if there is none.

@@ -29,6 +29,8 @@ pub enum Call {
     Perform(Handle, Result<Box<Order>, String>, Option<Box<Unserved>>),
     /// `GetJobStats`, of the job under way.
     JobStats(Uuid),
+    /// `GetJobStats`, of the last job.
+    LastJobStats(Uuid),
     /// `GetJobInfo`.
     JobInfo(Uuid),
     /// `AbortJob`, `MigrateSetMaxDowntime`, `MigrateSetMaxSpeed` or `MigrateStartPostCopy`.
@@ -68,7 +70,7 @@ impl Call {
     }
 
     fn decode(number: u32, from: &mut Decoder<'_>) -> Result<Option<Self>, Malformed> {
-        // A call with flags means something else, such as the statistics of the last job.
+        // A call with flags means something else, such as the pausing of a postcopy.
         let unless_flags = |call, from: &mut Decoder<'_>| Ok((from.u32()? == 0).then_some(call));
         match number {
             28 => Ok(Some(Self::Resume(Handle::decode(from)?))),
@@ -87,7 +89,10 @@ impl Call {
                 Ok((from.u64()? as u32 & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))
             }
             216 => Self::decode_old_perform(from).map(Some),
-            298 => unless_flags(Self::JobStats(Domain::decode(from)?.uuid), from),
+            298 => Ok(Some(match (Domain::decode(from)?.uuid, from.u32()?) {
+                (domain, 0) => Self::JobStats(domain),
+                (domain, _) => Self::LastJobStats(domain),
+            })),
             302 => {
                 let (handle, _) = (Handle::decode(from)?, parameters(from)?);
                 Ok((from.u32()? & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))

@@ -1,6 +1,6 @@
 //! The migrations that the proxy is serving. Any session may ask about them, or steer them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -20,6 +20,8 @@ pub struct Jobs {
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
     /// Each domain's latest move, while a session keeps that job.
     latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
+    /// The engine's latest completed moves, newest first. libvirt's own record of each has only zeros.
+    completed: Mutex<VecDeque<(Uuid, Status)>>,
 }
 
 /// One Perform call, from when libvirtd allowed it until it is answered.
@@ -53,6 +55,7 @@ struct State {
 }
 
 /// A job at one moment.
+#[derive(Clone)]
 pub struct Status {
     pub elapsed: Duration,
     pub progress: Progress,
@@ -61,7 +64,13 @@ pub struct Status {
 
 impl Jobs {
     pub fn new(agent: Agent) -> Self {
-        Self { agent, libvirtd: None, open: Mutex::default(), latest: Mutex::default() }
+        Self {
+            agent,
+            libvirtd: None,
+            open: Mutex::default(),
+            latest: Mutex::default(),
+            completed: Mutex::default(),
+        }
     }
 
     pub fn with_libvirtd(self, socket: PathBuf) -> Self {
@@ -132,7 +141,24 @@ impl Jobs {
     }
 
     pub fn close(&self, domain: Uuid) {
-        self.open.lock().remove(&domain);
+        const KEPT: usize = 1024;
+        let status = self
+            .open
+            .lock()
+            .remove(&domain)
+            .filter(|it| it.has_completed())
+            .and_then(|it| it.status());
+        let mut completed = self.completed.lock();
+        completed.retain(|it| it.0 != domain);
+        if let Some(status) = status.filter(|it| !it.progress.is_streamed) {
+            completed.push_front((domain, status));
+            completed.truncate(KEPT);
+        }
+    }
+
+    /// The domain's latest job, if the engine has completed that.
+    pub fn last_completed(&self, domain: Uuid) -> Option<Status> {
+        self.completed.lock().iter().find(|it| it.0 == domain).map(|it| it.1.clone())
     }
 }
 

@@ -12,6 +12,8 @@ pub const JOB_COMPLETED: Procedure = Procedure::remote(363);
 
 /// The `virDomainJobType` of a migration under way.
 pub const UNBOUNDED: u32 = 2;
+/// That of one that has succeeded.
+pub const COMPLETED: u32 = 3;
 
 const PAGE_BYTES: u64 = decant_memory::PAGE_BYTES as u64;
 
@@ -86,7 +88,7 @@ pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Enco
 fn job_type(status: &Status) -> u32 {
     match status.outcome {
         None => UNBOUNDED,
-        Some(Outcome::Completed | Outcome::Performed(_)) => 3,
+        Some(Outcome::Completed | Outcome::Performed(_)) => COMPLETED,
         Some(Outcome::Failed(_) | Outcome::Declined(_)) => 4,
         Some(Outcome::Cancelled) => 5,
     }

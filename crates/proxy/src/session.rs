@@ -180,7 +180,10 @@ impl Session {
             Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
                 self.jobs.find(it.domain.uuid)
             }
-            Call::Begin(_) | Call::Subscribe { .. } | Call::Unsubscribe(_) => None,
+            Call::Begin(_)
+            | Call::LastJobStats(_)
+            | Call::Subscribe { .. }
+            | Call::Unsubscribe(_) => None,
         };
         match (call, job) {
             (Call::Begin(handle), _) => self.begin(handle, message),
@@ -241,6 +244,7 @@ impl Session {
                 self.report(uuid, job, message, replies::job_stats)
             }
             (Call::JobInfo(uuid), Some(job)) => self.report(uuid, job, message, replies::job_info),
+            (Call::LastJobStats(uuid), _) => self.report_last(uuid, message),
             (Call::JobStats(uuid), None) => self.poll(uuid, message, replies::job_stats),
             (Call::JobInfo(uuid), None) => self.poll(uuid, message, replies::job_info),
             (Call::Subscribe { event, domain }, _) => self.ask(message, move |this, reply| {

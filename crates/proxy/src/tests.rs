@@ -9,7 +9,7 @@ use decant_api::MigrationId;
 use decant_api::proxy::{Consent, DiskProgress, Ending, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
-use decant_libvirt::{Domain, Uuid, flags};
+use decant_libvirt::{Domain, JobStats, Parameter, Uuid, flags};
 
 use crate::agent::Agent;
 use crate::caller::{Caller, Notes};
@@ -228,6 +228,24 @@ fn copied_disks_count_as_data_and_not_as_memory() {
     let reply = crate::replies::job_info(&status).finish();
     let mut sizes = Decoder::new(&reply[20..]);
     assert_eq!([(); 9].map(|()| sizes.u64().unwrap()), [232, 8, 224, 32, 0, 32, 200, 8, 192]);
+}
+
+#[test]
+fn the_last_job_has_the_engines_figures_unless_libvirt_has_its_own() {
+    let rig = Rig::new();
+    let agent = rig.order(1);
+    tell(&agent, &Update::Progress(Progress { total_bytes: 32, ..Progress::default() }));
+    tell(&agent, &Update::Ended(Outcome::Completed));
+    rig.reply(PERFORM).unwrap();
+    for (libvirts, shown) in [(0, 32), (64, 64)] {
+        call(JOB_STATS, domain(1).u32(1)).write(&rig.caller).unwrap();
+        let stats =
+            [("operation", Parameter::Int(5)), ("memory_total", Parameter::Number(libvirts))];
+        rig.answer(JOB_STATS, 0, Parameter::encode_all(Encoder::default().u32(3), &stats));
+        let reply = Message::read(&rig.caller).unwrap();
+        let stats = Parameter::decode_all(&mut Decoder::new(&reply.body[4..])).unwrap();
+        assert_eq!(JobStats(stats.into_iter().collect()).get("memory_total"), shown);
+    }
 }
 
 /// At an error Nova stops following the move.

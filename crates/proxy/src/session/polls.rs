@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_libvirt::Uuid;
 use decant_libvirt::message::Message;
 use decant_libvirt::xdr::{Decoder, Encoder};
+use decant_libvirt::{JobStats, Parameter, Uuid};
 
 use super::Session;
 use crate::job::{Job, Status};
-use crate::replies::{Refusal, UNBOUNDED};
+use crate::replies::{COMPLETED, Refusal, UNBOUNDED, job_stats};
 
 /// Nova polls twice a second, unless it waits for its database.
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -84,6 +84,16 @@ impl Session {
         });
     }
 
+    /// Fills in libvirt's record of a migration in which it sent no memory.
+    pub(super) fn report_last(self: &Arc<Self>, domain: Uuid, call: Message) {
+        self.ask(call, move |this, reply| {
+            match this.jobs.last_completed(domain).filter(|_| is_empty_migration(&reply)) {
+                Some(status) => this.reply(&reply, 0, job_stats(&status)),
+                None => this.caller.send(&reply, &[]),
+            }
+        });
+    }
+
     /// Keeps a completed move for a caller that will poll it once more, and go by that poll alone.
     pub(super) fn await_last_poll(&self, domain: Uuid, id: MigrationId) -> Option<Arc<Job>> {
         // Held, so that an answer to a poll either comes first, or finds the spare.
@@ -128,6 +138,17 @@ impl Session {
 
 fn has_lapsed(job: &Job) -> bool {
     !job.is_polled() && job.has_completed()
+}
+
+fn is_empty_migration(reply: &Message) -> bool {
+    let mut body = Decoder::new(&reply.body);
+    let is_empty = |it: JobStats| it.is_outgoing_migration() && it.get("memory_total") == 0;
+    reply.status == 0
+        && body.u32() == Ok(COMPLETED)
+        && Parameter::decode_all(&mut body)
+            .map(BTreeMap::from_iter)
+            .map(JobStats)
+            .is_ok_and(is_empty)
 }
 
 fn has_job(reply: &Message) -> bool {

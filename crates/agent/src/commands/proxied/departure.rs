@@ -22,7 +22,6 @@ use decant_vmm::disks::Marks;
 use super::{CannotCarry, RETRY_INTERVAL, StartError, invalid};
 use crate::commands::Agent;
 use crate::commands::disks::refusal;
-use crate::domains::passthrough::check_may_pass_on;
 use crate::domains::{handle_of, leftover};
 use crate::epochs::now_ms;
 use crate::grant;
@@ -97,10 +96,6 @@ impl Agent {
         let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
         match (set_up.by_engine(), &order.stream) {
             (Err(StartError::CannotCarry(CannotCarry(why))), Some(stream)) => {
-                // The stream has no postcopy, on which such a caller counts to bound a busy guest's pause.
-                if order.allows_postcopy && set_up.may_pass_on().map_err(internal)? {
-                    return Err(StartError::CannotCarry(CannotCarry(why)));
-                }
                 tracing::info!(vm = name, %why, "trying QEMU's own stream");
                 // The destination may have noted the first try.
                 set_up.attempt.epoch += 1;
@@ -135,12 +130,6 @@ impl SetUp<'_> {
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
             Ok((marks, images))
         })
-    }
-
-    fn may_pass_on(&self) -> Result<bool, decant_libvirt::Error> {
-        let Self { libvirt, domain, order, .. } = self;
-        let persistent_xml = order.persistent_xml.as_deref();
-        Ok(check_may_pass_on(&mut libvirt.connect()?, domain, persistent_xml)?.is_ok())
     }
 
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {

@@ -18,7 +18,7 @@ use decant_libvirt::perform_cookie;
 use parking_lot::{Condvar, Mutex};
 
 use self::admission::Admitted;
-pub use self::admission::{Refusal, check_may_pass_on};
+pub use self::admission::Refusal;
 use self::history::History;
 use super::leftover;
 use crate::peers::Peers;
