@@ -1,0 +1,11 @@
+# A5. A paused postcopy's timeout began again with each leader
+
+**Showed.** By reading: while leaders kept changing, a guest whose source was dead waited for ever.
+
+**Found by** a review of what the documents admitted.
+
+**Cause.** The count was only in the leader's memory.
+
+**Fix.** The count is stored with the move, every 2 s. A new leader still gives the source 2 s to be heard. The destination's own count is another matter: it is its agent's. See [the design](what-the-store-knows.md).
+
+**Test.** `the_timeout_goes_on_across_leaders_…` in `fleet/src/state/paused_postcopy/tests.rs`.
