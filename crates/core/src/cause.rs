@@ -26,6 +26,9 @@ pub enum Cause {
     /// The peer has been silent for this long. With the last connection error, if there was one.
     #[error("the other host was silent for {0:.0?}{cause}", cause = .1.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
     Silent(Duration, Option<Box<Cause>>),
+    /// The controller has told a committed source to stop waiting.
+    #[error("the controller says that the other host has been removed, or has ended the move")]
+    DestinationGone,
     /// The controller has evidence that the source's pages are gone.
     #[error("pages were missing when its source {}", match .0 {
         SourceLoss::Silent => "fell silent for the whole postcopy timeout, to the controller too",
@@ -112,6 +115,7 @@ impl Cause {
             Self::Refused(Refusal::Unknown | Refusal::Session)
             | Self::Connection(_)
             | Self::Silent(..)
+            | Self::DestinationGone
             | Self::SourceLost(_)
             | Self::Stalled(_)
             | Self::StreamStalled(_)

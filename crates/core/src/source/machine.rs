@@ -271,8 +271,7 @@ impl Source {
     /// Lets the postcopy timeout expire now, since the destination is gone for good, or has ended the move.
     pub fn stop_waiting(&mut self, now: Instant) {
         if self.handover.step() == Step::Committed {
-            let error = self.connection_error.clone().map(Box::new);
-            self.handle(Input::IdleTimeout(Cause::Silent(self.idle.idle(), error)), now);
+            self.handle(Input::IdleTimeout(Cause::DestinationGone), now);
         }
     }
 

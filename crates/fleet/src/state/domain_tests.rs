@@ -405,3 +405,38 @@ fn e15_a_host_is_drained_only_once_libvirt_refuses_starts_there() {
     script.fleet.uncordon("a").unwrap();
     assert_eq!(script.step(), order(false));
 }
+
+#[test]
+fn a_domain_that_has_vanished_is_not_called_dead_while_others_may_have_moved_it_to_a_silent_host() {
+    let mut script = with_a_domain(Some(MigrationEngine::Decant));
+    script.fleet.handle_unreachable("b", "cut off");
+    for _ in 0..2 {
+        script.reboots("a");
+        script.step();
+        assert_eq!(states(&script), [VmState::Unknown]);
+        script = script.with_a_new_controller();
+        script.fleet.handle_unreachable("b", "cut off");
+    }
+    ["a", "b"].into_iter().for_each(|host| script.reboots(host));
+    assert_eq!(states(&script), [VmState::Failed]);
+}
+
+#[test]
+fn a_domain_that_a_drain_has_shut_down_while_nobody_led_is_forgotten() {
+    let mut script = with_a_domain(None);
+    script.drain("a");
+    script.fleet.amend("a", |it| it.to_restart = [("1".into(), "web".into())].into());
+    let mut script = script.with_a_new_controller();
+    ["a", "b"].into_iter().for_each(|host| lists(&mut script, host, Vec::new()));
+    script.step();
+    assert_eq!(states(&script), []);
+}
+
+#[test]
+fn a_domain_that_libvirt_pauses_in_its_ordered_move_is_leaving() {
+    let mut script = with_a_domain(None);
+    script.fleet.host_mut("a").departing.push("web".into());
+    lists(&mut script, "a", vec![domain("a", "1", None, VmState::Paused)]);
+    let (_, mobility) = script.fleet.hosts["a"].occupant("web").unwrap();
+    assert_eq!(mobility, crate::planner::Mobility::Leaving);
+}

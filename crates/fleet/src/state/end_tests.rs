@@ -402,6 +402,8 @@ fn a_report_says_that_an_old_store_lacks_moves_unless_its_period_is_later() {
     let mut script = script.with_a_new_controller();
     assert_eq!(report(&script).0.dropped_until_ms, Some(5000));
     script.fleet.confirm_hosts();
+    let back = serde_json::from_str(r#"{ "goal": "back", "ago_ms": 1000 }"#).unwrap();
+    assert!(script.fleet.rebalance_plan(&back, &Refusals::new()).is_err());
     script.fleet.uncordon("b").unwrap();
     script.fleet.start_rollout(StartRollout::default(), 0).unwrap();
     assert_eq!(report(&script).0.dropped_until_ms, None);

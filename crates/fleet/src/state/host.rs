@@ -340,7 +340,9 @@ impl HostRecord {
                 None => Mobility::Refused,
             },
             _ if vm.can_leave() && !self.departing.contains(&vm.spec.name) => Mobility::Movable,
-            VmState::Paused if !vm.can_leave() => Mobility::Paused,
+            VmState::Paused if !vm.can_leave() && !self.departing.contains(&vm.spec.name) => {
+                Mobility::Paused
+            }
             VmState::Running | VmState::Paused | VmState::Leaving => Mobility::Leaving,
             VmState::Starting | VmState::Incoming | VmState::Postcopy => Mobility::Arriving,
             VmState::Held | VmState::Failed | VmState::Unknown => Mobility::Held,

@@ -202,6 +202,7 @@ fn c22_a_source_that_would_wait_for_ever_is_in_doubt_once_it_is_told_to_stop() {
     assert_eq!(rig.outcome(), None);
     rig.source.stop_waiting(rig.now);
     assert_eq!(rig.outcome(), Some(VmOutcome::InDoubt));
+    assert!(rig.source.status().failure.unwrap().1.to_string().contains("controller"));
 }
 
 #[test]
