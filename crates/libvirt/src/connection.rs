@@ -222,7 +222,10 @@ fn refusal(body: &[u8]) -> Result<Error, Error> {
     let mut error = Decoder::new(body);
     let (code, _module, has_message) = (error.i32()?, error.i32()?, error.u32()? != 0);
     let message = if has_message { error.bytes()? } else { b"an unknown error" };
-    Ok(Error::Refused { code, message: String::from_utf8_lossy(message).into() })
+    let message = String::from_utf8_lossy(message);
+    // After its first line, a `VIR_ERR_XML_DETAIL` quotes the XML, which may have a password.
+    let first_line = message.lines().next().filter(|_| code == 35);
+    Ok(Error::Refused { code, message: first_line.unwrap_or(&message).into() })
 }
 
 #[cfg(test)]
@@ -252,5 +255,13 @@ mod tests {
     fn a_connection_says_that_it_closes_unless_another_holder_may_keep_it_open() {
         assert_eq!(calls(|_| ()), [AUTH_LIST, OPEN, CLOSE]);
         assert_eq!(calls(|it| drop(it.descriptor())), [AUTH_LIST, OPEN]);
+    }
+
+    #[test]
+    fn a_syntax_error_does_not_quote_the_xml() {
+        let text = b"(domain):7: no name\n<graphics passwd='secret' &>\n--^";
+        let head = [35, 20, 1, text.len() as u32].map(u32::to_be_bytes);
+        let error = refusal(&[head.as_flattened(), text].concat()).unwrap();
+        assert_eq!(error.to_string(), "libvirt says: (domain):7: no name");
     }
 }

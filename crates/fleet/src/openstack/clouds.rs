@@ -150,8 +150,17 @@ fn read(file: &Path) -> Result<Value, Error> {
     let text = std::fs::read_to_string(file).map_err(|cause| invalid(file, cause))?;
     let parsed = yaml_serde::from_str::<yaml_serde::Value>(text.trim_start_matches('\u{feff}'));
     let merged = parsed.and_then(|mut it| it.apply_merge().map(|()| it));
-    serde_json::to_value(merged.map_err(|cause| invalid(file, cause))?)
+    serde_json::to_value(merged.map_err(|cause| invalid(file, without_values(&cause)))?)
         .map_err(|cause| invalid(file, cause))
+}
+
+/// The parser's own message may quote a value, and that may be a password.
+fn without_values(error: &yaml_serde::Error) -> String {
+    let at = error.location().map(|it| format!(" at line {} column {}", it.line(), it.column()));
+    format!(
+        "bad YAML{}; check the indentation, and put passwords in quotes",
+        at.unwrap_or_default()
+    )
 }
 
 /// Null if there is no such file.

@@ -93,3 +93,10 @@ fn a_mistake_is_named_and_no_secret_is() {
         );
     }
 }
+
+#[test]
+fn an_error_names_the_line_of_a_password_and_not_the_password() {
+    let text = "clouds:\n  site:\n    auth:\n      password: 12345678901234567890123456\n";
+    let error = load(&[("clouds.yaml", text)], None, None).err().unwrap().to_string();
+    assert!(error.contains("line 4") && !error.contains("1234567890"), "{error}");
+}
