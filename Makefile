@@ -73,7 +73,7 @@ microbench: rust
 check:
 	$(LINT)
 	cargo test --workspace --locked --quiet --lib --bins \
-		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve v1)
+		$(addprefix --test ,exit fake_agents fencing golden handshake hashers imports openapi revocation seeds serve)
 
 BESIDE := $(foreach check,lint lint-scripts deny doc-tests test-package,--beside '$(MAKE) $(check)')
 

@@ -1,9 +1,10 @@
-//! The HTTP API: operators may read, and only controllers may command, but for a host's few routes.
+//! The handlers of the HTTP API. [`decant_http::routes::agent`] says who may call each.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
@@ -14,7 +15,7 @@ use decant_api::agent::{
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
-use decant_http::routes::{METRICS, OPENAPI, agent as route};
+use decant_http::routes::{METRICS, agent as route};
 use decant_http::{
     Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited,
     certificate_expiry, lines, probe_port, revocation_routes,
@@ -34,7 +35,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::WATCH, watch)
         .on(route::DELTAS, deltas)
         .on(route::WATERMARK, watermark)
-        .on(route::DOCTOR, move |_: ReadAccess| examine(doctor.clone()))
+        .on(route::DOCTOR, move || examine(doctor.clone()))
         .on(route::START_VM, start)
         .on(route::DESTROY_VM, destroy)
         .on(route::RESOLVE_VM, resolve)
@@ -51,7 +52,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::REHEARSE_INCOMING, rehearse_incoming)
         .on(route::REHEARSE_PATH, {
             let identity = identity.clone();
-            move |access, port| rehearse_path(access, port, identity.clone())
+            move |port| rehearse_path(port, identity.clone())
         })
         .on(route::INCOMING, incoming)
         .on(route::OFFER, offer)
@@ -67,45 +68,24 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::POSTCOPY, postcopy)
         .on(route::STOP_WAITING, stop_waiting)
         .on(route::SOURCE_LOST, source_lost)
-        .on(OPENAPI, async |_: ReadAccess| Json(route::openapi()))
-        .on(METRICS, move |caller, agent| scrape(caller, agent, identity.clone()))
+        .on(route::OPENAPI, async || Json(route::openapi()))
+        .on(METRICS, move |agent| scrape(agent, identity.clone()))
         .with_state(agent);
-    audited(gate.guard(routes).merge(revocations), drop)
+    audited(gate.guard(routes).merge(revocations), route::all(), drop)
 }
 
-/// The agent, for a caller who may read.
-struct ReadAccess(Arc<Agent>);
+/// The agent, as a handler takes it.
+struct Access(Arc<Agent>);
 
-/// The agent, for a caller who may command.
-struct CommandAccess(Arc<Agent>);
+impl FromRequestParts<Arc<Agent>> for Access {
+    type Rejection = Infallible;
 
-impl FromRequestParts<Arc<Agent>> for ReadAccess {
-    type Rejection = ErrorResponse;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        agent: &Arc<Agent>,
-    ) -> Result<Self, ErrorResponse> {
-        let caller = Caller::from_request_parts(parts, agent).await?;
-        caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
+    async fn from_request_parts(_: &mut Parts, agent: &Arc<Agent>) -> Result<Self, Infallible> {
         Ok(Self(agent.clone()))
     }
 }
 
-impl FromRequestParts<Arc<Agent>> for CommandAccess {
-    type Rejection = ErrorResponse;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        agent: &Arc<Agent>,
-    ) -> Result<Self, ErrorResponse> {
-        let caller = Caller::from_request_parts(parts, agent).await?;
-        caller.require(|who| matches!(who, Principal::Controller(_)))?;
-        Ok(Self(agent.clone()))
-    }
-}
-
-impl CommandAccess {
+impl Access {
     async fn run<T: Send + 'static>(
         self,
         command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
@@ -117,7 +97,7 @@ impl CommandAccess {
     }
 
     /// For slow work that any host may ask for. It waits without a thread, since the controller's
-    /// commands need those too, and leaves the queue if its caller hangs up.
+    /// commands need those too. Its route bounds each host's share of the queue.
     async fn run_in_turn<T: Send + 'static>(
         self,
         turns: &'static Semaphore,
@@ -132,27 +112,23 @@ impl CommandAccess {
     }
 }
 
-async fn report(ReadAccess(agent): ReadAccess) -> Json<Report> {
+async fn report(Access(agent): Access) -> Json<Report> {
     Json(agent.report())
 }
 
-async fn scrape(
-    caller: Caller,
-    State(agent): State<Arc<Agent>>,
-    identity: Option<Identity>,
-) -> Result<Scrape, ErrorResponse> {
-    let scrape = Scrape::begin(&caller, identity.as_ref())?;
+async fn scrape(Access(agent): Access, identity: Option<Identity>) -> Scrape {
+    let scrape = Scrape::begin(identity.as_ref());
     metrics::show_report(&agent.report(), &scrape);
     agent.totals.lock().show(&scrape);
-    Ok(scrape)
+    scrape
 }
 
-async fn watch(ReadAccess(agent): ReadAccess) -> Response {
+async fn watch(Access(agent): Access) -> Response {
     lines(decant_http::reports(agent.changes.subscribe(), Pace::default(), move || agent.report()))
 }
 
 async fn deltas(
-    ReadAccess(agent): ReadAccess,
+    Access(agent): Access,
     headers: HeaderMap,
     Query(pace): Query<Pace>,
 ) -> Result<Response, ErrorResponse> {
@@ -160,7 +136,7 @@ async fn deltas(
     Ok(lines(decant_http::deltas(agent.changes.subscribe(), pace, move || agent.report())))
 }
 
-async fn watermark(ReadAccess(agent): ReadAccess) -> Json<Watermark> {
+async fn watermark(Access(agent): Access) -> Json<Watermark> {
     let watermark = agent.gate.watermark();
     agent.changes.send_replace(());
     Json(watermark)
@@ -170,83 +146,67 @@ async fn examine(doctor: Arc<Doctor>) -> Reply<Vec<FailedCheck>> {
     Ok(Json(doctor.failed_checks().await?))
 }
 
-async fn console(
-    ReadAccess(agent): ReadAccess,
-    Path((name, from)): Path<(String, u64)>,
-) -> Reply<Console> {
+async fn console(Access(agent): Access, Path((name, from)): Path<(String, u64)>) -> Reply<Console> {
     Ok(Json(agent.console(&name, from)?))
 }
 
-async fn start(access: CommandAccess, Json(spec): Json<VmSpec>) -> Reply<Vm> {
+async fn start(access: Access, Json(spec): Json<VmSpec>) -> Reply<Vm> {
     access.run(move |agent| agent.start(&spec)).await
 }
 
-async fn destroy(access: CommandAccess, Path(name): Path<String>) -> Result<(), ErrorResponse> {
+async fn destroy(access: Access, Path(name): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.destroy(&name)).await.map(drop)
 }
 
 async fn resolve(
-    access: CommandAccess,
+    access: Access,
     Path(name): Path<String>,
     Json(resolve): Json<Resolve>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.resolve(&name, resolve)).await.map(drop)
 }
 
-async fn refuse_starts(access: CommandAccess) -> Result<(), ErrorResponse> {
+async fn refuse_starts(access: Access) -> Result<(), ErrorResponse> {
     access.run(Agent::refuse_starts).await.map(drop)
 }
 
-async fn allow_starts(CommandAccess(agent): CommandAccess) {
+async fn allow_starts(Access(agent): Access) {
     agent.start_lock.release();
 }
 
-async fn shut_down_domain(
-    access: CommandAccess,
-    Path(uuid): Path<String>,
-) -> Result<(), ErrorResponse> {
+async fn shut_down_domain(access: Access, Path(uuid): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.shut_down_domain(&uuid)).await.map(drop)
 }
 
-async fn forget_shutdown(
-    access: CommandAccess,
-    Path(uuid): Path<String>,
-) -> Result<(), ErrorResponse> {
+async fn forget_shutdown(access: Access, Path(uuid): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.forget_shutdown(&uuid)).await.map(drop)
 }
 
-async fn start_domain(
-    access: CommandAccess,
-    Path(uuid): Path<String>,
-) -> Result<(), ErrorResponse> {
+async fn start_domain(access: Access, Path(uuid): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.start_domain(&uuid)).await.map(drop)
 }
 
-async fn mark_disks(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {
+async fn mark_disks(access: Access, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {
     access.run(move |agent| agent.mark_disks(&attempt)).await
 }
 
-async fn unmark_disks(CommandAccess(agent): CommandAccess, Path(id): Path<MigrationId>) {
+async fn unmark_disks(Access(agent): Access, Path(id): Path<MigrationId>) {
     agent.unmark_disks(id);
 }
 
-async fn verify_disks(
-    access: CommandAccess,
-    Json(it): Json<IncomingDisks>,
-) -> Result<(), ErrorResponse> {
+async fn verify_disks(access: Access, Json(it): Json<IncomingDisks>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.verify_disks(&it)).await.map(drop)
 }
 
-async fn rehearse_outgoing(access: CommandAccess, Json(it): Json<Rehearsal>) -> Reply<Needs> {
+async fn rehearse_outgoing(access: Access, Json(it): Json<Rehearsal>) -> Reply<Needs> {
     access.run(move |agent| agent.rehearse_outgoing(&it)).await
 }
 
-async fn rehearse_incoming(access: CommandAccess, Json(it): Json<Needs>) -> Reply<Consent> {
+async fn rehearse_incoming(access: Access, Json(it): Json<Needs>) -> Reply<Consent> {
     access.run(move |agent| agent.rehearse_incoming(&it)).await
 }
 
 async fn rehearse_path(
-    _: CommandAccess,
     Json(StreamPort { host, address }): Json<StreamPort>,
     identity: Option<Identity>,
 ) -> Reply<()> {
@@ -264,107 +224,86 @@ async fn rehearse_path(
     Ok(Json(reached.map_err(unreached)?))
 }
 
-async fn incoming(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Migration> {
+async fn incoming(access: Access, Json(attempt): Json<Attempt>) -> Reply<Migration> {
     access.run(move |agent| agent.incoming(&attempt)).await
 }
 
-async fn offer(access: CommandAccess, Json(attempt): Json<Attempt>) -> Reply<Offer> {
+async fn offer(access: Access, Json(attempt): Json<Attempt>) -> Reply<Offer> {
     access.run(move |agent| agent.offer(&attempt)).await
 }
 
-async fn incoming_domain(
-    access: CommandAccess,
-    Json(it): Json<IncomingDomain>,
-) -> Reply<Migration> {
+async fn incoming_domain(access: Access, Json(it): Json<IncomingDomain>) -> Reply<Migration> {
     access.run(move |agent| agent.incoming_domain(&it)).await
 }
 
 /// This and the next two are a host's commands. Their authority is the [grant](crate::grant).
 async fn incoming_granted(
     caller: Caller,
-    State(agent): State<Arc<Agent>>,
-    request: Request,
+    access: Access,
+    Json(it): Json<IncomingDomain>,
 ) -> Reply<Accepted> {
-    // The body is read only for a host.
-    caller.require(|who| matches!(who, Principal::Host(_)))?;
-    let Json::<IncomingDomain>(it) = Json::from_request(request, &()).await?;
     caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
-    CommandAccess(agent).run(move |agent| agent.incoming_granted(&it)).await
+    access.run(move |agent| agent.incoming_granted(&it)).await
 }
 
-async fn granted_disks(
-    caller: Caller,
-    State(agent): State<Arc<Agent>>,
-    request: Request,
-) -> Reply<Vec<Finding>> {
-    caller.require(|who| matches!(who, Principal::Host(_)))?;
+async fn granted_disks(access: Access, Json(it): Json<GrantedDisks>) -> Reply<Vec<Finding>> {
     static TURNS: Semaphore = Semaphore::const_new(16);
-    let Json::<GrantedDisks>(it) = Json::from_request(request, &()).await?;
-    let (access, has_ticket) = (CommandAccess(agent), it.ticket.is_some());
+    let has_ticket = it.ticket.is_some();
     let examine = move |agent: &Agent| agent.granted_disks(&it);
     if has_ticket { access.run(examine).await } else { access.run_in_turn(&TURNS, examine).await }
 }
 
 async fn granted_arrival(
-    caller: Caller,
-    State(agent): State<Arc<Agent>>,
-    request: Request,
+    access: Access,
+    Json(it): Json<GrantedArrival>,
 ) -> Result<(), ErrorResponse> {
-    caller.require(|who| matches!(who, Principal::Host(_)))?;
-    let Json::<GrantedArrival>(it) = Json::from_request(request, &()).await?;
-    CommandAccess(agent).run(move |agent| agent.granted_arrival(&it)).await.map(drop)
+    access.run(move |agent| agent.granted_arrival(&it)).await.map(drop)
 }
 
-async fn domain_state(
-    caller: Caller,
-    State(agent): State<Arc<Agent>>,
-    Path(uuid): Path<String>,
-) -> Reply<DomainState> {
+async fn domain_state(access: Access, Path(uuid): Path<String>) -> Reply<DomainState> {
     static TURNS: Semaphore = Semaphore::const_new(4);
-    caller.require(|who| matches!(who, Principal::Host(_)))?;
-    CommandAccess(agent).run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid)).await
+    access.run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid)).await
 }
 
 async fn arrival(
     caller: Caller,
-    State(agent): State<Arc<Agent>>,
+    Access(agent): Access,
     Path(id): Path<MigrationId>,
 ) -> Reply<Arrival> {
-    caller.require(|who| matches!(who, Principal::Host(_)))?;
     let is_caller = |host: &str| {
         caller.require(|who| matches!(who, Principal::Host(name) if name == host)).is_ok()
     };
     Ok(Json(agent.arrival(id, is_caller)))
 }
 
-async fn outgoing(access: CommandAccess, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
+async fn outgoing(access: Access, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
     access.run(move |agent| agent.outgoing(&outgoing)).await
 }
 
 async fn tidy(
-    access: CommandAccess,
+    access: Access,
     Path(id): Path<MigrationId>,
     Json(it): Json<Tidy>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.tidy(id, it.is_elsewhere)).await.map(drop)
 }
 
-async fn cancel(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+async fn cancel(access: Access, Path(id): Path<MigrationId>) -> Reply<Migration> {
     access.run(move |agent| agent.steer(id, |it| it.cancel())).await
 }
 
 async fn source_lost(
-    access: CommandAccess,
+    access: Access,
     Path(id): Path<MigrationId>,
     Json(it): Json<SourceLost>,
 ) -> Reply<Migration> {
     access.run(move |agent| agent.source_lost(id, it.evidence)).await
 }
 
-async fn stop_waiting(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+async fn stop_waiting(access: Access, Path(id): Path<MigrationId>) -> Reply<Migration> {
     access.run(move |agent| agent.stop_waiting(id)).await
 }
 
-async fn postcopy(access: CommandAccess, Path(id): Path<MigrationId>) -> Reply<Migration> {
+async fn postcopy(access: Access, Path(id): Path<MigrationId>) -> Reply<Migration> {
     access.run(move |agent| agent.steer(id, |it| it.start_postcopy())).await
 }

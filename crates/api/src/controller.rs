@@ -255,6 +255,7 @@ pub struct AddHost {
     #[schema(value_type = String)]
     pub address: SocketAddr,
     /// The host's rack, for a rollout's limits. Left out, it is kept; empty, it is removed.
+    #[serde(default, deserialize_with = "crate::rack::deserialize")]
     pub rack: Option<String>,
     /// The host's IP address on a migration network. Left out, it is kept; empty, it is removed.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -11,6 +11,7 @@ mod migration;
 pub mod overview;
 mod problem;
 pub mod proxy;
+mod rack;
 pub mod rebalance;
 pub mod report;
 mod revocation;
@@ -19,7 +20,6 @@ pub mod rules;
 pub mod stored;
 pub mod stream;
 pub mod traits;
-pub mod v1;
 mod vm;
 
 pub use bandwidth::Bandwidth;

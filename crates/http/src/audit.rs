@@ -5,108 +5,134 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::body::Bytes;
-use axum::extract::{FromRequest, Request};
+use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
+use decant_api::ProblemKind;
 use decant_api::events::Command;
 use decant_trust::Principal;
 use parking_lot::Mutex;
 use serde_json::Value;
 
-use crate::handler::invalid;
+use crate::routes::Route;
+use crate::routes::limits::{Admitted, Limiter};
 use crate::{Caller, ErrorResponse};
 
 /// The log target of the trail's lines.
 pub const AUDIT: &str = "audit";
 /// Fields that are left out of the log. A ticket lets its holder take a VM, and settings or a
 /// domain's XML may hold anything.
-const SECRETS: [&str; 3] = ["ticket", "settings", "offer"];
+const SECRETS: [&str; 6] = ["ticket", "settings", "offer", "xml", "definition", "checkpoints"];
 const MAX_CHARS: usize = 1000;
-/// Hosts and monitors may change nothing. Only this many of each one's tries are recorded in a
-/// period, so that it can neither fill a disk nor push operators' commands out of the events.
+/// Only this many of a host's or a monitor's refused requests are recorded in a period, so that it can
+/// neither fill a disk nor push operators' commands out of the events.
 const MAX_REFUSALS: u32 = 20;
+/// Each request that is carried out is recorded, so a host gets no more than this many in a period.
+const MAX_CARRIED_OUT: u32 = 10_000;
 const PERIOD: Duration = Duration::from_secs(3600);
 
-/// For each host or monitor, when its period began and how many tries it has made since.
-#[derive(Clone, Default)]
-struct Refusals(Arc<Mutex<HashMap<Principal, (Instant, u32)>>>);
+/// What has become of a caller's requests in its period.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Tally {
+    carried_out: u32,
+    refused: u32,
+}
 
-impl Refusals {
-    /// Counts a try, and gives its number in the period.
-    fn count(&self, principal: &Principal) -> u32 {
-        let (mut all, fresh) = (self.0.lock(), (Instant::now(), 0));
+/// For each host or monitor, when its period began, and its tally since.
+#[derive(Default)]
+struct Tallies(Mutex<HashMap<Principal, (Instant, Tally)>>);
+
+impl Tallies {
+    /// Gives the tally after `change`. That of an operator or a controller stays empty.
+    fn update(&self, caller: Option<&Principal>, change: impl FnOnce(&mut Tally)) -> Tally {
+        let Some(principal @ (Principal::Host(_) | Principal::Monitor(_))) = caller else {
+            return Tally::default();
+        };
+        let (mut all, fresh) = (self.0.lock(), (Instant::now(), Tally::default()));
         let period = all.entry(principal.clone()).or_insert(fresh);
         if period.0.elapsed() > PERIOD {
             *period = fresh;
         }
-        period.1 = period.1.saturating_add(1);
+        change(&mut period.1);
         period.1
     }
 }
 
-/// Logs every request that may change something, and tells `answered` of it.
+/// Holds every request to the limits of its route, which must be among `routes`. Logs each that may
+/// change something, and tells `answered` of it.
 ///
 /// It is logged before it is carried out as well as after, so that a crash in between hides
 /// nothing.
 pub fn audited(
     router: Router,
+    routes: Vec<Route>,
     answered: impl Fn(Command) + Clone + Send + Sync + 'static,
 ) -> Router {
-    let refusals = Refusals::default();
-    router.layer(from_fn(move |request, next| {
-        audit(request, next, refusals.clone(), answered.clone())
-    }))
+    let shared = Arc::new((Limiter::new(routes), Tallies::default()));
+    router
+        .layer(from_fn(move |request, next| audit(request, next, shared.clone(), answered.clone())))
 }
 
 async fn audit(
     request: Request,
     next: Next,
-    refusals: Refusals,
+    shared: Arc<(Limiter, Tallies)>,
     answered: impl Fn(Command),
 ) -> Response {
+    let (limiter, tallies) = &*shared;
     if request.method().is_safe() {
-        return next.run(request).await;
+        return answer(limiter.admit(request).await, next).await;
     }
     let principal = match request.extensions().get() {
-        Some(Caller::Verified(principal)) => Some(principal),
+        Some(Caller::Verified(principal)) => Some(principal.clone()),
         _ => None,
     };
+    let principal = principal.as_ref();
     let who = principal.map_or("anyone".into(), |it| format!("{}.{}", it.name(), it.role()));
     let asked = shorten(&format!("{} {}", request.method(), request.uri().path()));
-    let (body, request) = match principal {
-        // Hosts and monitors will be refused, so their bodies are not read into memory.
-        Some(it @ (Principal::Host(_) | Principal::Monitor(_))) => {
-            let tries = refusals.count(it);
-            if tries == MAX_REFUSALS + 1 {
-                tracing::warn!(target: AUDIT, who, "audit: leaving out this caller's further refusals for up to an hour");
-            }
-            if tries > MAX_REFUSALS {
-                return next.run(request).await;
-            }
-            (None, Ok(request))
-        }
-        _ => read_body(request).await,
+    let before = tallies.update(principal, |_| ());
+    let admitted = match before.carried_out < MAX_CARRIED_OUT {
+        true => limiter.admit(request).await,
+        false => Err(ErrorResponse::new(
+            ProblemKind::Unavailable,
+            format!("this caller has given {MAX_CARRIED_OUT} commands within an hour"),
+        )),
     };
-    let shown = body.as_ref().map(tracing::field::display);
-    tracing::info!(target: AUDIT, who, request = asked, body = shown, "audit: asked");
+    let body = admitted.as_ref().ok().and_then(|it| describe(&it.body));
+    let log_request = || {
+        let body = body.as_ref().map(tracing::field::display);
+        tracing::info!(target: AUDIT, who, request = asked, body, "audit: asked");
+    };
+    // Beyond its share of refusals, a caller's request is recorded once it has proved to be none.
+    let is_logged_first = before.refused < MAX_REFUSALS;
+    if is_logged_first {
+        log_request();
+    }
 
-    let response = match request {
-        Ok(request) => next.run(request).await,
-        Err(refusal) => refusal.into_response(),
-    };
+    let response = answer(admitted, next).await;
+    let is_refused = !response.status().is_success();
+    let after = tallies.update(principal, |it| match is_refused {
+        true => it.refused = it.refused.saturating_add(1),
+        false => it.carried_out += 1,
+    });
+    if is_refused && after.refused == MAX_REFUSALS + 1 {
+        tracing::warn!(target: AUDIT, who, "audit: leaving out this caller's further refusals for up to an hour");
+    }
+    match (is_logged_first, is_refused) {
+        (false, true) => return response,
+        (false, false) => log_request(),
+        (true, _) => {}
+    }
     let status = response.status().as_u16();
     tracing::info!(target: AUDIT, who, request = asked, status, "audit: answered");
     answered(Command { who, request: asked, body, status });
     response
 }
 
-/// Describes a request's body, and gives the request back whole.
-async fn read_body(request: Request) -> (Option<String>, Result<Request, ErrorResponse>) {
-    let (parts, body) = request.into_parts();
-    match Bytes::from_request(Request::new(body), &()).await {
-        Ok(bytes) => (describe(&bytes), Ok(Request::from_parts(parts, bytes.into()))),
-        Err(error) => (None, Err(invalid(error))),
+async fn answer(admitted: Result<Admitted, ErrorResponse>, next: Next) -> Response {
+    match admitted {
+        Ok(Admitted { request, permit: _permit, .. }) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
     }
 }
 
@@ -118,9 +144,13 @@ fn describe(body: &[u8]) -> Option<String> {
 }
 
 fn remove_secrets(json: &mut Value) {
-    if let Value::Object(fields) = json {
-        fields.retain(|name, _| !SECRETS.contains(&name.as_str()));
-        fields.values_mut().for_each(remove_secrets);
+    match json {
+        Value::Object(fields) => {
+            fields.retain(|name, _| !SECRETS.contains(&name.as_str()));
+            fields.values_mut().for_each(remove_secrets);
+        }
+        Value::Array(items) => items.iter_mut().for_each(remove_secrets),
+        _ => {}
     }
 }
 
@@ -134,11 +164,11 @@ mod tests {
 
     #[test]
     fn refusals_are_counted_anew_after_an_hour() {
-        let (refusals, host) = (Refusals::default(), Principal::Host("a".into()));
+        let (tallies, host) = (Tallies::default(), Principal::Host("a".into()));
         for (seconds, number) in [(3000, 21), (3601, 1)] {
             let began = Instant::now() - Duration::from_secs(seconds);
-            refusals.0.lock().insert(host.clone(), (began, 20));
-            assert_eq!(refusals.count(&host), number);
+            tallies.0.lock().insert(host.clone(), (began, Tally { refused: 20, carried_out: 0 }));
+            assert_eq!(tallies.update(Some(&host), |it| it.refused += 1).refused, number);
         }
     }
 
@@ -147,6 +177,7 @@ mod tests {
         let body = br#"{"attempt": {"ticket": "t", "vm": {"name": "a\nb", "settings": [1]}}}"#;
         assert_eq!(describe(body).unwrap(), r#"{"attempt":{"vm":{"name":"a\nb"}}}"#);
         assert_eq!(describe(format!("{:?}", [0; 5000]).as_bytes()).unwrap().len(), MAX_CHARS);
+        assert_eq!(describe(br#"[{"xml": "<domain/>"}]"#).unwrap(), "[{}]");
         assert_eq!(describe(b"no\nJSON"), None);
     }
 }

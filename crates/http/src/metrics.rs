@@ -6,20 +6,17 @@ use std::time::UNIX_EPOCH;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use decant_api::word;
-use decant_trust::{Identity, Principal};
+use decant_trust::Identity;
 use prometheus::core::Collector;
 use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use serde::Serialize;
-
-use crate::{Caller, ErrorResponse};
 
 /// The answer to one scrape. It panics at a bad or repeated name, since names are constants.
 pub struct Scrape(Registry);
 
 impl Scrape {
-    /// Starts with the metrics that every daemon has. A host's certificate is refused.
-    pub fn begin(caller: &Caller, identity: Option<&Identity>) -> Result<Self, ErrorResponse> {
-        caller.require(|who| !matches!(who, Principal::Host(_)))?;
+    /// Starts with the metrics that every daemon has.
+    pub fn begin(identity: Option<&Identity>) -> Self {
         let this = Self(Registry::new());
         let version = [([env!("CARGO_PKG_VERSION").to_owned()], 1.0)];
         this.gauges("decant_build_info", "The release that is running.", ["version"], version);
@@ -31,7 +28,7 @@ impl Scrape {
                 expiry.unwrap_or_default().as_secs_f64(),
             );
         }
-        Ok(this)
+        this
     }
 
     /// Adds a counter or a histogram.

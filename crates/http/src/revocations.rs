@@ -1,12 +1,12 @@
 //! `/v2/revocations`, by which every daemon shows its revocation list and takes a newer one.
 
 use axum::Router;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::State;
 use decant_api::{ProblemKind, RevocationList};
-use decant_trust::{Crl, Identity, Principal};
+use decant_trust::{Crl, Identity};
 
 use crate::routes::agent::{OFFER_REVOCATIONS, REVOCATIONS};
-use crate::{Caller, ErrorResponse, Json, Reply, RouterExt};
+use crate::{ErrorResponse, Json, Reply, RouterExt};
 
 /// The routes, which are the same in both APIs. A list carries the authority's signature, so a
 /// controller need not lead to take one.
@@ -22,18 +22,15 @@ pub fn revocation_list(identity: &Identity) -> RevocationList {
     })
 }
 
-async fn show(caller: Caller, State(identity): State<Option<Identity>>) -> Reply<RevocationList> {
-    Ok(Json(revocation_list(&authorise(&caller, identity)?)))
+async fn show(State(identity): State<Option<Identity>>) -> Reply<RevocationList> {
+    Ok(Json(revocation_list(&require_tls(identity)?)))
 }
 
 async fn accept(
-    caller: Caller,
     State(identity): State<Option<Identity>>,
-    request: Request,
+    Json(offered): Json<RevocationList>,
 ) -> Reply<RevocationList> {
-    // The body is read only for a caller who is allowed.
-    let identity = authorise(&caller, identity)?;
-    let Json::<RevocationList>(offered) = Json::from_request(request, &()).await?;
+    let identity = require_tls(identity)?;
     let accepting = crate::blocking("revocations", move || {
         identity.accept_crl(Crl::parse(&offered.pem)?).map(|()| revocation_list(&identity))
     });
@@ -48,8 +45,7 @@ async fn accept(
     })
 }
 
-fn authorise(caller: &Caller, identity: Option<Identity>) -> Result<Identity, ErrorResponse> {
-    caller.require(|who| matches!(who, Principal::Operator(_) | Principal::Controller(_)))?;
+fn require_tls(identity: Option<Identity>) -> Result<Identity, ErrorResponse> {
     let cause = "this daemon has `plaintext = true`, and so no certificates to revoke";
     identity.ok_or_else(|| ErrorResponse::new(ProblemKind::Invalid, cause))
 }

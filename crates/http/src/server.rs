@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, Uri};
-use decant_api::ProblemKind;
 use decant_trust::{Identity, PendingHandshakes, Principal};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -92,7 +91,7 @@ async fn accept(listener: TcpListener, server: &Arc<Server>) -> ! {
 }
 
 async fn no_route(method: Method, uri: Uri) -> ErrorResponse {
-    ErrorResponse::new(ProblemKind::NotFound, format!("the API has no `{method} {}`", uri.path()))
+    crate::routes::not_found(&method, &uri)
 }
 
 async fn keep_reloading(identity: Option<&Identity>) -> ! {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use axum::Router;
-use axum::routing::delete;
-use decant_http::{Caller, ControllerClient, audited, serve};
+use decant_http::routes::{agent::GRANTED_ARRIVAL, controller::DESTROY_VM};
+use decant_http::{ControllerClient, RouterExt, audited, serve};
 use decant_trust::{Authority, Identity, Principal};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::{TempDir, tempdir};
@@ -28,9 +28,10 @@ impl Api {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, recorded) = (listener.local_addr().unwrap(), Arc::<AtomicUsize>::default());
         let api = Self { authority: tempdir().unwrap(), address, recorded: recorded.clone() };
-        let stop = async |caller: Caller| caller.require(|it| matches!(it, Principal::Operator(_)));
-        let router = Router::new().route("/v2/vms/{name}", delete(stop));
-        let router = audited(router, move |_| _ = recorded.fetch_add(1, Relaxed));
+        let routes = vec![DESTROY_VM, GRANTED_ARRIVAL];
+        let router =
+            routes.iter().fold(Router::new(), |it, route| it.on(route.clone(), async || ()));
+        let router = audited(router, routes, move |_| _ = recorded.fetch_add(1, Relaxed));
         tokio::spawn(serve(listener, Some(api.identity(Principal::controller())), router));
         api
     }
@@ -122,4 +123,36 @@ async fn a_host_or_monitor_cannot_flood_the_audit_trail_and_an_operator_is_alway
         }
         assert_eq!(api.recorded.swap(0, Relaxed), expected, "{caller}");
     }
+}
+
+/// The answer to a request with no body, on a connection of its own.
+async fn ask(api: &Api, identity: &Identity, request: &str) -> String {
+    let mut stream = handshake(api.connect(Ipv4Addr::LOCALHOST).await, identity).await;
+    let request = format!("{request} HTTP/1.1\r\nconnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+#[tokio::test]
+async fn each_command_that_a_host_has_carried_out_is_in_the_audit_trail() {
+    let api = Api::start().await;
+    let host = api.identity(Principal::Host("a".into()));
+    for _ in 0..50 {
+        assert!(ask(&api, &host, "POST /v2/granted-arrival").await.starts_with("HTTP/1.1 200"));
+        assert!(ask(&api, &host, "DELETE /v2/vms/vm").await.starts_with("HTTP/1.1 403"));
+    }
+    assert_eq!(api.recorded.load(Relaxed), 50 + 20);
+}
+
+#[tokio::test]
+async fn a_client_of_version_1_is_told_to_upgrade() {
+    let api = Api::start().await;
+    let answer =
+        ask(&api, &api.identity(Principal::Operator("ann".into())), "DELETE /v1/vms/vm").await;
+    assert!(
+        answer.starts_with("HTTP/1.1 400") && answer.contains("upgrade this client"),
+        "{answer}"
+    );
 }

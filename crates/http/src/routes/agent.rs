@@ -39,100 +39,116 @@ impl AgentClient {
     }
 }
 
+/// The server's own OpenAPI document.
+pub const OPENAPI: super::Route = super::Route::get("/openapi.json", super::limits::READ);
+
 routes! {
     AgentClient,
     "decant agent",
     "Operators may read; only controllers may command. Every command is safe to repeat.";
 
     /// Show the whole host
-    REPORT = GET "/v2/report", fn report() gives Report;
+    REPORT = GET "/v2/report" as READ, fn report() gives Report;
     /// Watch it, with a line at least once a second
-    WATCH = GET "/v2/watch", fn watch() streams Report;
+    WATCH = GET "/v2/watch" as READ, fn watch() streams Report;
     /// Watch it in deltas, the first from an empty report
-    DELTAS = GET "/v2/deltas", fn deltas(; asks Pace) streams Delta;
+    DELTAS = GET "/v2/deltas" as READ, fn deltas(; asks Pace) streams Delta;
     /// Take a watermark; each watch then gets a later one
-    WATERMARK = GET "/v2/watermark", fn watermark() gives Watermark;
+    WATERMARK = GET "/v2/watermark" as READ, fn watermark() gives Watermark;
     /// Run the doctor's checks of this host, and list those that fail
-    DOCTOR = GET "/v2/doctor", fn doctor() lists FailedCheck;
+    DOCTOR = GET "/v2/doctor" as READ, fn doctor() lists FailedCheck;
 
     /// Boot a VM
-    START_VM = POST "/v2/vms", fn start_vm(; takes VmSpec) gives Vm;
+    START_VM = POST "/v2/vms" as CONTROLLER_COMMAND, fn start_vm(; takes VmSpec) gives Vm;
     /// Kill the copy of a VM
-    DESTROY_VM = DELETE "/v2/vms/{name}", fn destroy_vm(name: &str) gives_nothing;
+    DESTROY_VM = DELETE "/v2/vms/{name}" as CONTROLLER_COMMAND,
+        fn destroy_vm(name: &str) gives_nothing;
     /// Resolve a held copy
-    RESOLVE_VM = POST "/v2/vms/{name}/resolve",
+    RESOLVE_VM = POST "/v2/vms/{name}/resolve" as CONTROLLER_COMMAND,
         fn resolve_vm(name: &str; takes Resolve) gives_nothing;
     /// Read a console from an offset
-    CONSOLE = GET "/v2/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
+    CONSOLE = GET "/v2/vms/{name}/console/{from}" as READ,
+        fn console(name: &str, from: u64) gives Console;
 
     /// Have libvirt refuse to start domains on this host, which must be empty
-    REFUSE_STARTS = POST "/v2/drained", fn refuse_starts() gives_nothing;
+    REFUSE_STARTS = POST "/v2/drained" as CONTROLLER_COMMAND, fn refuse_starts() gives_nothing;
     /// Let it start them again
-    ALLOW_STARTS = DELETE "/v2/drained", fn allow_starts() gives_nothing;
+    ALLOW_STARTS = DELETE "/v2/drained" as CONTROLLER_COMMAND, fn allow_starts() gives_nothing;
     /// Ask the guest of a persistent domain to shut down, as `virsh shutdown` does
-    SHUT_DOWN_DOMAIN = POST "/v2/domains/{uuid}/shutdown",
+    SHUT_DOWN_DOMAIN = POST "/v2/domains/{uuid}/shutdown" as CONTROLLER_COMMAND,
         fn shut_down_domain(uuid: &str) gives_nothing;
     /// Forget that a domain was shut down, and is to be started again
-    FORGET_SHUTDOWN = DELETE "/v2/domains/{uuid}/shutdown",
+    FORGET_SHUTDOWN = DELETE "/v2/domains/{uuid}/shutdown" as CONTROLLER_COMMAND,
         fn forget_shutdown(uuid: &str) gives_nothing;
     /// Start a domain, unless it runs
-    START_DOMAIN = POST "/v2/domains/{uuid}/start", fn start_domain(uuid: &str) gives_nothing;
+    START_DOMAIN = POST "/v2/domains/{uuid}/start" as CONTROLLER_COMMAND,
+        fn start_domain(uuid: &str) gives_nothing;
 
     /// Mark a VM's disks, for its destination to verify
-    MARK_DISKS = POST "/v2/disks", fn mark_disks(; takes Attempt) lists Image;
+    MARK_DISKS = POST "/v2/disks" as CONTROLLER_COMMAND, fn mark_disks(; takes Attempt) lists Image;
     /// Remove those marks
-    UNMARK_DISKS = DELETE "/v2/disks/{id}", fn unmark_disks(id: MigrationId) gives_nothing;
+    UNMARK_DISKS = DELETE "/v2/disks/{id}" as CONTROLLER_COMMAND,
+        fn unmark_disks(id: MigrationId) gives_nothing;
     /// Verify that this host has the marked disks, or places to copy them to
-    VERIFY_DISKS = POST "/v2/incoming-disks",
+    VERIFY_DISKS = POST "/v2/incoming-disks" as CONTROLLER_COMMAND,
         fn verify_disks(; takes IncomingDisks) gives_nothing;
     /// For a dry run: mark a VM's disks, and say what its destination would need
-    REHEARSE_OUTGOING = POST "/v2/dry-run/outgoing",
+    REHEARSE_OUTGOING = POST "/v2/dry-run/outgoing" as CONTROLLER_COMMAND,
         fn rehearse_outgoing(; takes Rehearsal) gives Needs;
     /// For a dry run: fail if this host would refuse that VM
-    REHEARSE_INCOMING = POST "/v2/dry-run/incoming",
+    REHEARSE_INCOMING = POST "/v2/dry-run/incoming" as CONTROLLER_COMMAND,
         fn rehearse_incoming(; takes Needs) gives Consent;
     /// For a dry run: fail unless this host reaches that one's stream port
-    REHEARSE_PATH = POST "/v2/dry-run/path", fn rehearse_path(; takes StreamPort) gives_nothing;
+    REHEARSE_PATH = POST "/v2/dry-run/path" as CONTROLLER_COMMAND,
+        fn rehearse_path(; takes StreamPort) gives_nothing;
     /// Expect a VM
-    INCOMING = POST "/v2/incoming", fn incoming(; takes Attempt) gives Migration;
+    INCOMING = POST "/v2/incoming" as CONTROLLER_COMMAND,
+        fn incoming(; takes Attempt) gives Migration;
     /// Describe a libvirt domain for its destination
-    OFFER = POST "/v2/offer", fn offer(; takes Attempt) gives Offer;
+    OFFER = POST "/v2/offer" as CONTROLLER_COMMAND, fn offer(; takes Attempt) gives Offer;
     /// Expect a libvirt domain that decant's engine will move
-    INCOMING_DOMAIN = POST "/v2/incoming-domain",
+    INCOMING_DOMAIN = POST "/v2/incoming-domain" as CONTROLLER_COMMAND,
         fn incoming_domain(; takes IncomingDomain) gives Migration;
     /// The same, from its source, which must first leave a grant in this host's libvirtd
-    INCOMING_GRANTED = POST "/v2/incoming-granted",
+    INCOMING_GRANTED = POST "/v2/incoming-granted" as PEER_COMMAND,
         fn incoming_granted(; takes IncomingDomain) gives Accepted;
     /// Say what is at the paths of a domain that the proxy leaves to libvirt, on a grant
-    GRANTED_DISKS = POST "/v2/granted-disks", fn granted_disks(; takes GrantedDisks) lists Finding;
+    GRANTED_DISKS = POST "/v2/granted-disks" as PEER_COMMAND,
+        fn granted_disks(; takes GrantedDisks) lists Finding;
     /// Give that domain what libvirt did not bring, on a grant
-    GRANTED_ARRIVAL = POST "/v2/granted-arrival",
+    GRANTED_ARRIVAL = POST "/v2/granted-arrival" as PEER_COMMAND,
         fn granted_arrival(; takes GrantedArrival) gives_nothing;
     /// Show that domain's state, as `virsh domstate --reason` does, or nothing if it is unknown here
-    DOMAIN_STATE = GET "/v2/domains/{uuid}/state", fn domain_state(uuid: &str) gives DomainState;
+    DOMAIN_STATE = GET "/v2/domains/{uuid}/state" as PEER_READ,
+        fn domain_state(uuid: &str) gives DomainState;
     /// Tell the other host of a move what became of it here
-    ARRIVAL = GET "/v2/migrations/{id}/arrival", fn arrival(id: MigrationId) gives Arrival;
+    ARRIVAL = GET "/v2/migrations/{id}/arrival" as PEER_READ,
+        fn arrival(id: MigrationId) gives Arrival;
     /// Send a VM
-    OUTGOING = POST "/v2/outgoing", fn outgoing(; takes Outgoing) gives Migration;
+    OUTGOING = POST "/v2/outgoing" as CONTROLLER_COMMAND,
+        fn outgoing(; takes Outgoing) gives Migration;
     /// See to the definition that a domain's move left here
-    TIDY = POST "/v2/migrations/{id}/tidy", fn tidy(id: MigrationId; takes Tidy) gives_nothing;
+    TIDY = POST "/v2/migrations/{id}/tidy" as CONTROLLER_COMMAND,
+        fn tidy(id: MigrationId; takes Tidy) gives_nothing;
     /// Cancel before the commit
-    CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
+    CANCEL = POST "/v2/migrations/{id}/cancel" as CONTROLLER_COMMAND,
+        fn cancel(id: MigrationId) gives Migration;
     /// End precopy now
-    POSTCOPY = POST "/v2/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
+    POSTCOPY = POST "/v2/migrations/{id}/postcopy" as CONTROLLER_COMMAND,
+        fn postcopy(id: MigrationId) gives Migration;
     /// Stop waiting for a destination that has been removed, or has ended the move
     /// A source that has committed holds its copy, as at the postcopy timeout.
-    STOP_WAITING = POST "/v2/migrations/{id}/stop-waiting",
+    STOP_WAITING = POST "/v2/migrations/{id}/stop-waiting" as CONTROLLER_COMMAND,
         fn stop_waiting(id: MigrationId) gives Migration;
     /// End a postcopy whose source is lost
     /// The destination kills a guest that waits for its pages, unless it hears the source itself.
-    SOURCE_LOST = POST "/v2/migrations/{id}/source-lost",
+    SOURCE_LOST = POST "/v2/migrations/{id}/source-lost" as CONTROLLER_COMMAND,
         fn source_lost(id: MigrationId; takes SourceLost) gives Migration;
 
     /// Show the revocation list in force
-    REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;
+    REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;
     /// Offer a newer revocation list
     /// The answer is the list that is then in force.
-    OFFER_REVOCATIONS = PUT "/v2/revocations",
+    OFFER_REVOCATIONS = PUT "/v2/revocations" as REVOKE,
         fn offer_revocations(; takes RevocationList) gives RevocationList;
 }

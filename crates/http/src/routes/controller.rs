@@ -120,137 +120,162 @@ impl ControllerClient {
     }
 }
 
+/// The server's own OpenAPI document.
+pub const OPENAPI: super::Route = super::Route::get("/openapi.json", super::limits::OPERATOR_READ);
+
 routes! {
     ControllerClient,
     "decant controller",
     "For operators' certificates. Only the leader answers; the others say `not-leader`.";
 
     /// List hosts
-    HOSTS = GET "/v2/hosts", fn page_of_hosts(; asks HostQuery) pages Host;
+    HOSTS = GET "/v2/hosts" as OPERATOR_READ, fn page_of_hosts(; asks HostQuery) pages Host;
     /// Show a host
-    HOST = GET "/v2/hosts/{name}", fn host(name: &str) gives Host;
+    HOST = GET "/v2/hosts/{name}" as OPERATOR_READ, fn host(name: &str) gives Host;
     /// Add or change a host
     /// If its agent is up, the host is `reachable` when this returns.
-    ADD_HOST = PUT "/v2/hosts/{name}", fn add_host(name: &str; takes AddHost) gives Host;
+    ADD_HOST = PUT "/v2/hosts/{name}" as OPERATOR_COMMAND,
+        fn add_host(name: &str; takes AddHost) gives Host;
     /// Forget a host
-    REMOVE_HOST = DELETE "/v2/hosts/{name}", fn remove_host(name: &str) gives_nothing;
+    REMOVE_HOST = DELETE "/v2/hosts/{name}" as OPERATOR_COMMAND,
+        fn remove_host(name: &str) gives_nothing;
     /// Say that every host has been added again, after the store was lost or put back
-    CONFIRM_HOSTS = POST "/v2/confirm-hosts", fn confirm_hosts() gives_nothing;
+    CONFIRM_HOSTS = POST "/v2/confirm-hosts" as OPERATOR_COMMAND, fn confirm_hosts() gives_nothing;
     /// Set or remove a host's labels
-    LABEL_HOST = POST "/v2/hosts/{name}/labels", fn label_host(name: &str; takes LabelHost) gives Host;
+    LABEL_HOST = POST "/v2/hosts/{name}/labels" as OPERATOR_COMMAND,
+        fn label_host(name: &str; takes LabelHost) gives Host;
     /// Start to empty some hosts into the gaps on the others
-    CONSOLIDATE = POST "/v2/consolidate", fn consolidate(; takes Consolidate) gives Consolidation;
+    CONSOLIDATE = POST "/v2/consolidate" as FLEET_COMMAND,
+        fn consolidate(; takes Consolidate) gives Consolidation;
     /// Show what a consolidation would do
-    PLAN_CONSOLIDATION = POST "/v2/consolidate/dry-run",
+    PLAN_CONSOLIDATION = POST "/v2/consolidate/dry-run" as FLEET_COMMAND,
         fn plan_consolidation(; takes Consolidate) gives Consolidation;
     /// Close a host to further VMs
-    CORDON = POST "/v2/hosts/{name}/cordon", fn cordon(name: &str) gives Host;
+    CORDON = POST "/v2/hosts/{name}/cordon" as OPERATOR_COMMAND, fn cordon(name: &str) gives Host;
     /// Open a host and end its drain
-    UNCORDON = POST "/v2/hosts/{name}/uncordon", fn uncordon(name: &str) gives Host;
+    UNCORDON = POST "/v2/hosts/{name}/uncordon" as OPERATOR_COMMAND,
+        fn uncordon(name: &str) gives Host;
     /// Cordon a host and start to empty it
-    DRAIN = POST "/v2/hosts/{name}/drain",
+    DRAIN = POST "/v2/hosts/{name}/drain" as OPERATOR_COMMAND,
         fn drain_with(name: &str; may_take StartDrain) gives Host;
     /// Show what a drain would do
-    DRAIN_PLAN = GET "/v2/hosts/{name}/drain", fn drain_plan(name: &str) gives DrainPlan;
+    DRAIN_PLAN = GET "/v2/hosts/{name}/drain" as OPERATOR_READ,
+        fn drain_plan(name: &str) gives DrainPlan;
     /// Watch a host
-    WATCH_HOST = GET "/v2/hosts/{name}/watch", fn watch_host(name: &str) streams Host;
+    WATCH_HOST = GET "/v2/hosts/{name}/watch" as OPERATOR_READ,
+        fn watch_host(name: &str) streams Host;
     /// List what a host remembers
-    HOST_MIGRATIONS = GET "/v2/hosts/{name}/migrations",
+    HOST_MIGRATIONS = GET "/v2/hosts/{name}/migrations" as OPERATOR_READ,
         fn host_migrations(name: &str) lists Migration;
 
     /// List the copy that counts of each VM
-    VMS = GET "/v2/vms", fn page_of_vms(; asks VmQuery) pages Vm;
+    VMS = GET "/v2/vms" as OPERATOR_READ, fn page_of_vms(; asks VmQuery) pages Vm;
     /// Boot a VM
-    START_VM = POST "/v2/vms", fn start_vm(; takes StartVm) gives Vm;
+    START_VM = POST "/v2/vms" as OPERATOR_COMMAND, fn start_vm(; takes StartVm) gives Vm;
     /// Kill every copy of a VM
-    DESTROY_VM = DELETE "/v2/vms/{name}", fn destroy_vm(name: &str) gives_nothing;
+    DESTROY_VM = DELETE "/v2/vms/{name}" as OPERATOR_COMMAND,
+        fn destroy_vm(name: &str) gives_nothing;
     /// Clear away a VM only if it is dead
-    DESTROY_VM_IF_FAILED = POST "/v2/vms/{name}/destroy-if-failed",
+    DESTROY_VM_IF_FAILED = POST "/v2/vms/{name}/destroy-if-failed" as OPERATOR_COMMAND,
         fn destroy_vm_if_failed(name: &str) gives_nothing;
     /// Read a console from an offset
-    CONSOLE = GET "/v2/vms/{name}/console/{from}", fn console(name: &str, from: u64) gives Console;
+    CONSOLE = GET "/v2/vms/{name}/console/{from}" as OPERATOR_READ,
+        fn console(name: &str, from: u64) gives Console;
     /// Move a VM once
-    MIGRATE_VM = POST "/v2/vms/{name}/migrate",
+    MIGRATE_VM = POST "/v2/vms/{name}/migrate" as OPERATOR_COMMAND,
         fn migrate_vm(name: &str; takes MigrateVm) gives Migration;
     /// Show where it would go
-    PLAN_MOVE = POST "/v2/vms/{name}/migrate/dry-run",
+    PLAN_MOVE = POST "/v2/vms/{name}/migrate/dry-run" as OPERATOR_COMMAND,
         fn plan_move(name: &str; takes MigrateVm) gives ProposedMove;
     /// Change a VM's pin, anti-affinity group, host selector or parameters
-    SET_VM_RULES = POST "/v2/vms/{name}/rules",
+    SET_VM_RULES = POST "/v2/vms/{name}/rules" as OPERATOR_COMMAND,
         fn set_vm_rules(name: &str; takes SetVmRules) gives VmRules;
     /// List the rules of every VM that has any
-    VM_RULES = GET "/v2/rules", fn vm_rules() lists VmRules;
+    VM_RULES = GET "/v2/rules" as OPERATOR_READ, fn vm_rules() lists VmRules;
     /// Resolve a held copy
-    RESOLVE_VM = POST "/v2/vms/{name}/resolve",
+    RESOLVE_VM = POST "/v2/vms/{name}/resolve" as OPERATOR_COMMAND,
         fn resolve_vm(name: &str; takes ResolveVm) gives_nothing;
 
     /// List migrations under way and lately ended
     /// The oldest comes first.
-    MIGRATIONS = GET "/v2/migrations",
+    MIGRATIONS = GET "/v2/migrations" as OPERATOR_READ,
         fn page_of_migrations(; asks MigrationQuery) pages Migration;
     /// Show a migration
-    MIGRATION = GET "/v2/migrations/{id}", fn migration(id: MigrationId) gives Migration;
+    MIGRATION = GET "/v2/migrations/{id}" as OPERATOR_READ,
+        fn migration(id: MigrationId) gives Migration;
     /// Watch a migration
-    WATCH_MIGRATION = GET "/v2/migrations/{id}/watch",
+    WATCH_MIGRATION = GET "/v2/migrations/{id}/watch" as OPERATOR_READ,
         fn watch_migration(id: MigrationId) streams Migration;
     /// List the points of its plot
-    SAMPLES = GET "/v2/migrations/{id}/samples", fn samples(id: MigrationId) lists Sample;
+    SAMPLES = GET "/v2/migrations/{id}/samples" as OPERATOR_READ,
+        fn samples(id: MigrationId) lists Sample;
     /// Cancel before the commit
-    CANCEL = POST "/v2/migrations/{id}/cancel", fn cancel(id: MigrationId) gives Migration;
+    CANCEL = POST "/v2/migrations/{id}/cancel" as OPERATOR_COMMAND,
+        fn cancel(id: MigrationId) gives Migration;
     /// End precopy now
-    POSTCOPY = POST "/v2/migrations/{id}/postcopy", fn postcopy(id: MigrationId) gives Migration;
+    POSTCOPY = POST "/v2/migrations/{id}/postcopy" as OPERATOR_COMMAND,
+        fn postcopy(id: MigrationId) gives Migration;
 
     /// Show the latest rollout
-    ROLLOUT = GET "/v2/rollout", fn rollout() gives Rollout;
+    ROLLOUT = GET "/v2/rollout" as OPERATOR_READ, fn rollout() gives Rollout;
     /// Start a rollout
-    START_ROLLOUT = POST "/v2/rollout", fn start_rollout(; takes StartRollout) gives Rollout;
+    START_ROLLOUT = POST "/v2/rollout" as FLEET_COMMAND,
+        fn start_rollout(; takes StartRollout) gives Rollout;
     /// Watch the latest rollout
-    WATCH_ROLLOUT = GET "/v2/rollout/watch", fn watch_rollout() streams Rollout;
+    WATCH_ROLLOUT = GET "/v2/rollout/watch" as OPERATOR_READ, fn watch_rollout() streams Rollout;
     /// Forecast a rollout
-    DRY_RUN = POST "/v2/rollout/dry-run", fn dry_run(; takes DryRun) gives Forecast;
+    DRY_RUN = POST "/v2/rollout/dry-run" as FLEET_COMMAND,
+        fn dry_run(; takes DryRun) gives Forecast;
     /// Forecast a rollout, and watch that being done
-    WATCH_DRY_RUN = POST "/v2/rollout/dry-run/watch",
+    WATCH_DRY_RUN = POST "/v2/rollout/dry-run/watch" as FLEET_COMMAND,
         fn watch_dry_run(; takes DryRun) streams DryRunProgress;
     /// Pause the rollout
-    PAUSE_ROLLOUT = POST "/v2/rollout/pause", fn pause_rollout() gives Rollout;
+    PAUSE_ROLLOUT = POST "/v2/rollout/pause" as OPERATOR_COMMAND, fn pause_rollout() gives Rollout;
     /// Resume the rollout
-    RESUME_ROLLOUT = POST "/v2/rollout/resume", fn resume_rollout() gives Rollout;
+    RESUME_ROLLOUT = POST "/v2/rollout/resume" as OPERATOR_COMMAND,
+        fn resume_rollout() gives Rollout;
     /// Abort the rollout
-    ABORT_ROLLOUT = POST "/v2/rollout/abort", fn abort_rollout() gives Rollout;
+    ABORT_ROLLOUT = POST "/v2/rollout/abort" as OPERATOR_COMMAND, fn abort_rollout() gives Rollout;
     /// Say that a host is patched
-    PATCH_DONE = POST "/v2/rollout/done/{host}", fn patch_done(host: &str) gives_nothing;
+    PATCH_DONE = POST "/v2/rollout/done/{host}" as OPERATOR_COMMAND,
+        fn patch_done(host: &str) gives_nothing;
 
     /// Show the latest rebalance
-    REBALANCE = GET "/v2/rebalance", fn rebalance() gives Rebalance;
+    REBALANCE = GET "/v2/rebalance" as OPERATOR_READ, fn rebalance() gives Rebalance;
     /// Start to send VMs back to where they were, or to spread them evenly
-    START_REBALANCE = POST "/v2/rebalance",
+    START_REBALANCE = POST "/v2/rebalance" as FLEET_COMMAND,
         fn start_rebalance(; takes StartRebalance) gives Rebalance;
     /// Show what a rebalance would do
-    PLAN_REBALANCE = POST "/v2/rebalance/dry-run",
+    PLAN_REBALANCE = POST "/v2/rebalance/dry-run" as FLEET_COMMAND,
         fn plan_rebalance(; takes StartRebalance) gives RebalancePlan;
     /// Abort the rebalance
-    ABORT_REBALANCE = POST "/v2/rebalance/abort", fn abort_rebalance() gives Rebalance;
+    ABORT_REBALANCE = POST "/v2/rebalance/abort" as OPERATOR_COMMAND,
+        fn abort_rebalance() gives Rebalance;
 
     /// Report on the latest rollout, or on another period
-    REPORT = GET "/v2/report", fn report(; asks ReportQuery) gives NightReport;
+    REPORT = GET "/v2/report" as OPERATOR_READ, fn report(; asks ReportQuery) gives NightReport;
     /// List a report's moves, in the order of their ends
-    PAST_MOVES = GET "/v2/report/moves", fn page_of_past_moves(; asks PastMoveQuery) pages PastMove;
+    PAST_MOVES = GET "/v2/report/moves" as OPERATOR_READ,
+        fn page_of_past_moves(; asks PastMoveQuery) pages PastMove;
     /// Export a report's hosts
-    HOSTS_CSV = GET "/v2/report/hosts.csv", fn hosts_csv(; asks ReportQuery) gives_csv;
+    HOSTS_CSV = GET "/v2/report/hosts.csv" as OPERATOR_READ,
+        fn hosts_csv(; asks ReportQuery) gives_csv;
     /// Export a report's moves
-    MOVES_CSV = GET "/v2/report/moves.csv", fn moves_csv(; asks ReportQuery) gives_csv;
+    MOVES_CSV = GET "/v2/report/moves.csv" as OPERATOR_READ,
+        fn moves_csv(; asks ReportQuery) gives_csv;
 
     /// Show the fleet at a glance
-    OVERVIEW = GET "/v2/overview", fn overview() gives Overview;
+    OVERVIEW = GET "/v2/overview" as OPERATOR_READ, fn overview() gives Overview;
     /// List the latest events
-    EVENTS = GET "/v2/events", fn events() lists Event;
+    EVENTS = GET "/v2/events" as OPERATOR_READ, fn events() lists Event;
     /// Watch events, from the oldest that is kept
-    WATCH_EVENTS = GET "/v2/events/watch", fn watch_events(; asks Resume) streams Event;
+    WATCH_EVENTS = GET "/v2/events/watch" as OPERATOR_READ,
+        fn watch_events(; asks Resume) streams Event;
 
     /// Show the revocation list in force
-    REVOCATIONS = GET "/v2/revocations", fn revocations() gives RevocationList;
+    REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;
     /// Offer a newer revocation list
     /// The answer is the list that is then in force.
-    OFFER_REVOCATIONS = PUT "/v2/revocations",
+    OFFER_REVOCATIONS = PUT "/v2/revocations" as REVOKE,
         fn offer_revocations(; takes RevocationList) gives RevocationList;
 }

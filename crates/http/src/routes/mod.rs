@@ -2,43 +2,47 @@
 //!
 //! A row of a table becomes a [`Route`] for the server's router, a method of the client, and an
 //! operation in the OpenAPI document. `make openapi` renews the copies in `docs/openapi/`.
-//!
-//! The tables are in version 2 of the API. Servers also answer in [version 1](decant_api::v1).
 
 use axum::Router;
-use axum::body::{Body, Bytes};
 use axum::handler::Handler;
-use axum::middleware::map_response;
-use axum::response::Response;
 use axum::routing::on;
-use futures_util::TryStreamExt;
-use hyper::Method;
-use hyper::header::CONTENT_LENGTH;
+use decant_api::ProblemKind;
+use hyper::{Method, Uri};
+
+use crate::ErrorResponse;
 
 /// Declares an API's routes. A row reads:
 ///
 /// ```text
 /// /// The summary for OpenAPI
 /// /// Any further lines are for rustdoc only.
-/// CONSTANT = METHOD "/path/{parameter}", fn method(parameter: Type; takes Body) gives Answer;
+/// CONSTANT = METHOD "/path/{parameter}" as LIMITS,
+///     fn method(parameter: Type; takes Body) gives Answer;
 /// ```
 ///
-/// `takes` and `gives` stand for any of the methods of [`openapi::Operation`].
+/// `LIMITS` is a constant of [`limits`]. `takes` and `gives` stand for any of the methods of
+/// [`openapi::Operation`].
 macro_rules! routes {
     (
         $client:ty, $title:literal, $description:literal;
         $(
             #[doc = $summary:literal] $(#[doc = $more:literal])*
-            $route:ident = $method:ident $path:literal,
+            $route:ident = $method:ident $path:literal as $limits:ident,
             fn $call:ident($($parameter:ident: $type:ty),* $(; $takes:ident $body:ty)?)
                 $gives:ident $($answer:ty)?;
         )*
     ) => {
         $(
             #[doc = $summary]
-            pub const $route: super::Route =
-                super::Route { method: hyper::Method::$method, path: $path };
+            pub const $route: super::Route = super::Route {
+                method: hyper::Method::$method, path: $path, limits: super::limits::$limits,
+            };
         )*
+
+        /// Every route of this API.
+        pub fn all() -> Vec<super::Route> {
+            vec![$($route,)* super::METRICS, OPENAPI]
+        }
 
         impl $client {$(
             #[doc = concat!($summary, ".")] $(#[doc = $more])*
@@ -57,7 +61,7 @@ macro_rules! routes {
                 document.operation($route, $summary.trim())
                     $(.$takes::<$body>())?.$gives$(::<$answer>)?();
             )*
-            document.finish()
+            document.finish(OPENAPI)
         }
     };
     (@body) => { &() };
@@ -72,78 +76,50 @@ macro_rules! routes {
 
 pub mod agent;
 pub mod controller;
+pub(crate) mod limits;
 mod openapi;
 
 /// Metrics for Prometheus, which both servers have.
-pub const METRICS: Route = Route { method: Method::GET, path: "/metrics" };
-/// The server's own OpenAPI document.
-pub const OPENAPI: Route = Route { method: Method::GET, path: "/openapi.json" };
+pub const METRICS: Route = Route::get("/metrics", limits::SCRAPE);
 
-/// An HTTP method, and a path in which `{name}` stands for a parameter.
-#[derive(Debug)]
+/// An HTTP method, a path in which `{name}` stands for a parameter, and who may ask for how much.
+#[derive(Clone, Debug)]
 pub struct Route {
     method: Method,
     path: &'static str,
+    limits: limits::Limits,
 }
 
 impl Route {
-    /// The route's path in [`decant_api::v1`].
-    fn in_v1(&self) -> String {
-        const RENAMED: [(&str, &str); 3] = [
-            ("/watermark", "/stamp"),
-            ("/resolve", "/release"),
-            ("/destroy-if-failed", "/stop-if-failed"),
-        ];
-        let (v2, v1) =
-            RENAMED.into_iter().find(|(v2, _)| self.path.ends_with(v2)).unwrap_or_default();
-        format!("{}{v1}", &self.path[..self.path.len() - v2.len()]).replacen("/v2/", "/v1/", 1)
+    const fn get(path: &'static str, limits: limits::Limits) -> Self {
+        Self { method: Method::GET, path, limits }
+    }
+
+    /// A file of the controller's web page.
+    pub const fn of_page(path: &'static str) -> Self {
+        Self::get(path, limits::OPERATOR_READ)
     }
 }
 
 /// Lets a router take a [`Route`].
 pub trait RouterExt<S> {
-    /// Has `handler` answer `route`, in both versions of the API.
+    /// Has `handler` answer `route`.
     fn on<T: 'static>(self, route: Route, handler: impl Handler<T, S>) -> Self;
 }
 
 impl<S: Clone + Send + Sync + 'static> RouterExt<S> for Router<S> {
     fn on<T: 'static>(self, route: Route, handler: impl Handler<T, S>) -> Self {
-        let v1_path = route.in_v1();
-        let handler = on(route.method.try_into().expect("routes use standard methods"), handler);
-        if v1_path == route.path {
-            return self.route(route.path, handler);
-        }
-        let v1_handler = handler.clone().route_layer(map_response(async |it| response_in_v1(it)));
-        self.route(route.path, handler).route(&v1_path, v1_handler)
+        let method = route.method.try_into().expect("routes use standard methods");
+        self.route(route.path, on(method, handler))
     }
 }
 
-/// Translates a response's body. Handlers write each JSON value, or line of a watch, as one frame.
-fn response_in_v1(response: Response) -> Response {
-    let translate = |bytes: Bytes| {
-        let Ok(mut json) = serde_json::from_slice(&bytes) else { return bytes };
-        decant_api::v1::translate(&mut json);
-        let newline = if bytes.ends_with(b"\n") { "\n" } else { "" };
-        format!("{json}{newline}").into()
-    };
-    let (mut parts, body) = response.into_parts();
-    parts.headers.remove(CONTENT_LENGTH);
-    Response::from_parts(parts, Body::from_stream(body.into_data_stream().map_ok(translate)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{agent, controller};
-
-    #[test]
-    fn version_1_keeps_its_own_paths() {
-        for (route, v1) in [
-            (agent::WATERMARK, "/v1/stamp"),
-            (agent::RESOLVE_VM, "/v1/vms/{name}/release"),
-            (agent::DESTROY_VM, "/v1/vms/{name}"),
-            (controller::DESTROY_VM_IF_FAILED, "/v1/vms/{name}/stop-if-failed"),
-        ] {
-            assert_eq!(route.in_v1(), v1);
-        }
+/// The answer to a request that fits no route.
+pub(crate) fn not_found(method: &Method, uri: &Uri) -> ErrorResponse {
+    // A client would take `not-found` for the absence of what it has asked about.
+    if uri.path().starts_with("/v1/") {
+        let advice = "version 1 of the API is not served; upgrade this client, or ask for `/v2`";
+        return ErrorResponse::new(ProblemKind::Invalid, advice);
     }
+    ErrorResponse::new(ProblemKind::NotFound, format!("the API has no `{method} {}`", uri.path()))
 }

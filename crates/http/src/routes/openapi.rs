@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use utoipa::openapi::path::ParameterIn;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{METRICS, OPENAPI, Route};
+use super::{METRICS, Route};
 
 const JSON: &str = "application/json";
 
@@ -37,12 +37,12 @@ impl Document {
     }
 
     /// Adds the routes that both servers have.
-    pub fn finish(mut self) -> Value {
+    pub fn finish(mut self, own: Route) -> Value {
         let metrics = content("text/plain", json!({ "type": "string" }));
         self.operation(METRICS, "Scrape metrics")
             .answers("Prometheus's format. A monitor's certificate may ask for this.", metrics);
         let document = content(JSON, json!({ "type": "object" }));
-        self.operation(OPENAPI, "Show this document").answers("The document.", document);
+        self.operation(own, "Show this document").answers("The document.", document);
         self.0
     }
 
@@ -129,7 +129,7 @@ impl Operation<'_> {
     fn answers(mut self, description: &str, content: Value) {
         let response = &mut self.operation["responses"]["200"];
         (response["description"], response["content"]) = (description.into(), content);
-        let Route { method, path } = self.route;
+        let Route { method, path, .. } = self.route;
         self.document.0["paths"][path][method.as_str().to_lowercase()] = self.operation;
     }
 }

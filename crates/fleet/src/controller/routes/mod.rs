@@ -24,7 +24,6 @@ use decant_http::{
     AgentClient, Caller, ErrorResponse, Json, Path, Reply, RouterExt, audited, lines,
     revocation_routes,
 };
-use decant_trust::Principal;
 use futures_util::stream;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -71,26 +70,11 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .merge(status::router(setup.clone()))
         .with_state(current_leader)
         .merge(revocation_routes(setup.identity.clone()));
-    audited(routes, move |command| setup.events.publish(EventKind::Command(command)))
+    let known = route::all().into_iter().chain(status::page_routes()).collect();
+    audited(routes, known, move |command| setup.events.publish(EventKind::Command(command)))
 }
 
-/// An extractor that requires an operator's certificate.
-struct Operator;
-
-impl FromRequestParts<CurrentLeader> for Operator {
-    type Rejection = ErrorResponse;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        current_leader: &CurrentLeader,
-    ) -> Result<Self, ErrorResponse> {
-        let caller = Caller::from_request_parts(parts, current_leader).await?;
-        caller.require(|principal| matches!(principal, Principal::Operator(_))).map(|()| Self)
-    }
-}
-
-/// The way for a handler to reach the fleet: an operator is asking, and this controller leads and
-/// has caught up.
+/// The way for a handler to reach the fleet: this controller leads, and has caught up.
 struct Leading(Arc<Leader>);
 
 impl FromRequestParts<CurrentLeader> for Leading {
@@ -100,7 +84,6 @@ impl FromRequestParts<CurrentLeader> for Leading {
         parts: &mut Parts,
         current_leader: &CurrentLeader,
     ) -> Result<Self, ErrorResponse> {
-        Operator::from_request_parts(parts, current_leader).await?;
         let leader = current_leader.borrow().clone();
         let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
         if let Some(leader) = leader
@@ -108,7 +91,7 @@ impl FromRequestParts<CurrentLeader> for Leading {
             && !leader.term.leadership.certain_for().is_zero()
         {
             // A new leader may have learnt from the agents meanwhile that the caller is revoked.
-            return Operator::from_request_parts(parts, current_leader).await.map(|_| Self(leader));
+            return Caller::from_request_parts(parts, current_leader).await.map(|_| Self(leader));
         }
         let advice =
             "this controller does not lead; ask the others too, and check that etcd has a quorum";

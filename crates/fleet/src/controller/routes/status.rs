@@ -5,14 +5,13 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::Response;
-use axum::routing::get;
 use decant_api::MigrationId;
 use decant_api::events::{Event, Resume};
 use decant_api::overview::{Overview, Sample};
-use decant_http::routes::{METRICS, OPENAPI, controller as route};
-use decant_http::{Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, lines};
+use decant_http::routes::{METRICS, Route, controller as route};
+use decant_http::{Json, Path, Query, Reply, RouterExt, Scrape, lines};
 
-use super::{CurrentLeader, Leading, Operator, metrics};
+use super::{CurrentLeader, Leading, metrics};
 use crate::controller::Setup;
 use crate::controller::term::now_ms;
 
@@ -39,10 +38,14 @@ const PAGE: [(&str, &str, &str); 10] = [
 /// name might inject.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
+pub(super) fn page_routes() -> impl Iterator<Item = Route> {
+    PAGE.into_iter().map(|(path, ..)| Route::of_page(path))
+}
+
 pub(super) fn router(setup: Setup) -> Router<CurrentLeader> {
     let api = Router::new()
-        .on(METRICS, move |caller, current_leader| scrape(caller, current_leader, setup.clone()))
-        .on(OPENAPI, async |_: Operator| Json(route::openapi()))
+        .on(METRICS, move |current_leader| scrape(current_leader, setup.clone()))
+        .on(route::OPENAPI, async || Json(route::openapi()))
         .on(route::OVERVIEW, overview)
         .on(route::EVENTS, list_events)
         .on(route::WATCH_EVENTS, watch_events)
@@ -50,17 +53,13 @@ pub(super) fn router(setup: Setup) -> Router<CurrentLeader> {
     PAGE.into_iter().fold(api, |router, (path, kind, text)| {
         let headers =
             [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
-        router.route(path, get(async move |_: Operator| (headers, text)))
+        router.on(Route::of_page(path), async move || (headers, text))
     })
 }
 
 /// A controller that does not lead answers too, so that `up` means that it is alive.
-async fn scrape(
-    caller: Caller,
-    State(current_leader): State<CurrentLeader>,
-    setup: Setup,
-) -> Result<Scrape, ErrorResponse> {
-    let scrape = Scrape::begin(&caller, setup.identity.as_ref())?;
+async fn scrape(State(current_leader): State<CurrentLeader>, setup: Setup) -> Scrape {
+    let scrape = Scrape::begin(setup.identity.as_ref());
     scrape.add(&setup.events.migrations_ended);
     let leader =
         current_leader.borrow().clone().filter(|it| !it.term.leadership.certain_for().is_zero());
@@ -74,7 +73,7 @@ async fn scrape(
     if let Some((overview, vms)) = view {
         metrics::show(&overview, &vms, &scrape);
     }
-    Ok(scrape)
+    scrape
 }
 
 async fn overview(Leading(leader): Leading) -> Reply<Overview> {

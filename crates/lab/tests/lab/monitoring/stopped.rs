@@ -46,7 +46,7 @@ fn a_guest_stopped_by_full_storage_is_listed_as_paused_and_runs_again_by_itself(
         let controller = Curl::controller(testbed, &operator);
         let metrics = controller.ask("GET /metrics", &[]).body;
         assert!(metrics.contains(trouble), "{metrics}");
-        let mut deltas = Curl::agent(testbed, "a", &operator).command("GET /v1/deltas");
+        let mut deltas = Curl::agent(testbed, "a", &operator).command("GET /v2/deltas");
         let mut curl = deltas.stdout(Stdio::piped()).spawn()?;
         let first = BufReader::new(curl.stdout.take().unwrap()).lines().next().unwrap()?;
         curl.kill().and_then(|()| curl.wait())?;
