@@ -242,9 +242,17 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
         (VmState::Paused, _) if !vm.can_leave() => {
             format!("remove the cause, or `decant vm destroy {name}`")
         }
+        (VmState::Held, _)
+            if migration.timeline.iter().any(|it| it.milestone == Milestone::Resumed) =>
+        {
+            format!(
+                "it has run on {destination}, so never resume this copy; bring that host back, or else remove it, and \
+             `decant vm resolve {name} --discard`"
+            )
+        }
         (VmState::Held, _) => format!(
-            "bring {destination} back, and the controller settles it; or else remove that host, and `decant vm resolve \
-             {name}`, with --resume only if it surely never ran there, and otherwise --discard"
+            "bring {destination} back, and the controller settles it; if that host has lost power, or you have removed it, \
+             `decant vm resolve {name}`, with --resume only if it surely never ran there, and otherwise --discard"
         ),
         _ if vm.host != *source || !vm.can_leave() => "nothing: it has moved on".into(),
         (_, FailureKind::Cancelled) => format!("nothing, or {again} to try again"),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use decant_api::agent::{Resolve, SourceLoss, Tidy};
-use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
+use decant_api::{MigrationId, Milestone, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::names::identity;
@@ -181,6 +181,12 @@ impl Fleet {
         match (view.phase, view.failure.as_ref().map(|failure| failure.vm_outcome)) {
             (Phase::Completed, _) | (_, Some(VmOutcome::Lost)) => Some(false),
             (_, Some(VmOutcome::Stayed)) => Some(true),
+            // The guest has run there, and that host is back without it, as after a power cut.
+            _ if view.timeline.iter().any(|it| it.milestone == Milestone::Resumed)
+                && self.is_reachable(&handover?.attempt.destination) =>
+            {
+                self.check_resolvable(held, true).ok().map(|()| false)
+            }
             _ => None,
         }
     }

@@ -3,7 +3,7 @@
 use decant_api::agent::{Attempt, Resolve};
 use decant_api::controller::{Drain, ResolveVm, StartDrain, StartVm};
 use decant_api::rollout::{Stage, StartRollout};
-use decant_api::{Failure, FailureKind, Phase, VmSpec, VmState};
+use decant_api::{Failure, FailureKind, Mark, Milestone, Phase, VmSpec, VmState};
 
 use super::script::{Script, failed, going, spec};
 use super::*;
@@ -276,6 +276,19 @@ fn a_held_copy_is_settled_by_its_destinations_word() {
     let refusal = script.fleet.resolve_vm("vm", ResolveVm { resume: true });
     assert!(matches!(refusal, Err(Error::SecondCopy { .. })));
     script.says("b", Some((Running, 2)), None);
+    assert_eq!(script.step(), release(false));
+}
+
+#[test]
+fn a_held_copy_is_discarded_once_a_destination_that_ran_the_guest_is_back_without_it() {
+    let (mut script, attempt) = in_doubt();
+    let mut view = going(&attempt, Phase::PostcopyPaused);
+    view.timeline.push(Mark { milestone: Milestone::Resumed, at_us: 1 });
+    script.says("b", Some((Postcopy, 2)), Some(view));
+    assert_eq!(script.step(), []);
+    script.fleet.handle_unreachable("b", "no power");
+    assert_eq!(script.step(), []);
+    script.says("b", None, None);
     assert_eq!(script.step(), release(false));
 }
 

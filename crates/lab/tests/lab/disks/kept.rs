@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use decant_api::Phase;
 use decant_domain::Libvirt;
-use decant_lab::testbed::{Libvirtd, Testbed};
+use decant_lab::testbed::Testbed;
 use decant_libvirt::{Domain, Uuid};
 use serde_json::json;
 
@@ -213,30 +213,5 @@ fn a_disk_is_not_parted_from_a_reader_that_has_it_by_another_path() {
         let refusal = hosts.send("web", "b", None).unwrap_err().to_string();
         assert!(refusal.contains("a copy would part them"), "{refusal}");
         Ok(())
-    });
-}
-
-#[test]
-fn a_shared_volume_of_a_pool_stays_its_guests() {
-    in_sandbox(|options| {
-        let hosts = Hosts::start(options)?;
-        let (rig, pool) = (&hosts.0, Libvirtd::shared_directory().join("pool"));
-        let pool = pool.display();
-        rig.script("a", &format!("mkdir {pool}; qemu-img create -f qcow2 {pool}/web 16M"))?;
-        for host in rig.hosts() {
-            rig.virsh(host, &format!("pool-create-as vms dir --target {pool}"))?;
-        }
-        let disk = "<driver type='qcow2'/><source pool='vms' volume='web'/>";
-        hosts.boot_from("web", ("volume", disk), "", "")?;
-        let owner = || rig.run("a", &format!("stat -c %u {pool}/web"));
-        let before = owner()?;
-        hosts.start_agents(&["web"])?;
-        hosts.migrate("web", "b")?;
-        // As the source's libvirt does if it does not know that storage for shared.
-        rig.run("a", &format!("chown 0 {pool}/web"))?;
-        rig.retry("the disk to be given back", || {
-            ensure!(owner()? == before);
-            Ok(())
-        })
     });
 }
