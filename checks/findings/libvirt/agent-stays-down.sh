@@ -21,9 +21,9 @@ check() {
 FAIL_ON_B="xen-save-devices-state: kill -9 \$(cat $W/b/run/libvirt/qemu/web.pid)"
 RECORDS='import os, pathlib, sys; print([os.getxattr(it, name) for it in pathlib.Path(sys.argv[1]).rglob("*") for name in os.listxattr(it) if name.endswith("domain")])'
 await 60 at_rest || fail "web is not listed"
-# 34 is Suspend, 307 Confirm, and 29 sets autostart.
-for call in "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 xen-save-devices-state "blockdev-del decant-bar-2" 307 29; do
-    { [[ $call != @(blockdev-del*|307|29) ]] || echo "$FAIL_ON_B"; echo "$call: kill -$1 ${AGENT[a]}"; } >"$W/next"; mv "$W/next" "$W/steps"
+# 34 is Suspend, and 307 Confirm.
+for call in "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 xen-save-devices-state "blockdev-del decant-bar-2" 307 "blockdev-del decant-bar-3"; do
+    { [[ $call != @(blockdev-del*|307) ]] || echo "$FAIL_ON_B"; echo "$call: kill -$1 ${AGENT[a]}"; } >"$W/next"; mv "$W/next" "$W/steps"
     await 90 tries || fail "no call of $call"
     check "with the agent down since $call"
     # The thawed agent still reads that its devices were saved. Its record is looked at as it connects again.

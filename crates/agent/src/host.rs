@@ -94,10 +94,10 @@ impl HostState {
         Ok(())
     }
 
-    /// Gives a domain a VMM for one move. One that has ended is kept only as proof that it never ran.
+    /// Gives a domain a VMM for one move. One that has ended is kept only if it can say how.
     pub fn attach_mover(&mut self, name: &str, mover: Arc<dyn Mover>) {
         let runtime = self.runtime(name);
-        runtime.vmm = (mover.is_alive() || mover.never_ran()).then(|| mover.clone() as _);
+        runtime.vmm = (mover.is_alive() || mover.knows_its_end()).then(|| mover.clone() as _);
         runtime.mover = Some(mover);
     }
 

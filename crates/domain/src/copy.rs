@@ -47,7 +47,7 @@ impl DomainCopy {
             .and_then(|()| record.save(file))
             .map_err(|error| Error::failed("be recorded", error))?;
         let this = Self::open(libvirt, file, record)?;
-        this.shutdown.start(libvirt, &this.domain);
+        this.follow_events();
         if this.is_streamed() {
             return Ok(Self { was_interrupted: false.into(), ..this });
         }
@@ -144,6 +144,16 @@ impl DomainCopy {
 
     pub fn is_alive(&self) -> bool {
         self.process().is_ok()
+    }
+
+    /// Subscribes to the domain's events, unless that still holds. A new agent or libvirtd needs it.
+    pub fn follow_events(&self) {
+        self.shutdown.start(&self.libvirt, &self.domain);
+    }
+
+    /// Whether those events show that anyone has resumed the guest.
+    pub fn was_resumed(&self) -> bool {
+        self.shutdown.has_seen_resume(&self.domain)
     }
 
     /// Whether the guest has powered itself off.

@@ -169,6 +169,17 @@ pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
         .map_err(|error| Error::failed("be kept from autostart", error))
 }
 
+/// Undoes [`remove_autostart_link`], while libvirtd still says that autostart is on.
+pub(crate) fn put_back_autostart_link(domain: &Domain) -> Result<(), Error> {
+    let link = xml_file(AUTOSTART_DIR, domain);
+    let linked = match link.is_symlink() {
+        true => Ok(()),
+        false => std::os::unix::fs::symlink(xml_file(DEFINITION_DIR, domain), link),
+    };
+    let synced = linked.and_then(|()| sync_directory(AUTOSTART_DIR));
+    synced.map_err(|error| Error::failed("have its autostart set", error))
+}
+
 /// As [`remove_autostart_link`], for `virsh autostart --once`, which has a link of its own.
 pub fn put_aside_autostart_once(domain: &Domain) -> Result<(), Error> {
     // An earlier move's must not be put back.

@@ -180,6 +180,12 @@ pub trait Mover: Vmm {
     /// Hands the domain back to libvirt once the engine has finished with it. This fails while
     /// libvirtd is away, and must then be repeated.
     fn conclude(&self, end: End) -> Result<(), Error>;
+
+    /// Whether a QEMU that ended under an earlier agent still has something to tell the handover: that
+    /// it never ran the guest, or that the guest has left it whole.
+    fn knows_its_end(&self) -> bool {
+        false
+    }
 }
 
 /// What a move has left of this host's copy.

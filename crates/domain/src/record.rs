@@ -46,6 +46,19 @@ pub struct Record {
     /// Whether a destination has given libvirt the definition, its autostart and its checkpoints.
     #[serde(default)]
     pub is_settled: bool,
+    /// Whether a destination has written the definition. It may do so before it is settled.
+    #[serde(default)]
+    pub is_defined: bool,
+    /// Whether a destination has seen the guest run. Any pause since is someone else's.
+    #[serde(default)]
+    pub has_resumed: bool,
+    /// Where the domain's log ended as a destination called Finish, after which anyone can resume the
+    /// guest. It is taken back if the guest is.
+    #[serde(default)]
+    pub log_at_finish: Option<u64>,
+    /// The domain's own downtime limit, which a source's stream replaces.
+    #[serde(default)]
+    pub max_downtime_ms: Option<u64>,
     /// Whether the source has sent UEFI variables that are only in the memory of a destination's agent.
     #[serde(default)]
     pub lacks_flash: bool,

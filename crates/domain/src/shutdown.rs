@@ -17,12 +17,23 @@ pub struct ShutdownWatch(Mutex<Option<Connection>>);
 impl ShutdownWatch {
     /// A failure costs only the word for a transient domain's shutdown.
     pub fn start(&self, libvirt: &Libvirt, domain: &Domain) {
+        if self.0.lock().as_ref().is_some_and(|it| !it.is_closed()) {
+            return;
+        }
         let subscribed = libvirt.connect().and_then(|mut connection| {
             connection.follow(domain.uuid);
             connection.set_timeout(Some(TIMEOUT))?;
             connection.subscribe().map(|()| connection)
         });
         *self.0.lock() = subscribed.ok();
+    }
+
+    pub fn has_seen_resume(&self, domain: &Domain) -> bool {
+        self.0.lock().as_mut().is_some_and(|events| {
+            // libvirt sends the events that it has before this reply.
+            _ = events.state(domain);
+            events.history().contains(&Lifecycle::Resumed)
+        })
     }
 
     /// While QEMU `is_alive`, this waits for nothing.

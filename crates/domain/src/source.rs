@@ -39,6 +39,7 @@ use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::resume_blocker;
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
+use crate::survey::has_long_job;
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
@@ -101,6 +102,10 @@ impl Departure {
     ) -> Result<Offer, Error> {
         let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
         let mut connection = libvirt.connect().map_err(|it| failed(&it))?;
+        // This Begin would wait for that job, and hold up every other call on the domain meanwhile.
+        if read_status(domain).is_ok_and(|it| has_long_job(&it) && !is_migrating_out(&it)) {
+            return Err(failed(&"libvirt has another job on it; see `virsh domjobinfo`"));
+        }
         let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
         unguarded.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
         let mut ask = || {
@@ -172,6 +177,7 @@ impl Departure {
         let (regions, small_blocks) = layout.map(|it| (it.regions, it.small_blocks)).unzip();
         let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
         let copied = Vec::from_iter(mirrored.iter().map(|it| &*it.target).chain(streamed));
+        let max_downtime_ms = offer.stream.as_ref().map(|_| job.max_downtime(&domain));
         let record = Record {
             name: domain.name,
             uuid: domain.uuid.to_string(),
@@ -185,6 +191,10 @@ impl Departure {
             stamp: None,
             stamp_to_replace: None,
             is_settled: false,
+            is_defined: false,
+            has_resumed: false,
+            log_at_finish: None,
+            max_downtime_ms: max_downtime_ms.transpose().map_err(|it| failed(&it))?,
             lacks_flash: false,
             proven: None,
             stays_paused: offer.is_paused(),
@@ -396,13 +406,50 @@ impl Departure {
             Step::LowerBar => resume_blocker::allow_resume(job, domain).map_err(failed),
             Step::RemoveAnchor => resume_blocker::lower(job, domain).map_err(failed),
             Step::Resume => self.cancel_and_resume(job).map_err(failed),
-            Step::RestoreAutostart => definition::put_back_autostart_once(domain)
-                .and_then(|()| self.copy.set_autostart(true)),
+            Step::RestoreAutostart => self.restore_autostart(|| self.copy.set_autostart(true)),
         })
+    }
+
+    /// Only a pause removes the link, and that has recorded a stamp first. Once the link is back, any
+    /// change to it is an operator's.
+    fn restore_autostart(&self, link: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        if self.copy.record().stamp.is_none() {
+            return Ok(());
+        }
+        definition::put_back_autostart_once(&self.copy.domain).and_then(|()| link())?;
+        self.copy.change(|record| Record { stamp: None, ..record })
+    }
+
+    /// Puts right, within the job, what a call that waits for that job must not find.
+    fn prepare_for_waiting_calls(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        let domain = &self.copy.domain;
+        // A libvirtd that has restarted knows that the link is gone, and is asked for a new one later.
+        if self.copy.autostart && job.autostart(domain)? {
+            _ = self.restore_autostart(|| definition::put_back_autostart_link(domain));
+        }
+        match job.state(domain)? {
+            State::Running => Ok(()),
+            _ => activation::forestall_abort(job, domain),
+        }
+    }
+
+    /// A QEMU that has sent a sleeping guest refuses to wake it, and aborts at `cont`. But a PC wakes by a
+    /// reset, after which its firmware finds in the CMOS that the guest was asleep.
+    fn wake_if_sent(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        let domain = &self.copy.domain;
+        if job.qmp(domain, "query-status", json!({}))?["status"] == "postmigrate" {
+            job.qmp(domain, "system_reset", json!({}))?;
+        }
+        // QEMU makes the reset before it takes another command.
+        if job.qmp(domain, "query-status", json!({}))?["status"] == "prelaunch" {
+            job.qmp(domain, "cont", json!({}))?;
+        }
+        Ok(())
     }
 
     fn cancel_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
         let domain = &self.copy.domain;
+        self.prepare_for_waiting_calls(job)?;
         self.prepare_to_renew_leases(job)?;
         self.copy.watch(job.confirm(domain, JOB, true))?;
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
@@ -411,6 +458,11 @@ impl Departure {
             self.copy.activate(job)?;
         } else if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
             self.copy.resume(job)?;
+        } else if job.state(domain)? == State::Asleep {
+            self.wake_if_sent(job)?;
+        }
+        if let Some(limit) = self.copy.record().max_downtime_ms {
+            job.qmp(domain, "migrate-set-parameters", json!({ "downtime-limit": limit }))?;
         }
         interrupts::repeat(job, domain)?;
         match self.copy.is_streamed() {
@@ -474,8 +526,11 @@ impl Vmm for Departure {
         let domain = &self.copy.domain;
         let stopped = || failed(&"its guest has stopped; `virsh domstate --reason` says why");
         // `virsh suspend` during the job asks for the switchover, as it does in libvirt's own migration.
-        let is_paused_for_us =
-            |state| state == State::Paused(Migration) || self.copy.is_paused_as_before(state);
+        let is_paused_for_us = |state| {
+            // QEMU's stream has sent a guest that fell asleep all the same.
+            let is_sent = state == State::Asleep && self.copy.is_streamed();
+            is_sent || state == State::Paused(Migration) || self.copy.is_paused_as_before(state)
+        };
         let before = job.state(domain).map_err(|it| failed(&it))?;
         if before != State::Running && !is_paused_for_us(before) {
             return Err(stopped());
@@ -685,4 +740,8 @@ fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
 /// Reads libvirtd's status file, which is there while libvirtd is not.
 fn is_paused_for(status: &str, reason: &str) -> bool {
     status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
+}
+
+fn is_migrating_out(status: &str) -> bool {
+    status.contains(" async='migration out'")
 }

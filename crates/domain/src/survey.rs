@@ -464,7 +464,7 @@ impl Libvirt {
 }
 
 /// Whether the status shows a migration, a save, a backup or the like.
-fn has_long_job(status: &str) -> bool {
+pub(crate) fn has_long_job(status: &str) -> bool {
     status.contains(" async='") && !status.contains(" async='none'")
 }
 

@@ -177,6 +177,25 @@ impl<'a> DomainXml<'a> {
         Edits::default().write(self.root())
     }
 
+    /// This definition under another name, by which libvirt can judge it. Its kernel is no file, so it
+    /// cannot be started.
+    pub fn as_probe(&self, Domain { name, uuid }: &Domain) -> String {
+        let mut edits = Edits::default();
+        // libvirt insists that the UUID in the guest's SMBIOS is the domain's.
+        let smbios =
+            self.all("sysinfo/system/entry").filter(|it| it.attribute("name") == Some("uuid"));
+        // A define that fails deletes the state of the TPM that it names.
+        edits.remove(
+            ["name", "uuid", "os/kernel", "devices/tpm/backend/source"]
+                .into_iter()
+                .flat_map(|it| self.all(it))
+                .chain(smbios),
+        );
+        edits.append(self.root(), &format!("<name>{}</name><uuid>{uuid}</uuid>", escaped(name)));
+        self.all("os").for_each(|os| edits.append(os, "<kernel>/dev/null/placeholder</kernel>"));
+        edits.write(self.root())
+    }
+
     /// The XML for a destination, with `library` preloaded into QEMU. The domain keeps this XML until
     /// it stops, on any host, so all else stays as it is, and the library puts the RAM in shared files.
     ///

@@ -117,6 +117,10 @@ impl Protection {
             let has_arrived = |state| state == State::Running || copy.is_paused_as_before(state);
             Ok(!has_job && has_arrived(it.state(&copy.domain)?))
         });
+        // Begin may wait for a page, and a change to the definition waits for no job.
+        if matches!(is_wanted, Ok(true)) || is_inherited {
+            after_gap();
+        }
         let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
         if let Some(job) = &this.job {
@@ -142,15 +146,36 @@ impl Protection {
         while connection.job(&copy.domain, false)?.is_some() && Instant::now() < deadline {
             std::thread::sleep(INTERVAL);
         }
-        Ok(())
+        keep_suspended(&mut connection, copy)
     }
 
-    /// A cancel resumes a guest that someone has suspended under the job.
+    /// A cancelled Confirm would resume a guest that someone has suspended under the job. The end of the
+    /// job's connection does not.
     fn cancel(job: &mut Job, copy: &DomainCopy) -> Result<(), Error> {
-        let was_suspended = job.state(&copy.domain)? == State::Paused(PauseReason::Migration);
-        job.confirm(&copy.domain, JOB, true)?;
-        if was_suspended { job.suspend(&copy.domain) } else { Ok(()) }
+        if job.state(&copy.domain)? != State::Paused(PauseReason::Migration) {
+            return job.confirm(&copy.domain, JOB, true);
+        }
+        job.hang_up();
+        Self::end_inherited(copy)
     }
+}
+
+/// libvirt blames a suspend under the job on a migration, and no drain moves such a domain. Only a resume
+/// and a new suspend change that. The calls that were waiting for the job come first.
+fn keep_suspended(connection: &mut Connection, copy: &DomainCopy) -> Result<(), Error> {
+    let domain = &copy.domain;
+    let is_suspended = |connection: &mut Connection| {
+        let is_paused = connection.state(domain)? == State::Paused(PauseReason::Migration);
+        Ok::<_, Error>(is_paused && connection.job(domain, false)?.is_none())
+    };
+    if !is_suspended(connection)? {
+        return Ok(());
+    }
+    connection.qmp(domain, "query-status", serde_json::json!({}))?;
+    if is_suspended(connection)? {
+        connection.resume(domain).and_then(|()| connection.suspend(domain))?;
+    }
+    Ok(())
 }
 
 fn may_have_run(copy: &DomainCopy) -> bool {

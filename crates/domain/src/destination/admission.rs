@@ -43,6 +43,7 @@ pub(crate) fn admit(
     if let Some(xml) = definition {
         let mut connection = libvirt.connect().map_err(failed)?;
         definition_probe::check(&mut connection, domain, xml).map_err(failed)?;
+        definition_probe::check_accepted(&mut connection, xml).map_err(failed)?;
     }
     let xml = DomainXml::parse(xml).map_err(failed)?;
     disks.before_prepare(&xml, definition.as_deref()).map_err(failed)?;

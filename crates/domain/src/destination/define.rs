@@ -3,6 +3,7 @@
 //! Until then the domain is transient, and calls get in whenever no job keeps them out: round the resume,
 //! and after a restart of libvirtd. Those that give a disk other images would have changed the definition
 //! too. So it is written with the images that the guest has by then, and as soon as those have changed.
+//! An older definition on this host is replaced as soon as the guest runs, since any edit would start from it.
 
 use std::sync::Arc;
 
@@ -13,40 +14,44 @@ use serde_json::json;
 
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
+use crate::disks::own_files::OwnFiles;
 use crate::metadata::Belongings;
+use crate::record::Record;
 use crate::workarounds::definition_probe;
 
 pub(super) struct Definer {
     copy: Arc<DomainCopy>,
     pub belongings: Belongings,
-    /// Held while the definition is written. It says whether this agent has got through that once.
-    has_written: Mutex<bool>,
+    /// Held while the definition is written.
+    writing: Mutex<()>,
 }
 
 impl Definer {
     pub fn new(copy: Arc<DomainCopy>, belongings: Belongings) -> Self {
-        Self { copy, belongings, has_written: false.into() }
+        Self { copy, belongings, writing: ().into() }
     }
 
-    /// Defines the domain before its last page if a disk has other images by now, since libvirt forgets
-    /// those with a transient domain. What fails here is tried again at the move's end.
-    pub fn write_if_pivoted(&self) {
+    /// Defines the domain before its last page if this host has an older definition, or if a disk has
+    /// other images by now. What fails here is tried again at the move's end.
+    pub fn write_early(&self) {
         let Some(xml) = &self.belongings.definition else { return };
         let write = || {
             let mut connection = self.copy.connect(ACTION)?;
-            let pivoted = self.after_pivots(&mut connection, xml)?;
-            pivoted.map(|_| self.write(&mut connection)).transpose()
+            let is_due = self.belongings.old_definition.is_some()
+                || self.after_pivots(&mut connection, xml)?.is_some();
+            is_due.then(|| self.write(&mut connection)).transpose()
         };
-        let has_written = *self.has_written.lock();
-        if !has_written && let Err(error) = write() {
-            tracing::debug!(vm = self.copy.domain.name, %error, "cannot look at its disks");
+        if !self.copy.record().is_defined
+            && let Err(error) = write()
+        {
+            tracing::debug!(vm = self.copy.domain.name, %error, "cannot define it yet");
         }
     }
 
     /// Writes the definition, unless someone else has written one since the resume. Says why, if libvirt
     /// refuses it. It needs no job, and may be repeated.
     pub fn write(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
-        let mut has_written = self.has_written.lock();
+        let _writing = self.writing.lock();
         let (domain, record) = (&self.copy.domain, self.copy.record());
         let (Some(offered), Some(to_replace)) =
             (&self.belongings.definition, record.stamp_to_replace)
@@ -61,12 +66,14 @@ impl Definer {
         let pivoted = self.after_pivots(connection, offered)?;
         let xml = pivoted.as_ref().unwrap_or(offered);
         let is_wanted = [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?)
-            || pivoted.is_some() && !*has_written && self.has_old_definition(connection)?;
+            || self.belongings.old_definition.is_some() && !record.is_defined;
         // Without that state the source must keep its definition, and so its TPM's.
         let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
             Err(why) => Some(why),
             Ok(()) if is_wanted => self.define(connection, xml, was_alive)?,
-            Ok(()) => None,
+            Ok(()) if record.is_defined => None,
+            // The source is about to remove its own.
+            Ok(()) => self.set_aside(xml).err(),
         };
         if let Some(refusal) = refusal {
             let path = definition::keep_refused(domain, xml).map_err(failed)?;
@@ -76,10 +83,10 @@ impl Definer {
                 path.display()
             )));
         }
+        self.copy.change(|record| Record { is_defined: true, ..record })?;
         self.catch_up(connection)?;
         definition::sync()?;
         definition::forget_refused(domain);
-        *has_written = true;
         Ok(None)
     }
 
@@ -91,6 +98,13 @@ impl Definer {
     ) -> Result<Option<String>, Error> {
         let unwritable = definition_probe::why_unwritable(connection, &self.copy.domain, xml);
         if let Some(why) = unwritable.map_err(failed)? {
+            return Ok(Some(why));
+        }
+        let replaced = connection.definition(&self.copy.domain).map_err(failed)?;
+        if let Some(old) = replaced
+            && parse(&old)?.rewritten() != xml
+            && let Err(why) = self.set_aside(&old)
+        {
             return Ok(Some(why));
         }
         match connection.define(xml) {
@@ -119,14 +133,14 @@ impl Definer {
         pivoted.map_or(Ok(()), |xml| connection.define(&xml).map_err(failed))
     }
 
-    /// Whether this host still has the definition from before the move. A snapshot has libvirt write
-    /// that anew, which does not make it an operator's.
-    fn has_old_definition(&self, connection: &mut Connection) -> Result<bool, Error> {
-        let now = connection.definition(&self.copy.domain).map_err(failed)?;
-        let (Some(old), Some(now)) = (&self.belongings.old_definition, &now) else {
-            return Ok(false);
-        };
-        Ok(parse(old)?.is_same_but_for_disks(&parse(now)?))
+    /// Keeps a definition that is to be on no host.
+    fn set_aside(&self, xml: &str) -> Result<(), String> {
+        let name = format!("{}.xml", self.copy.domain.name);
+        let saved = OwnFiles::of_host().save_contents(name.as_ref(), xml.as_bytes());
+        let path =
+            saved.map_err(|error| format!("its other definition cannot be saved: {error}"))?;
+        tracing::warn!(?path, "the domain had two definitions; the one that it loses is set aside");
+        Ok(())
     }
 
     fn after_pivots(

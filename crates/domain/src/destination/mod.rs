@@ -2,13 +2,15 @@
 //!
 //! Until Finish, libvirt destroys the waiting QEMU if the agent or libvirtd dies. That must not cost
 //! the VM, even after the commit. So Finish leaves the guest paused, and only then is it recorded that
-//! the guest may run: a QEMU that has ended with no such record has [never run](Vmm::never_ran).
+//! the guest may run: a QEMU that has ended with no such record has [never run](Vmm::never_ran), unless
+//! someone else has resumed it since Finish. If no agent was there to see that, the move is in doubt.
 //!
 //! The domain is defined only after it has run here, so a move that gives it back has nothing to undo.
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
 pub(crate) mod admission;
 mod define;
+mod ending;
 mod prepare;
 
 use std::io;
@@ -27,12 +29,14 @@ use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
 use self::define::Definer;
+use self::ending::Ending;
 use crate::carrier::flash;
 use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
 use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
+use crate::disks::activation;
 use crate::disks::arriving::ArrivingDisks;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
@@ -87,7 +91,19 @@ impl Arrival {
         file: &Path,
         record: Record,
     ) -> Result<Arc<Self>, Error> {
-        Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None)
+        let this =
+            Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None)?;
+        if let Some(ending) = this.ending().filter(|it| *it != Ending::Aborted)
+            && !this.may_have_run()
+        {
+            this.set_may_have_run(true)?;
+            // With no stand-in, as after a power cut, the handover says that it cannot tell what has
+            // happened. The source then keeps its copy, and does not resume it.
+            if ending == Ending::Other {
+                std::fs::remove_file(file).map_err(|it| Error::failed("be found", it))?;
+            }
+        }
+        Ok(this)
     }
 
     fn start(
@@ -97,8 +113,11 @@ impl Arrival {
     ) -> Result<Arc<Self>, Error> {
         let copy = Arc::new(copy);
         let definer = Arc::new(Definer::new(copy.clone(), belongings));
-        let early = Arc::downgrade(&definer);
-        let after_gap = move || early.upgrade().iter().for_each(|it| it.write_if_pivoted());
+        let (early, watched) = (Arc::downgrade(&definer), Arc::downgrade(&copy));
+        let after_gap = move || {
+            watched.upgrade().inspect(|it| it.follow_events());
+            early.upgrade().inspect(|it| it.write_early());
+        };
         let protection = match copy.is_streamed() {
             // It has all its pages before it runs.
             true => Arc::default(),
@@ -140,10 +159,17 @@ impl Arrival {
                         (flags, cookie)
                     }
                 };
-                match job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default()) {
+                // If this agent dies, libvirt must not end the QEMU as `virsh destroy` would.
+                _ = job.keep_open(domain, &[]);
+                let log_at_finish = Some(ending::log_offset(domain));
+                self.copy.change(|record| Record { log_at_finish, ..record })?;
+                let finished =
+                    job.finish_with(domain, flags | flags::PAUSED, &cookie.unwrap_or_default());
+                job.hang_up();
+                match finished {
                     // Perhaps only the reply is lost. To give the guest back now would spoil its bitmaps.
-                    Err(decant_libvirt::Error::Disconnected(_)) => self.copy.libvirt.connect()?,
-                    finished => finished.map(|()| job)?,
+                    Ok(()) | Err(Disconnected(_)) => self.copy.libvirt.connect()?,
+                    Err(error) => return Err(error.into()),
                 }
             }
             None => self.copy.libvirt.connect()?,
@@ -151,7 +177,10 @@ impl Arrival {
         match connection.state(domain)? {
             State::Paused(PauseReason::User) => {}
             // Root has resumed it. It must not be given back now.
-            State::Running => {
+            State::Running
+            | State::Asleep
+            | State::Halted
+            | State::Paused(PauseReason::IoError) => {
                 if self.copy.record().lacks_flash
                     && let Err(error) = self.store_flash(&mut connection, &sent_flash)
                 {
@@ -175,6 +204,8 @@ impl Arrival {
         }
         if self.copy.stays_paused {
             self.copy.activate(&mut connection)?;
+        } else {
+            activation::forestall_abort(&mut connection, domain)?;
         }
         self.store_flash(&mut connection, &sent_flash)?;
         Ok(connection)
@@ -205,8 +236,32 @@ impl Arrival {
     }
 
     fn on_running(&self, connection: &mut Connection) -> Result<(), Error> {
+        // libvirt takes a guest that has arrived asleep for running. QEMU refuses this for any other.
+        if self.copy.is_streamed() {
+            _ = connection.qmp(&self.copy.domain, "system_wakeup", serde_json::json!({}));
+        }
         interrupts::repeat(connection, &self.copy.domain)
-            .map_err(|it| self.copy.blame("resume", it))
+            .map_err(|it| self.copy.blame("resume", it))?;
+        self.copy.change(|record| Record { has_resumed: true, ..record })
+    }
+
+    /// `None` while QEMU lives, and if it has ended before Finish or was given back.
+    fn ending(&self) -> Option<Ending> {
+        let offset = self.copy.record().log_at_finish.filter(|_| !self.copy.is_alive())?;
+        Some(ending::since(&self.copy.domain, offset))
+    }
+
+    /// Whether someone has saved or migrated the guest, which takes all its pages.
+    fn was_taken_whole(&self) -> bool {
+        matches!(self.ending(), Some(Ending::Saved | Ending::Migrated))
+    }
+
+    /// Settles whether a guest that decant has not resumed can be given back. Call it before the kill.
+    fn note_others_use(&self) -> Result<(), Error> {
+        match self.copy.was_resumed() || self.was_taken_whole() {
+            true => self.set_may_have_run(true),
+            false => self.copy.change(|record| Record { log_at_finish: None, ..record }),
+        }
     }
 
     fn restore_checkpoints(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
@@ -306,7 +361,7 @@ impl Vmm for Arrival {
         let failed = |error| self.copy.blame("resume", error);
         let (domain, was_asked) = (&self.copy.domain, self.may_have_run());
         self.copy.process()?;
-        if was_asked && self.copy.stays_paused {
+        if was_asked && (self.copy.stays_paused || self.copy.record().has_resumed) {
             return Ok(());
         }
         // An earlier agent has resumed it, and a change that waits for that agent's job must not get in.
@@ -343,7 +398,9 @@ impl Vmm for Arrival {
         match connection.state(domain) {
             Ok(State::Running | State::Asleep | State::Halted) => self.on_running(&mut connection),
             // A disk is locked, most likely, and perhaps by a source that someone has resumed.
-            Ok(State::Paused(PauseReason::User)) if !was_asked && self.is_alive() => {
+            Ok(State::Paused(PauseReason::User))
+                if !was_asked && self.is_alive() && !error.is_timeout() =>
+            {
                 self.set_may_have_run(false)?;
                 if self.refused_since.get_or_init(Instant::now).elapsed() > REFUSAL_TIMEOUT {
                     return Err(self.give_back(error));
@@ -356,6 +413,14 @@ impl Vmm for Arrival {
 
     /// Autostart comes only now, or a reboot in postcopy could boot a second copy.
     fn define(&self) -> Result<Option<String>, Error> {
+        // Whoever has moved it on has found no definition to take along, so the source keeps its own.
+        if self.ending() == Some(Ending::Migrated) {
+            return Ok(Some(
+                "someone migrated it on from the destination before it was defined there; \
+                            its definition is still on the source"
+                    .into(),
+            ));
+        }
         let mut connection = self.copy.connect("be defined")?;
         // Within the job, so that a call which waits for that finds a definition to change.
         let refusal = self.definer.write(&mut connection)?;
@@ -377,7 +442,7 @@ impl Vmm for Arrival {
     }
 
     fn has_shut_down(&self) -> bool {
-        self.may_have_run() && self.copy.has_shut_down()
+        self.may_have_run() && (self.was_taken_whole() || self.copy.has_shut_down())
     }
 
     fn why_ended(&self) -> Option<String> {
@@ -399,6 +464,12 @@ impl Vmm for Arrival {
 
     fn kill(&self) {
         let domain = &self.copy.domain;
+        if !self.may_have_run()
+            && self.copy.record().log_at_finish.is_some()
+            && let Err(error) = self.note_others_use()
+        {
+            tracing::warn!(vm = domain.name, %error, "cannot record whether it has run");
+        }
         // The source's guest may share its TPM's state.
         if !self.may_have_run() && self.copy.is_alive() && tpm_placeholder::is_recorded(domain) {
             let connection = self.copy.libvirt.connect().map_err(Into::into);
@@ -418,6 +489,10 @@ impl Vmm for Arrival {
 }
 
 impl Mover for Arrival {
+    fn knows_its_end(&self) -> bool {
+        self.never_ran() || self.was_taken_whole()
+    }
+
     fn conclude(&self, end: End) -> Result<(), Error> {
         if end != End::Runs {
             self.kill();
@@ -433,6 +508,7 @@ impl Mover for Arrival {
         let mut connection = self.copy.connect("be handed back")?;
         match (end, self.copy.record().is_settled) {
             (_, true) => {}
+            _ if self.ending() == Some(Ending::Migrated) => {}
             // The handover's own record was lost.
             (End::Runs, false) => drop(self.define()?),
             // The VM is lost. Its copied disks and variables are newest here, so it is defined here too.

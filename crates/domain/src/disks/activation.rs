@@ -10,12 +10,29 @@ pub fn activate(connection: &mut Connection, domain: &Domain) -> Result<(), Erro
     if has_command(connection, domain)? {
         return connection.qmp(domain, COMMAND, json!({ "active": true })).map(drop);
     }
+    activate_each(connection, domain)
+}
+
+fn activate_each(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let disks = connection.qmp(domain, "query-block", json!({}))?;
     let mut images = disks.as_array().into_iter().flatten().filter_map(|it| it.get("inserted"));
     images.try_for_each(|image| {
         let node = image["node-name"].as_str().unwrap_or_default();
         activate_by_export(connection, domain, node, image["ro"] == false)
     })
+}
+
+/// A QEMU before 10.0 aborts if a call such as `virsh dump` or `blockresize` finds its disks inactive, and
+/// one that has been waiting runs before the resume. So this activates them, as far as that can be done.
+/// The resume says what is wrong with any other.
+pub fn forestall_abort(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    if connection.qmp(domain, "query-version", json!({}))?["qemu"]["major"].as_u64() >= Some(10) {
+        return Ok(());
+    }
+    match activate_each(connection, domain) {
+        Err(Error::Monitor(_)) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Activates one writable block node.

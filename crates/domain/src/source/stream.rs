@@ -8,7 +8,7 @@ use decant_libvirt::{Flash, JobStats, State, cookie_statistics};
 use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::Departure;
+use super::{Departure, is_migrating_out};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu;
@@ -17,13 +17,21 @@ use crate::disks::bitmap_storage::NodesWithBitmaps;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
-use crate::resume_blocker;
 use crate::steps::{SEND, SEND_WITH_LATE_BAR};
+use crate::{read_status, resume_blocker};
 
-/// How often libvirt is asked to abort a stream that goes on.
-const ABORT_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a stream that is to end is looked at.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long it is given to end by itself, and after each abort.
+const ABORT_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long the attempt to resume the guest fails, which shows, and is repeated.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// When libvirt is next asked to abort a stream, and when that is given up.
+struct Abort {
+    due: Instant,
+    deadline: Instant,
+}
 
 /// What the agent that began a stream knows of it.
 pub(super) struct Sending {
@@ -52,13 +60,13 @@ impl Sending {
 impl Departure {
     /// Takes the job from a Perform that this agent is waiting for, by having libvirt abort that.
     pub(super) fn interrupt_perform(&self) -> Result<MutexGuard<'_, Option<Job>>, Error> {
-        let deadline = Instant::now() + ABORT_TIMEOUT;
+        let mut abort = self.plan_abort();
         loop {
-            if let Some(job) = self.job.try_lock_for(ABORT_INTERVAL) {
+            if let Some(job) = self.job.try_lock_for(POLL_INTERVAL) {
                 return Ok(job);
             }
             if self.copy.is_streamed() && self.pause_reached() == Pause::Asked {
-                self.abort(deadline)?;
+                self.abort(&mut abort)?;
             }
         }
     }
@@ -71,18 +79,35 @@ impl Departure {
         }
         let (domain, failed) = (&self.copy.domain, |error| self.copy.blame("resume", error));
         job.confirm(domain, JOB, true).map_err(failed)?;
-        let deadline = Instant::now() + ABORT_TIMEOUT;
+        let mut abort = self.plan_abort();
         while job.job(domain, false).map_err(failed)?.is_some_and(|it| it.is_outgoing_migration()) {
-            self.abort(deadline)?;
-            std::thread::sleep(ABORT_INTERVAL);
+            self.abort(&mut abort)?;
+            std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
     }
 
-    fn abort(&self, deadline: Instant) -> Result<(), Error> {
-        if Instant::now() > deadline {
+    fn plan_abort(&self) -> Abort {
+        let (now, is_relayed) = (Instant::now(), self.copy.libvirt.fallback_migrate_uri.is_none());
+        Abort {
+            due: if is_relayed { now + ABORT_INTERVAL } else { now },
+            deadline: now + ABORT_TIMEOUT,
+        }
+    }
+
+    /// libvirt's abort ends whatever job the domain has by then, which may be a call that was waiting.
+    /// So the relay is cut instead, and only a migration that goes on regardless is aborted.
+    fn abort(&self, abort: &mut Abort) -> Result<(), Error> {
+        self.relay.get().inspect(|relay| relay.close());
+        let now = Instant::now();
+        if now > abort.deadline {
             return Err(Error::failed("resume", "libvirt has yet to abort its migration"));
         }
+        if now < abort.due || !read_status(&self.copy.domain).is_ok_and(|it| is_migrating_out(&it))
+        {
+            return Ok(());
+        }
+        abort.due = now + ABORT_INTERVAL;
         self.copy.ask("resume", |connection, domain| match connection.abort_job(domain) {
             // The job has just ended.
             Err(decant_libvirt::Error::Refused { .. }) => Ok(()),

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use parking_lot::Mutex;
 
 use crate::definition::{self, DEFINITION_DIR, Stamp};
@@ -60,6 +60,15 @@ pub(crate) fn why_unwritable(
 pub(crate) fn check(connection: &mut Connection, domain: &Domain, xml: &str) -> io::Result<()> {
     let why = why_unwritable(connection, domain, xml).map_err(io::Error::other)?;
     why.map_or(Ok(()), |why| Err(io::Error::other(why)))
+}
+
+/// Fails if libvirt would refuse `xml` as a definition, as it does one whose emulator this host lacks.
+/// After the resume it would be too late to leave the guest on its source.
+pub(crate) fn check_accepted(connection: &mut Connection, xml: &str) -> Result<(), String> {
+    let _lock = LOCK.lock();
+    let defined = DomainXml::parse(xml).and_then(|it| connection.define(&it.as_probe(&probe())));
+    let removed = defined.and_then(|()| connection.undefine(&probe()));
+    removed.map_err(|error| format!("this host would not take its definition: {error}"))
 }
 
 /// Removes a probe that was left by the death of the agent, of libvirtd or of the host.

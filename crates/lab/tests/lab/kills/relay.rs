@@ -34,7 +34,8 @@ pub enum Moment {
     After(Call),
 }
 
-/// Lets what is held go on, if it is sent `true`. Otherwise its connection is closed.
+/// Lets what is held go on, if it is sent `true`. Otherwise it is dropped. Its connection ends with
+/// the agent, unless libvirtd keeps that open.
 pub type Release = Sender<bool>;
 
 /// What to hold, and whom to tell.
@@ -97,7 +98,7 @@ impl Relay {
             if let Some((_, test)) = due {
                 let (release, released) = channel();
                 if test.send(release).is_ok() && released.recv() != Ok(true) {
-                    return Ok(());
+                    continue;
                 }
             }
             message.write(to)?;

@@ -1,0 +1,10 @@
+#!/bin/bash
+# `virsh suspend` on the source in precopy succeeds. The guest must still be paused once it has moved.
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b; FILL=96 boot a web; fleet a b; throttle a 20mbit
+await 60 listed web; decant vm migrate web --to b --postcopy never --no-wait || fail "no move"
+await 60 phase active || fail "no precopy"
+v a suspend web || fail "suspend"
+throttle a 10gbit; await 60 phase completed || fail "the move does not complete"
+! runs b web || bug "the guest that was suspended runs"
+fine "it is $(state b web)"

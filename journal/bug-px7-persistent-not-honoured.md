@@ -1,0 +1,11 @@
+# PX7. `--persistent --undefinesource` succeeded, and did neither
+
+**Showed.** With a definition that the destination's libvirt refused, the call exited with 0, and the domain was transient there.
+
+**Found by** the tester of the proxy.
+
+**Cause.** The definition was first tried after the resume.
+
+**Fix.** Admission has libvirt define and undefine it under the probe's name, with a kernel that is no file. A refusal fails the move before Prepare.
+
+**Test.** `checks/findings/libvirt/definition-refused-ahead.sh`.

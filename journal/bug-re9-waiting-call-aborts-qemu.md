@@ -1,0 +1,11 @@
+# RE9, RE10. A waiting call aborted Debian 12's QEMU
+
+**Showed.** `virsh dump` on the destination, or `blockresize` on the source of a move that failed in its pause, killed the guest.
+
+**Found by** the tester who checked a record of domains under load.
+
+**Cause.** The call ran between the job's end and the resume. A QEMU before 10.0 asserts that its disks are active.
+
+**Fix.** Such a source activates them within the job. A destination does so before it records that the guest may run, so an abort before that leaves the guest on its source.
+
+**Test.** `checks/findings/libvirt/dump-kills-arrival.sh` and `waiting-call-kills-source.sh`.
