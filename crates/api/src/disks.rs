@@ -127,6 +127,13 @@ pub enum Expected {
     },
 }
 
+impl Expected {
+    /// Whether it is the place of a copy on the network.
+    pub fn is_copy_to_network(&self) -> bool {
+        matches!(self, Self::Served(ServedImage { copy: Some(_), .. }))
+    }
+}
+
 /// An RBD image, an iSCSI LUN or an NBD export, as the source's QEMU has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ServedImage {
@@ -145,6 +152,31 @@ pub struct ServedImage {
     pub peers: Vec<Peer>,
     /// Its size, unless the VM can make it grow.
     pub bytes: Option<u64>,
+    /// Set if the disk is copied `there`, which must then be blank, and not the source's image.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<Box<CopyPlace>>,
+}
+
+/// How to read the image on the network into which a disk is copied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CopyPlace {
+    /// The image's format.
+    pub format: String,
+    /// Whether it is encrypted.
+    pub is_encrypted: bool,
+    /// As whom to ask for it.
+    pub login: Login,
+}
+
+/// As whom QEMU asks a server for an image.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Login {
+    /// The user of Ceph or CHAP.
+    pub user: Option<String>,
+    /// The UUID or the usage of libvirt's secret for that user.
+    pub secret: Option<String>,
+    /// The iSCSI initiator's name.
+    pub initiator: Option<String>,
 }
 
 /// Where a domain's XML has an image on the network.

@@ -1,6 +1,6 @@
 //! The images that QEMU itself reaches over the network.
 
-use decant_api::disks::{Location, Server};
+use decant_api::disks::{Location, Login, Server};
 use roxmltree::Node;
 
 use crate::DomainXml;
@@ -21,6 +21,8 @@ pub struct NetworkImage {
     pub is_top: bool,
     /// Whether it has no header, which could name further images or make it grow.
     pub is_raw: bool,
+    /// As whom QEMU asks for it.
+    pub login: Login,
 }
 
 impl NetworkImage {
@@ -40,7 +42,16 @@ impl NetworkImage {
             servers.push(Server::at_path(config_of(source).unwrap_or(CEPH_CONFIG)));
         }
         let index = source.attribute("index").or(image.attribute("index"));
+        let auth = child(source, "auth").or(child(image, "auth"));
+        let secret = auth.and_then(|it| child(it, "secret"));
+        let iqn = child(source, "initiator").and_then(|it| child(it, "iqn"));
+        let text = |node: Option<Node<'_, '_>>, name| node?.attribute(name).map(String::from);
         Some(Self {
+            login: Login {
+                user: text(auth, "username"),
+                secret: text(secret, "uuid").or(text(secret, "usage")),
+                initiator: text(iqn, "name"),
+            },
             location: Location { protocol: protocol.into(), name, servers },
             index: index.and_then(|it| it.parse().ok()),
             is_top: is_named(image, "disk"),

@@ -3,12 +3,18 @@
 use roxmltree::Node;
 
 use crate::message::Procedure;
-use crate::xdr::Encoder;
+use crate::xdr::{Decoder, Encoder};
 use crate::xml::is_named;
 use crate::{Connection, DomainXml, Error, Uuid};
 
 const LOOKUP_BY_UUID: Procedure = Procedure::remote(141);
+const GET_VALUE: Procedure = Procedure::remote(145);
 const LOOKUP_BY_USAGE: Procedure = Procedure::remote(147);
+
+// As in `virSecretUsageType`.
+const VOLUME: u32 = 1;
+const CEPH: u32 = 2;
+const ISCSI: u32 = 3;
 
 impl Connection {
     /// Fails unless this host has every secret that a domain's disks name. It reads none of them.
@@ -17,18 +23,37 @@ impl Connection {
         let mut lookups = below.filter(|it| is_named(*it, "secret")).filter_map(lookup);
         lookups.try_for_each(|(procedure, arguments)| self.call(procedure, arguments).map(drop))
     }
+
+    /// The value of the secret with that UUID or usage, for a disk of that `protocol`. libvirt gives
+    /// out no private one.
+    pub fn secret_value(&mut self, name: &str, protocol: &str) -> Result<Vec<u8>, Error> {
+        let (procedure, arguments) = match name.parse() {
+            Ok(uuid) => by_uuid(uuid),
+            Err(_) => by_usage(if protocol == "rbd" { CEPH } else { ISCSI }, name),
+        };
+        let secret = self.call(procedure, arguments)?;
+        let reply = self.call(GET_VALUE, Encoder::default().fixed(&secret).u32(0))?;
+        Ok(Decoder::new(&reply).bytes()?.into())
+    }
 }
 
 fn lookup(secret: Node<'_, '_>) -> Option<(Procedure, Encoder)> {
     if let Some(uuid) = secret.attribute("uuid") {
-        return Some((LOOKUP_BY_UUID, Encoder::default().fixed(&uuid.parse::<Uuid>().ok()?.0)));
+        return uuid.parse().ok().map(by_uuid);
     }
-    // As in `virSecretUsageType`.
     let kind = match secret.attribute("type")? {
-        "passphrase" => 1,
-        "ceph" => 2,
-        "iscsi" => 3,
+        "passphrase" => VOLUME,
+        "ceph" => CEPH,
+        "iscsi" => ISCSI,
         _ => return None,
     };
-    Some((LOOKUP_BY_USAGE, Encoder::default().u32(kind).bytes(secret.attribute("usage")?)))
+    Some(by_usage(kind, secret.attribute("usage")?))
+}
+
+fn by_uuid(uuid: Uuid) -> (Procedure, Encoder) {
+    (LOOKUP_BY_UUID, Encoder::default().fixed(&uuid.0))
+}
+
+fn by_usage(kind: u32, usage: &str) -> (Procedure, Encoder) {
+    (LOOKUP_BY_USAGE, Encoder::default().u32(kind).bytes(usage))
 }

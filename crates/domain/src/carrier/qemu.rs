@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use decant_api::Parameters;
 use decant_api::agent::Offer;
+use decant_api::proxy::Copies;
 use decant_api::stream::{Stream, StreamValue, needs_multifd};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
@@ -100,7 +101,17 @@ impl Libvirt {
     }
 
     /// Fits the stream that the proxy's caller asks for to the relay, and to the domain's QEMU.
-    pub fn stream_for_caller(&self, domain: &Domain, mut stream: Stream) -> Result<Stream, Error> {
+    /// Of the caller's `copies`, it makes none [onto the disk itself](Self::split_copies).
+    pub fn stream_for_caller(
+        &self,
+        domain: &Domain,
+        mut stream: Stream,
+        (copies, destination_xml): (&Copies, Option<&str>),
+    ) -> Result<Stream, Error> {
+        let (shared, rest) = self.split_copies(domain, copies, destination_xml)?;
+        if !shared.is_empty() {
+            copy_only(&mut stream, rest);
+        }
         // The relay has its own TLS, and a Unix socket cannot send without a copy.
         stream.flags &= !(flags::TLS | flags::ZEROCOPY);
         stream.parameters.retain(|(name, _)| name != "tls.destination");
@@ -118,6 +129,21 @@ impl Libvirt {
 pub fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
     let version = connection.qmp(domain, "query-version", json!({}))?;
     Ok(version["qemu"]["major"].as_u64() >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD))
+}
+
+fn copy_only(stream: &mut Stream, copies: Copies) {
+    let (Copies::Whole(targets) | Copies::Top(targets)) = copies else {
+        stream.flags &= !COPIES_DISKS;
+        stream.parameters.retain(|(name, _)| !name.starts_with("migrate_disks"));
+        return;
+    };
+    let targets = Vec::from_iter(targets.into_iter().map(StreamValue::Text));
+    stream.parameters.retain(|(name, disk)| match name.as_str() {
+        "migrate_disks" => false,
+        "migrate_disks_detect_zeroes" => targets.contains(disk),
+        _ => true,
+    });
+    stream.parameters.extend(targets.into_iter().map(|it| ("migrate_disks".into(), it)));
 }
 
 /// The compression that goes with multifd goes too.

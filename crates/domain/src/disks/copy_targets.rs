@@ -19,7 +19,7 @@ use crate::disks::left_behind::is_stranded;
 use crate::disks::occupant::Occupant;
 use crate::disks::own_files::OwnFiles;
 use crate::disks::qcow2::Header;
-use crate::disks::qemu_img::{self, Alone, Contents};
+use crate::disks::qemu_img::{self, Alone, Contents, Medium};
 use crate::disks::real_paths::{follow, read_header};
 use crate::disks::space::{Copy, thin_volume};
 use crate::disks::users::users;
@@ -124,10 +124,9 @@ impl Target {
         }
         let (start, is_device) = (&read_header(storage, file)?, stat.is_device());
         let occupant = Occupant {
-            path,
+            medium: Medium::local(path, is_device),
             format,
             is_encrypted: wanted.is_encrypted,
-            is_device,
             may_be_open: is_ordered,
             start,
         };

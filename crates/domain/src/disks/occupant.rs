@@ -3,20 +3,19 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use crate::disks::qcow2::{BACKING_FORMAT, Header, bytes_in, number_in};
-use crate::disks::qemu_img::{Alone, Contents};
+use crate::disks::qemu_img::{Alone, Contents, Medium};
 
 const SECTOR_BYTES: usize = 512;
 
-/// The file or device at a copy's path.
+/// The file or device at a copy's path, or its image on the network.
 pub(crate) struct Occupant<'a> {
-    pub path: &'a Path,
+    pub medium: Medium,
     /// The format in which QEMU would open it.
     pub format: &'a str,
     pub is_encrypted: bool,
-    pub is_device: bool,
     /// Whether the QEMU that awaits the copy may have it open, as after the Prepare of the proxy's caller.
     pub may_be_open: bool,
     /// Its first bytes.
@@ -40,16 +39,11 @@ impl Occupant<'_> {
     }
 
     fn judge(&self, look: impl Fn(Alone) -> io::Result<Contents>) -> io::Result<Contents> {
-        let (header, image) = (
-            self.header(),
-            Alone::new(self.path, self.format, self.is_device).maybe_open(self.may_be_open),
-        );
+        let (header, image) =
+            (self.header(), self.medium.image(self.format).maybe_open(self.may_be_open));
         let number = |at, length| number_in(self.start, at, length).map_err(io::Error::other);
-        let part = |offset, bytes| {
-            Alone::part(self.path, self.is_device, offset, bytes)
-                .maybe_open(self.may_be_open)
-                .contents()
-        };
+        let part =
+            |offset, bytes| self.medium.part(offset, bytes).maybe_open(self.may_be_open).contents();
         // `qemu-img` would follow their names as root.
         if self.has_data_elsewhere() {
             Err(io::Error::other(

@@ -1,10 +1,13 @@
 //! What decant asks of `qemu-img`.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use decant_vmm::disks::READ_TIMEOUT;
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::{Value, json};
 
 /// The exit code of `timeout`.
@@ -13,8 +16,20 @@ const TIMED_OUT: i32 = 124;
 /// Seconds in which to find some data on a disk. A disk that is in use has some near its start.
 const GLANCE_TIMEOUT: &str = "5";
 
-/// An image's name for `qemu-img`, which leaves out its backing files.
-pub struct Alone(Value);
+/// Seconds in which a server must give an image's first bytes.
+const OPEN_TIMEOUT: &str = "20";
+
+/// The ID of a [`Medium`]'s secret.
+pub const SECRET: &str = "login";
+
+/// Where an image's bytes are: in a file, on a device, or on the network.
+pub struct Medium {
+    node: Value,
+    secret: Option<Vec<u8>>,
+}
+
+/// An image's name for `qemu-img`, which leaves out its backing files, and its medium's secret.
+pub struct Alone(Value, Option<Vec<u8>>);
 
 /// What a guest would read from an image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,22 +39,52 @@ pub enum Contents {
     TooBigToTell,
 }
 
-impl Alone {
-    pub fn new(path: &Path, format: &str, is_device: bool) -> Self {
-        let mut image = json!({ "driver": format, "file": file(path, is_device) });
+impl Medium {
+    pub fn local(path: &Path, is_device: bool) -> Self {
+        let driver = if is_device { "host_device" } else { "file" };
+        // This host's cache of a device knows nothing of another host's writes.
+        let node = json!({ "driver": driver, "filename": path, "cache": { "direct": is_device } });
+        Self { node, secret: None }
+    }
+
+    /// QEMU's options for the `node` may refer to the `secret` as [`SECRET`].
+    pub fn on_network(node: Value, secret: Option<Vec<u8>>) -> Self {
+        Self { node, secret }
+    }
+
+    /// The image that it holds.
+    pub fn image(&self, format: &str) -> Alone {
+        let mut image = json!({ "driver": format, "file": self.node });
         if format == "qcow2" {
             image["backing"] = json!(null);
         }
-        Self(image)
+        Alone(image, self.secret.clone())
     }
 
-    /// A file's bytes as they are, from `offset` on: that many, or all.
-    pub fn part(path: &Path, is_device: bool, offset: usize, bytes: Option<usize>) -> Self {
-        let mut part = json!({ "driver": "raw", "file": file(path, is_device), "offset": offset });
+    /// Its bytes as they are, from `offset` on: that many, or all.
+    pub fn part(&self, offset: usize, bytes: Option<usize>) -> Alone {
+        let mut part = self.image("raw");
+        part.0["offset"] = offset.into();
         if let Some(bytes) = bytes {
-            part["size"] = bytes.into();
+            part.0["size"] = bytes.into();
         }
-        Self(part)
+        part
+    }
+
+    /// Its first 64 KiB.
+    pub fn start(&self) -> io::Result<Vec<u8>> {
+        let copy = memfd_create("header", MemfdFlags::CLOEXEC)?;
+        let path = format!("/proc/{}/fd/{}", std::process::id(), copy.as_raw_fd());
+        let (from, to) = (format!("if={}", self.image("raw").name()), format!("of={path}"));
+        let arguments = ["dd", "bs=64k", "count=1", &from, &to];
+        let output = run(OPEN_TIMEOUT, &arguments, self.secret.as_deref())?;
+        if output.status.success() { std::fs::read(path) } else { Err(complaint(&output)) }
+    }
+}
+
+impl Alone {
+    pub fn new(path: &Path, format: &str, is_device: bool) -> Self {
+        Medium::local(path, is_device).image(format)
     }
 
     /// If so, it can be read though a QEMU has it open for writing.
@@ -71,7 +116,8 @@ impl Alone {
     fn compare_with_zeros(&self, timeout: &str, options: &str) -> io::Result<Contents> {
         // The longer of two images is compared with zeros.
         let nothing = format!("json:{}", json!({ "driver": "null-co", "size": 0 }));
-        let output = run(timeout, &["compare", options, &self.name(), &nothing])?;
+        let output =
+            run(timeout, &["compare", options, &self.name(), &nothing], self.1.as_deref())?;
         match output.status.code() {
             Some(0) => Ok(Contents::Zeros),
             Some(1) => Ok(Contents::Data),
@@ -86,7 +132,8 @@ impl Alone {
     }
 
     fn extents(&self) -> io::Result<Vec<Value>> {
-        Ok(serde_json::from_slice(&ask(&["map", "--output=json", &self.name()])?)?)
+        let map = ask_with(&["map", "--output=json", &self.name()], self.1.as_deref())?;
+        Ok(serde_json::from_slice(&map)?)
     }
 
     pub fn remove_bitmaps(&self) -> io::Result<()> {
@@ -95,12 +142,6 @@ impl Alone {
         let mut names = bitmaps.filter_map(|it| it["name"].as_str());
         names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.name(), name]).map(drop))
     }
-}
-
-fn file(path: &Path, is_device: bool) -> Value {
-    let driver = if is_device { "host_device" } else { "file" };
-    // This host's cache of a device knows nothing of another host's writes.
-    json!({ "driver": driver, "filename": path, "cache": { "direct": is_device } })
 }
 
 /// Makes `path` a thin, blank image, over any `backing` file of that format. It overwrites what is there.
@@ -130,15 +171,29 @@ pub fn measure(path: &Path, format: &str) -> io::Result<u64> {
 }
 
 fn ask(arguments: &[&str]) -> io::Result<Vec<u8>> {
-    let output = run(READ_TIMEOUT, arguments)?;
+    ask_with(arguments, None)
+}
+
+fn ask_with(arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Vec<u8>> {
+    let output = run(READ_TIMEOUT, arguments, secret)?;
     if output.status.success() { Ok(output.stdout) } else { Err(complaint(&output)) }
 }
 
-fn run(timeout: &str, arguments: &[&str]) -> io::Result<Output> {
+fn run(timeout: &str, arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Output> {
     let mut command = Command::new("timeout");
-    command.args([timeout, "qemu-img"]).args(arguments).stdin(Stdio::null()).output()
+    command.args([timeout, "qemu-img"]).args(arguments).stdin(Stdio::null());
+    // Any user can read a command line.
+    if let Some(secret) = secret {
+        let mut file = File::from(memfd_create("secret", MemfdFlags::CLOEXEC)?);
+        file.write_all(secret)?;
+        command.args(["--object", &format!("secret,id={SECRET},file=/proc/self/fd/0")]).stdin(file);
+    }
+    command.output()
 }
 
 fn complaint(output: &Output) -> io::Error {
-    io::Error::other(String::from_utf8_lossy(&output.stderr).trim())
+    match output.status.code() {
+        Some(TIMED_OUT) => io::ErrorKind::TimedOut.into(),
+        _ => io::Error::other(String::from_utf8_lossy(&output.stderr).trim()),
+    }
 }

@@ -165,7 +165,8 @@ impl SetUp<'_> {
         let Self { libvirt, order, domain, .. } = self;
         let xml = order.destination_xml.clone().map(StreamValue::Text);
         stream.parameters.extend(xml.map(|it| ("destination_xml".into(), it)));
-        let mut stream = libvirt.stream_for_caller(domain, stream).map_err(internal)?;
+        let disks = (&order.copies, order.destination_xml.as_deref());
+        let mut stream = libvirt.stream_for_caller(domain, stream, disks).map_err(internal)?;
         let mut connection = libvirt.connect().map_err(internal)?;
         let disks = libvirt.plan_disks(&mut connection, domain).map_err(internal)?;
         stream.images_with_bitmaps =
@@ -198,8 +199,10 @@ impl SetUp<'_> {
                 departure.keep_definition().map_err(internal)?;
             }
             let (_marks, images) = mark_disks(&offer)?;
-            if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
-                return Err(StartError::cannot_carry("it copies a disk to the network"));
+            let mirrors_all = copies_in(&images) == departure.mirrored_disks()
+                && !images.iter().any(|it| it.expected.is_copy_to_network());
+            if offer.stream.is_none() && !mirrors_all {
+                return Err(StartError::cannot_carry("it copies a disk to or from the network"));
             }
             let mut outgoing = self.prepare_destination(offer, images)?;
             let asked = leftover::Asked {

@@ -195,7 +195,15 @@ impl Admission<'_> {
             Some(_) => Definition::Goes,
             None => Definition::GoesUnproven,
         };
-        let disks = (&call.copies, call.destination_xml.as_deref(), definition);
+        let xml = call.destination_xml.as_deref();
+        let (shared, _) = self.passages.libvirt.split_copies(&self.domain, &call.copies, xml)?;
+        if let Some(target) = shared.first() {
+            return Err(Refusal::Disks(format!(
+                "both hosts have the same image on the network for {target}, which libvirt would \
+                 copy onto itself; name the other disks in `--migrate-disks`, or copy none"
+            )));
+        }
+        let disks = (&call.copies, xml, definition);
         let examine = |images| {
             self.passages
                 .peers

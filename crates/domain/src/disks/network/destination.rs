@@ -1,19 +1,17 @@
 //! The destination's part: that it reaches the source's servers, and that its QEMU has.
 
+use std::fmt::Display;
 use std::net::SocketAddr;
 
-use decant_api::disks::{Location, Peer, ServedImage};
+use decant_api::disks::{Peer, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
-use decant_vmm::disks::peers::{connections, reach};
+use decant_vmm::disks::peers::connections;
 use serde::{Deserialize, Serialize};
 
-use super::servers::{VOUCH, carrying, is_ceph, node_sizes, provable, resolve};
+use super::servers::{VOUCH, carrying, is_ceph, node_sizes, provable, reach_first, resolve};
 use crate::Libvirt;
 use crate::disks::error::DiskError;
-
-/// How many of a disk's addresses are tried, one after the other.
-const MAX_TRIED: usize = 4;
 
 /// A network disk that an arriving QEMU must have when its guest first runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +24,8 @@ pub(crate) struct ProvenNode {
 }
 
 impl Libvirt {
-    /// Fails unless this host would ask the source's server for the source's image.
+    /// Fails unless this host would ask the source's server for the source's image, or the place
+    /// of a copy is blank.
     pub(crate) fn verify_served(&self, image: &ServedImage) -> Result<(), String> {
         let ServedImage { name, there, peers, .. } = image;
         // Before anything is looked up or dialled for another host.
@@ -34,13 +33,17 @@ impl Libvirt {
         if let Some(server) = unlisted.filter(|_| !self.trusts_sources()) {
             return Err(format!("its storage at `{server}` is not among `storage_servers` here"));
         }
+        if let Some(place) = &image.copy {
+            return self.check_blank(there, place);
+        }
+        // The operator's word is for a server, and not for every image on it.
+        if there.to_string() != *name {
+            return Err(renamed(name, there));
+        }
         if self.vouches_for(there) {
             return Ok(());
         }
         let remedy = format!("if every host has the same disk there, {VOUCH}");
-        if there.to_string() != *name {
-            return Err(format!("{name} on the source would be {there} here; {remedy}"));
-        }
         let mut addresses = resolve(there);
         if is_ceph(there) {
             let has_monitor = addresses.iter().any(|it| image.resolved.contains(&it.ip()));
@@ -48,7 +51,9 @@ impl Libvirt {
                 return Err(format!("{name} has other monitors here than on the source; {remedy}"));
             }
             let osds = peers.iter().map(|it| it.address).collect();
-            addresses = carrying(there, &[], &osds);
+            // For an image that no QEMU has open, the source has reached a monitor.
+            addresses.retain(|monitor| peers.iter().any(|it| it.address == *monitor));
+            addresses.extend(carrying(there, &[], &osds));
         }
         match difference(&reach_first(there, &addresses)?, peers) {
             Some(difference) => Err(format!("{name} {difference}; {remedy}")),
@@ -93,7 +98,7 @@ impl Libvirt {
                 .into());
             };
             let mut addresses = Vec::new();
-            if !is_vouched {
+            if !is_vouched && served.copy.is_none() {
                 let open = connections(pid)?;
                 addresses.extend(
                     served.peers.iter().map(|it| it.address).filter(|it| open.contains(it)),
@@ -138,23 +143,18 @@ pub(crate) fn check_nodes(
     Ok(())
 }
 
+/// Why a disk that is not copied may not have another name on the destination.
+pub(crate) fn renamed(here: &dyn Display, there: &dyn Display) -> String {
+    format!(
+        "{here} on the source would be {there} on the destination; keep its name, or have it copied"
+    )
+}
+
 fn not_connected(name: &str) -> DiskError {
     DiskError::Refused(format!(
         "QEMU here is not connected to the server from which the source has {name}; check that \
          server, and whether a hook or this host's configuration names another"
     ))
-}
-
-/// The first of the addresses that takes a connection, as QEMU would choose it.
-fn reach_first(location: &Location, addresses: &[SocketAddr]) -> Result<Peer, String> {
-    let mut cause = "its server's name has no address".to_owned();
-    for address in addresses.iter().take(MAX_TRIED) {
-        match reach(*address) {
-            Ok(peer) => return Ok(peer),
-            Err(error) => cause = format!("{address}: {error}"),
-        }
-    }
-    Err(format!("{location} cannot be reached from here ({cause})"))
 }
 
 /// Why the machine that this host has reached is none of the source's `peers`.
@@ -173,7 +173,7 @@ fn difference(own: &Peer, peers: &[Peer]) -> Option<String> {
 mod tests {
     use std::net::TcpListener;
 
-    use decant_api::disks::Server;
+    use decant_api::disks::{Location, Server};
     use decant_vmm::disks::peers::describe;
 
     use super::*;
@@ -191,6 +191,7 @@ mod tests {
             resolved: vec![address.ip()],
             peers: vec![describe(address).unwrap()],
             bytes: None,
+            copy: None,
         }
     }
 
@@ -204,13 +205,16 @@ mod tests {
         let vouching = Libvirt { vouched_servers: vec!["127.0.0.1:*".into()], ..host.clone() };
         for (image, named) in [
             (ServedImage { there: two.there, ..one.clone() }, "here, and from"),
-            (ServedImage { name: "nbd:db".into(), ..one.clone() }, "would be nbd:web"),
             (ServedImage { peers: vec![elsewhere], ..one.clone() }, "each host's own"),
             (ServedImage { peers: vec![], ..one.clone() }, "but not here"),
         ] {
             let reason = host.verify_served(&image).expect_err(named);
             assert!(reason.contains(named), "{reason}");
             assert_eq!(vouching.verify_served(&image), Ok(()));
+        }
+        let other = ServedImage { name: "nbd:db".into(), ..one };
+        for host in [host, vouching] {
+            assert!(host.verify_served(&other).unwrap_err().contains("would be nbd:web"));
         }
     }
 

@@ -9,8 +9,13 @@
 //! | after Prepare | have a QEMU that names only proven images, and is connected to those machines |
 //! | between Finish and Resume | still be connected, and have each image at the source's size |
 //!
+//! An image that only the definition names has the first of these. The place of a copy that the proxy's
+//! caller has ordered must be blank instead.
+//!
 //! See `journal/network-disks.md`.
 
+mod contents;
 pub(crate) mod destination;
+pub(crate) mod plan;
 mod servers;
 pub(crate) mod source;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 
-use decant_api::disks::Location;
+use decant_api::disks::{Location, Peer};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain, Error};
-use decant_vmm::disks::peers::canonical;
+use decant_vmm::disks::peers::{canonical, reach};
 use serde_json::json;
 
 use crate::Libvirt;
@@ -18,6 +18,9 @@ const PROTOCOLS: [(&str, u16); 3] = [("rbd", 6789), ("iscsi", 3260), ("nbd", 108
 
 /// Ceph's `ms_bind_port_min` and `ms_bind_port_max`.
 const OSD_PORTS: RangeInclusive<u16> = 6800..=7568;
+
+/// How many of a disk's addresses are tried, one after the other.
+const MAX_TRIED: usize = 4;
 
 pub(super) const VOUCH: &str = "list its server in `vouched_servers`";
 
@@ -30,7 +33,7 @@ pub(super) fn has_proof(image: &NetworkImage) -> bool {
     default_port(&image.location).is_some()
 }
 
-fn default_port(location: &Location) -> Option<u16> {
+pub(super) fn default_port(location: &Location) -> Option<u16> {
     PROTOCOLS.iter().find(|it| it.0 == location.protocol).map(|it| it.1)
 }
 
@@ -45,6 +48,18 @@ pub(super) fn resolve(location: &Location) -> Vec<SocketAddr> {
         (server.host.trim_matches(['[', ']']), port).to_socket_addrs().ok()
     });
     named.flatten().map(canonical).collect()
+}
+
+/// The first of the addresses that takes a connection, as QEMU would choose it.
+pub(super) fn reach_first(location: &Location, addresses: &[SocketAddr]) -> Result<Peer, String> {
+    let mut cause = "its server's name has no address".to_owned();
+    for address in addresses.iter().take(MAX_TRIED) {
+        match reach(*address) {
+            Ok(peer) => return Ok(peer),
+            Err(error) => cause = format!("{address}: {error}"),
+        }
+    }
+    Err(format!("{location} cannot be reached from this host ({cause})"))
 }
 
 /// Those of a QEMU's `connections` that carry the disk, whose servers are at the `resolved` addresses.

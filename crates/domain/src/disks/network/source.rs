@@ -3,14 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::disks::{Expected, Image, Location, ServedImage};
+use decant_api::disks::{CopyPlace, Expected, Image, Location, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::peers::{await_answer, connections, describe, has_room_for_two};
 use decant_vmm::qemu::await_completions;
 
-use super::servers::{VOUCH, carrying, has_proof, node_sizes, provable, resolve};
+use super::plan::{NetworkCopy, top};
+use super::servers::{VOUCH, carrying, has_proof, node_sizes, provable, reach_first, resolve};
 use crate::disks::error::DiskError;
 use crate::disks::text;
 use crate::{Found, Libvirt, find_qemu};
@@ -134,10 +135,6 @@ impl Libvirt {
         for (disk, image, addresses, resolved) in found {
             let can_grow = disk.is_writable && image.is_top && !image.is_raw;
             let served = ServedImage {
-                target: disk.target.clone(),
-                is_top: image.is_top,
-                name: image.location.to_string(),
-                there: image.location.clone(),
                 resolved: resolved.iter().map(SocketAddr::ip).collect(),
                 peers: addresses
                     .into_iter()
@@ -148,11 +145,54 @@ impl Libvirt {
                     .node_name()
                     .and_then(|it| sizes.get(&it).copied())
                     .filter(|_| !can_grow),
+                ..by_name(disk, image)
             };
-            let (path, expected) = (served.name.clone().into(), Expected::Served(served));
-            images.push(Image::new(path, expected));
+            images.push(image_of(served));
         }
         Ok(images)
+    }
+
+    /// As [`Self::describe_network_disks`], for a disk that only the definition has. No QEMU is connected
+    /// for it, so this host says where its next start would have got to.
+    pub(crate) fn describe_defined(&self, disk: &Disk, pid: i32) -> Result<Vec<Image>, String> {
+        self.check_unprovable(disk, false, |_| false)?;
+        let describe_one = |image: &NetworkImage| {
+            let Attached { location, resolved, is_vouched, .. } = Attached::new(self, image);
+            // Only Ceph's configuration knows such monitors, but the domain's other disks show the cluster.
+            let is_configured = location.servers.iter().all(|it| it.is_path());
+            let osd = carrying(&location, &[], &connections(pid).map_err(text)?).pop();
+            let peers = match osd.filter(|_| is_configured) {
+                _ if is_vouched => Vec::new(),
+                Some(osd) => vec![describe(osd).map_err(text)?],
+                None => {
+                    let remedy = |why| format!("{why}; detach it with `--config`, or {VOUCH}");
+                    vec![reach_first(&location, &resolved).map_err(remedy)?]
+                }
+            };
+            let resolved = resolved.iter().map(SocketAddr::ip).collect();
+            let served = ServedImage { resolved, peers, ..by_name(disk, image) };
+            Ok(Image { only_defined: true, ..image_of(served) })
+        };
+        provable(disk).map(describe_one).collect()
+    }
+
+    /// Says which place on the network the destination must find blank.
+    pub(crate) fn describe_copy(&self, copy: &NetworkCopy) -> Result<Image, String> {
+        let NetworkCopy { own, theirs, place } = copy;
+        // Two servers may have one store behind them. Only the contents can tell.
+        if let Some(NetworkImage { location, login, .. }) = top(own)
+            && location.is_same_name(&place.location)
+            && !self.medium(location, login).is_ok_and(|it| it.image(&own.format).shows_data())
+        {
+            return Err(format!(
+                "nothing tells {location} from the place of its copy, which has the same name, since \
+                 no data is seen on it; give that place another name, or if the disk is shared, \
+                 name the other disks in `--migrate-disks`"
+            ));
+        }
+        let (format, login) = (theirs.format.clone(), place.login.clone());
+        let copy = Some(CopyPlace { format, is_encrypted: theirs.is_encrypted, login }.into());
+        Ok(image_of(ServedImage { copy, ..by_name(theirs, place) }))
     }
 
     /// Where nothing shows that another host reaches the same image, only the operator's word will do.
@@ -176,12 +216,30 @@ impl Libvirt {
     }
 }
 
+/// What the XML alone says of an image.
+fn by_name(disk: &Disk, image: &NetworkImage) -> ServedImage {
+    ServedImage {
+        target: disk.target.clone(),
+        is_top: image.is_top,
+        name: image.location.to_string(),
+        there: image.location.clone(),
+        resolved: Vec::new(),
+        peers: Vec::new(),
+        bytes: None,
+        copy: None,
+    }
+}
+
+fn image_of(served: ServedImage) -> Image {
+    Image::new(served.name.clone().into(), Expected::Served(served))
+}
+
 /// Gives the network disks among `images` the places that they have in a caller's XML for the
 /// destination, which has these `disks`.
 pub(crate) fn redirect<'a>(images: impl Iterator<Item = &'a mut Image>, disks: &[Disk]) {
     let theirs = disks.iter().flat_map(|disk| disk.on_network.iter().map(|it| (&disk.target, it)));
     let mut theirs = Vec::from_iter(theirs);
-    for image in images {
+    for image in images.filter(|it| !it.only_defined) {
         let Expected::Served(served) = &mut image.expected else { continue };
         let is_it =
             |it: &(&String, &NetworkImage)| *it.0 == served.target && it.1.is_top == served.is_top;

@@ -3,6 +3,7 @@
 //! That caller says which disks are copied and where the others are, so no list of directories counts.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::PathBuf;
 
 use decant_api::proxy::Copies;
@@ -11,6 +12,8 @@ use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 
 use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined};
 use crate::Libvirt;
+use crate::disks::network::destination::renamed;
+use crate::disks::network::plan::{NetworkPlan, is_empty_drive, top};
 use crate::disks::text;
 
 /// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
@@ -55,11 +58,13 @@ impl Libvirt {
         let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
         let mut sent = Disk::all_in(destination_xml.unwrap_or(&xml)).map_err(text)?;
+        let copies = &without(copies, &own, &self.shared_among(&own, &sent, copies));
         sent.retain(|it| destination_xml.is_some() || is_copied(it, copies));
         local_servers(&own, Some(&sent), &defined, copies)
             .try_for_each(|it| self.check_server(it))?;
 
-        let mut images = Vec::new();
+        let (mut images, mut network) = (Vec::new(), NetworkPlan::default());
+        network.add_defined(&own, &defined);
         for Uncopied { target, here, there, is_written } in uncopied(&own, Some(&sent), copies)? {
             let Some(path) = libvirt.path_of(&here).map_err(text)? else { continue };
             let handling = Handling::for_caller(is_written);
@@ -68,7 +73,10 @@ impl Libvirt {
         for disk in own.iter().filter(|it| is_copied(it, copies)) {
             let theirs = sent.iter().find(|it| it.target == disk.target).unwrap_or(disk);
             check_copy_is_confined(theirs)?;
-            let Some(there) = theirs.image.clone() else { continue };
+            let Some(there) = theirs.image.clone() else {
+                network.add_copy(disk, theirs)?;
+                continue;
+            };
             // A disk on the network has no path here.
             let path = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
             let (format, is_top_only) = (theirs.format.clone(), matches!(copies, Copies::Top(_)));
@@ -84,7 +92,33 @@ impl Libvirt {
             defined.extend(self.plan_defined_state(&live?, &going?)?);
         }
         let (chooser, sizes) = (Chooser::Caller, BTreeMap::new());
-        Ok(DiskPlan { chooser, images, defined, sizes, refusal: None })
+        let plan = DiskPlan { chooser, images, defined, network, sizes, refusal: None };
+        plan.check_modes(&own)?;
+        plan.check_no_sharer(libvirt, domain).map_err(text)??;
+        Ok(plan)
+    }
+
+    /// The network disks among a caller's `copies` that both hosts share, and the copies that remain.
+    /// libvirt would copy each of the former onto itself, over the guest's newer writes.
+    pub fn split_copies(
+        &self,
+        domain: &Domain,
+        copies: &Copies,
+        destination_xml: Option<&str>,
+    ) -> Result<(Vec<String>, Copies), decant_libvirt::Error> {
+        let own = self.connect()?.disks(domain, false)?;
+        let theirs = destination_xml.map(Disk::all_in).transpose()?.unwrap_or_default();
+        let shared = self.shared_among(&own, &theirs, copies);
+        let rest = without(copies, &own, &shared);
+        Ok((shared, rest))
+    }
+
+    fn shared_among(&self, own: &[Disk], theirs: &[Disk], copies: &Copies) -> Vec<String> {
+        let is_shared = |disk: &&Disk| {
+            let other = theirs.iter().find(|it| it.target == disk.target).unwrap_or(disk);
+            is_copied(disk, copies) && self.means_same_image(disk, other)
+        };
+        own.iter().filter(is_shared).map(|it| it.target.clone()).collect()
     }
 
     /// On the source, if its definition goes along: fails if that names a disk which the caller's XML
@@ -151,6 +185,12 @@ fn uncopied(
                 disk.target
             ));
         }
+        if let Some((here, there)) = top(disk).zip(top(other))
+            && !is_copied
+            && !here.location.is_same_name(&there.location)
+        {
+            return Err(renamed(&here.location, &there.location));
+        }
         // The caller's XML may leave out backing files, which then have the same paths.
         let below = other.below.iter().map(Some).chain(std::iter::repeat(None));
         let top = disk.image.iter().zip(&other.image).filter(|_| !is_copied);
@@ -175,17 +215,25 @@ fn check_paths_kept(
     let named = Vec::from_iter(defined.iter().flat_map(Disk::sources).filter_map(&mut path_of));
     for disk in own {
         let Some(other) = theirs.iter().find(|it| it.target == disk.target) else { continue };
+        let still_names = |image: &dyn Display| {
+            format!(
+                "the XML for the destination gives {} other images, but the definition that would \
+                 go along still names {image}; pass `--persistent-xml` too",
+                disk.target
+            )
+        };
+        if let Some(here) = top(disk).map(|it| &it.location)
+            && top(other).is_none_or(|it| it.location != *here)
+            && defined.iter().flat_map(|it| &it.on_network).any(|it| it.location == *here)
+        {
+            return Err(still_names(here));
+        }
         // The caller's XML may leave out backing files, which then have the same paths.
         if other.image == disk.image && other.below.iter().all(|it| disk.below.contains(it)) {
             continue;
         }
         if let Some(path) = disk.sources().filter_map(&mut path_of).find(|it| named.contains(it)) {
-            return Err(format!(
-                "the XML for the destination gives {} other images, but the definition that would \
-                 go along still names {}; pass `--persistent-xml` too",
-                disk.target,
-                path.display()
-            ));
+            return Err(still_names(&path.display()));
         }
     }
     Ok(())
@@ -230,6 +278,24 @@ fn is_copied(disk: &Disk, copies: &Copies) -> bool {
             disk.is_writable && !disk.is_shareable
         }
         Copies::Whole(named) | Copies::Top(named) => named.contains(&disk.target),
+    }
+}
+
+/// The copies of all but the `shared` disks.
+fn without(copies: &Copies, own: &[Disk], shared: &[String]) -> Copies {
+    let mut rest = match copies {
+        Copies::Whole(named) | Copies::Top(named) if !named.is_empty() => named.clone(),
+        _ => {
+            let copied = own.iter().filter(|it| is_copied(it, copies) && !is_empty_drive(it));
+            copied.map(|it| it.target.clone()).collect()
+        }
+    };
+    rest.retain(|it| !shared.contains(it));
+    match copies {
+        _ if shared.is_empty() => copies.clone(),
+        Copies::Whole(_) if !rest.is_empty() => Copies::Whole(rest),
+        Copies::Top(_) if !rest.is_empty() => Copies::Top(rest),
+        _ => Copies::None,
     }
 }
 
@@ -312,6 +378,32 @@ mod tests {
             let [own, there, next] = [&*chain, theirs, defined].map(|it| disks(&[it]));
             let checked = check_paths_kept(&own, &there, &next, path_of);
             assert_eq!(checked.is_ok(), goes, "{theirs} {defined}");
+        }
+    }
+
+    #[test]
+    fn a_network_disk_gets_another_name_only_by_a_copy_and_in_its_definition_too() {
+        for protocol in ["nbd", "rbd", "iscsi", "gluster"] {
+            let named = |name| disks(&[&format!("<source protocol='{protocol}' name='{name}'/>")]);
+            let (old, new) = (named("old"), named("new"));
+            uncopied(&old, Some(&new), &Copies::None).unwrap_err();
+            uncopied(&old, Some(&new), &Copies::Whole(vec![])).unwrap();
+            check_paths_kept(&old, &new, &old, |_| None).unwrap_err();
+            check_paths_kept(&old, &new, &new, |_| None).unwrap();
+            check_paths_kept(&old, &old, &old, |_| None).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_shared_network_disk_is_left_out_of_the_copies() {
+        let own = disks(&["<source protocol='rbd' name='a'/>", "<source file='/b'/>"]);
+        for (asked, made) in [
+            (Copies::Whole(vec![]), Copies::Whole(vec!["vdb".into()])),
+            (Copies::Top(vec![]), Copies::Top(vec!["vdb".into()])),
+            (Copies::Whole(vec!["vda".into()]), Copies::None),
+        ] {
+            let shared = Libvirt::default().shared_among(&own, &[], &asked);
+            assert_eq!(without(&asked, &own, &shared), made);
         }
     }
 

@@ -11,6 +11,7 @@ use decant_vmm::disks::is_within;
 use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined, is_device};
 use crate::Libvirt;
 use crate::disks::descriptors::is_named_in;
+use crate::disks::network::plan::NetworkPlan;
 use crate::disks::open_images::recorded_files;
 
 impl DiskPlan {
@@ -89,6 +90,7 @@ impl Libvirt {
         mut path_of: impl FnMut(&Source) -> Result<Option<PathBuf>, Error>,
     ) -> Result<DiskPlan, Error> {
         let (disks, xml) = (Disk::all_in(definition)?, DomainXml::parse(definition)?);
+        plan.network.add_defined(live, &disks);
         let mut checks = vec![self.check_exports(&xml)];
         for disk in &disks {
             let mut servers = disk.local_servers.iter();
@@ -171,38 +173,15 @@ impl Libvirt {
             shared.find_map(|it| self.check_shared(&it.path, is_device(&it.there, &it.path)).err());
         let is_copied =
             |disk: &Disk| images.iter().any(|it| it.target == disk.target && it.is_copied());
-        let unflushed =
-            disks.iter().find(|it| it.is_writable && it.ignores_flushes && !is_copied(it));
-        let refusal = refusal.or(unflushed.map(|Disk { target, .. }| {
-            format!(
-                "its disk {target} has `cache='unsafe'`, so nothing can make sure that the guest's \
-                 writes have left this host; restart it with another cache mode"
-            )
-        }));
-        let split = disks.iter().find(|it| it.is_shareable && is_copied(it));
-        let refusal = refusal.or(split.map(|Disk { target, .. }| {
-            format!(
-                "its disk {target} is `<shareable/>` and in `local_directories`, so a copy would \
-                 part it from the other domains that have it; use one in `directories`"
-            )
-        }));
         let mut copied = sent.iter().filter(|it| is_copied(it));
         let refusal = refusal.or(copied.find_map(|it| check_copy_is_confined(it).err()));
-        let has_twin =
-            |one: &&Located| images.iter().any(|it| it.path == one.path && it.target != one.target);
-        let twin = images.iter().filter(|it| it.is_copied()).find(has_twin);
-        let refusal = refusal.or(twin.map(|Located { path, .. }| {
-            format!(
-                "two of its disks are in {}, and a copy makes a file for each; use one in \
-                 `directories`",
-                path.display()
-            )
-        }));
         let served = disks.iter().filter(|it| !is_copied(it) || lists_chain(it));
         let mut servers = served.flat_map(|it| &it.local_servers);
         let refusal = refusal.or(servers.find_map(|it| self.check_server(it).err()));
         let (chooser, defined, sizes) = (Chooser::Decant, Vec::new(), BTreeMap::new());
-        Ok(DiskPlan { chooser, images, defined, sizes, refusal })
+        let network = NetworkPlan::default();
+        let plan = DiskPlan { chooser, images, defined, network, sizes, refusal: None };
+        Ok(DiskPlan { refusal: refusal.or(plan.check_modes(disks).err()), ..plan })
     }
 
     /// What the XML does not show: where a volume is.

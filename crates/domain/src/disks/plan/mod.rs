@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 pub use self::caller::Definition;
 pub(crate) use self::caller::Order;
+use crate::disks::network::plan::NetworkPlan;
 
 /// Who has chosen the destination, and what is copied there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,7 @@ pub struct DiskPlan {
     pub(crate) images: Vec<Located>,
     /// What only its next start would open.
     pub(crate) defined: Vec<Defined>,
+    pub(crate) network: NetworkPlan,
     /// The size of each disk as the guest sees it, by its target, once they have been measured.
     sizes: BTreeMap<String, u64>,
     /// Why the domain cannot be moved safely in any way.
@@ -84,7 +86,40 @@ pub struct DiskPlan {
 impl DiskPlan {
     /// The disks that libvirt's own migration must copy, such as `vda`.
     pub fn copied(&self) -> impl Iterator<Item = &str> {
-        self.images.iter().filter(|it| it.is_copied()).map(|it| it.target.as_str())
+        let to_files = self.images.iter().filter(|it| it.is_copied()).map(|it| it.target.as_str());
+        to_files.chain(self.network.copies.iter().map(|it| it.own.target.as_str()))
+    }
+
+    /// Fails if one of the domain's `disks` is used in a way that rules out its handling, whoever chose that.
+    fn check_modes(&self, disks: &[Disk]) -> Result<(), String> {
+        let remedy = match self.chooser {
+            Chooser::Decant => "use one in `directories`, and not in `local_directories`",
+            Chooser::Caller => "put it on shared storage, and leave it out of `--migrate-disks`",
+        };
+        for disk @ Disk { target, .. } in disks {
+            let is_copied = self.copied().any(|it| it == target);
+            if disk.is_writable && disk.ignores_flushes && !is_copied {
+                return Err(format!(
+                    "its disk {target} has `cache='unsafe'`, so nothing can make sure that the \
+                     guest's writes have left this host; restart it with another cache mode"
+                ));
+            } else if disk.is_shareable && is_copied {
+                return Err(format!(
+                    "its disk {target} is `<shareable/>`, so a copy would part it from the other \
+                     domains that have it; {remedy}"
+                ));
+            }
+        }
+        // A disk on the network has no path.
+        let files = self.images.iter().filter(|it| it.path.is_absolute());
+        let has_twin =
+            |one: &&Located| files.clone().any(|it| it.path == one.path && it.target != one.target);
+        files.clone().filter(|it| it.is_copied()).find(has_twin).map_or(Ok(()), |it| {
+            let path = it.path.display();
+            Err(format!(
+                "two of its disks are in {path}, and a copy makes a file for each; {remedy}"
+            ))
+        })
     }
 
     /// The parameters with which the source's Begin and Perform copy them. Prepare needs only

@@ -94,6 +94,16 @@ fn move_until<T>(
     })
 }
 
+/// Has the proxy move a domain from `a` to `b`, where it gets that `xml`.
+fn call_proxy(rig: &Rig, name: &str, option: &str, xml: String) -> Result<String> {
+    let file = Libvirtd::shared_directory().join("destination.xml");
+    fs::write(&file, xml)?;
+    let (socket, file) = (Libvirtd::PROXY_SOCKET, file.display());
+    let manner = format!("--live --p2p --persistent --undefinesource {option}");
+    let what = format!("--xml {file} --persistent-xml {file} {name} qemu+tcp://b/system");
+    rig.virsh("a", &format!("-c qemu+unix:///system?socket={socket} migrate {manner} {what}"))
+}
+
 /// Each server has a disk of the same name and size, and each `tgt` gives it the same identifier.
 fn only_its_own_server_will_do(protocol: Protocol, options: Options) -> Result<()> {
     let Table { rig, .. } = &table(Victim::Controller, options)?;
@@ -148,18 +158,7 @@ fn the_proxys_caller_cannot_move_a_guest_onto_another_target() {
             let mut guest = boot(rig, name, Iscsi, carrier)?;
             other.serve(Iscsi, name, MIB)?;
             let own = rig.virsh("a", &format!("dumpxml --migratable {name}"))?;
-            let migrate = |xml: String| {
-                let file = Libvirtd::shared_directory().join("destination.xml");
-                fs::write(&file, xml)?;
-                let (socket, file) = (Libvirtd::PROXY_SOCKET, file.display());
-                let manner = format!("--live --p2p --persistent --undefinesource {option}");
-                let what =
-                    format!("--xml {file} --persistent-xml {file} {name} qemu+tcp://b/system");
-                rig.virsh(
-                    "a",
-                    &format!("-c qemu+unix:///system?socket={socket} migrate {manner} {what}"),
-                )
-            };
+            let migrate = |xml| call_proxy(rig, name, option, xml);
             for (xml, words) in [
                 (own.replace("'san'", &format!("'{SECOND}'")), "here, and from"),
                 (own.replace(&format!(":{name}/1"), ":spare/1"), "on the source would be"),
@@ -172,6 +171,33 @@ fn the_proxys_caller_cannot_move_a_guest_onto_another_target() {
             rig.virsh("b", &format!("autostart {name}"))?;
             guest.home = "b";
             guest.check_at_rest(rig)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_proxys_caller_has_a_disk_copied_only_to_a_blank_lun_or_rbd_image() {
+    in_sandbox(|options| {
+        let rig = &Rig::start_proxied(2, 10.0, options)?;
+        connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
+        for (name, protocol) in [("lun", Iscsi), ("image", Rbd)] {
+            let mut guest = boot(rig, &format!("own-{name}"), protocol, Decant)?;
+            let other = boot(rig, &format!("used-{name}"), protocol, Decant)?;
+            other.check_at_rest(rig)?;
+            rig.storage()?.serve(protocol, &format!("blank-{name}"), MIB)?;
+            let own = rig.virsh("a", &format!("dumpxml --migratable {}", guest.name))?;
+            let copy_to = |place: &str| {
+                let xml = own.replace("vms/own-image'", &format!("vms/{place}-image'"));
+                let xml = xml.replace(":own-lun/", &format!(":{place}-lun/"));
+                call_proxy(rig, &guest.name, "--copy-storage-all", xml)
+            };
+            let said = format!("{:?}", copy_to("used"));
+            ensure!(said.contains("holds data"), "{name}: {said}");
+            copy_to("blank")?;
+            rig.virsh("b", &format!("autostart {}", guest.name))?;
+            guest.home = "b";
+            guest.check_at_rest(rig).and(other.check_at_rest(rig))?;
         }
         Ok(())
     });
