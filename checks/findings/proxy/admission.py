@@ -6,6 +6,7 @@
   uefi     the domain has UEFI variables, which only decant's own move keeps. Its caller's XML leaves their path to libvirt
   agent    b's agent is down
   doorbell the domain has a disk with an I/O thread, which decant could not wake. An ivshmem doorbell stands in for a VFIO device
+  stale    a call that was admitted fails before Prepare. The disk then gets a new file, and the next call must move it
   device   the caller has a device copied that both hosts share
   header   b has a file at the copy's place, whose header names another disk
   mount    another file is mounted over the disk, just before Prepare or in precopy. In `late` it is mounted just before Finish
@@ -20,7 +21,7 @@ import sys
 import threading
 from pathlib import Path
 
-from rig import CALL, FINISH, PASSED_ON, RELAY, Host, Mailbox, W, main, say, sh, wait
+from rig import CALL, FINISH, PASSED_ON, RELAY, Host, Mailbox, W, hang_up, main, say, sh, wait
 
 PREPARE = 303
 OWN, FOR_LIBVIRT = ["--p2p", "--p2p --postcopy"], [f"--p2p {PASSED_ON}", ""]
@@ -167,8 +168,16 @@ def doorbell(a, b):
     return refusals(a, b, OWN + FOR_LIBVIRT[:1], "cannot wake that disk")
 
 
+def stale(a, b):
+    a.boot_guest(mib=32)
+    b.relay_peers(lambda it, send, ends: hang_up(*ends) if (it.procedure, it.kind) == (PREPARE, CALL) else send())
+    assert migrate(a, f"{FOR_LIBVIRT[0]} --migrateuri tcp://b", RELAY), "the first call has not failed"
+    a.virsh("snapshot-create-as web --disk-only --no-metadata")
+    return ["the first call's proof has judged the second"] * bool(migrate(a, "--bandwidth 16"))
+
+
 def test():
-    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount, late, blank, doorbell)}[sys.argv[1]]
+    case = {it.__name__: it for it in (saved, log, uefi, agent, device, header, mount, late, blank, doorbell, stale)}[sys.argv[1]]
     a, b = Host("a"), Host("b")
     a.allow_postcopy(), b.allow_postcopy()
     return case(a, b)

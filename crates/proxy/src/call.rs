@@ -24,6 +24,8 @@ pub enum Call {
     /// `MigrateBegin3Params` or `MigrateBegin3`, if it is to start a guest. Its caller is not
     /// peer to peer, and takes the reply to the destination's libvirtd itself.
     Begin(Handle),
+    /// The first call of an offline migration that removes the source's definition.
+    MoveDefinition(Handle),
     /// `MigratePerform3Params` or `MigratePerform3`: an order, or why decant cannot serve it; and
     /// what the agent must check if libvirt is to serve it.
     Perform(Handle, Result<Box<Order>, String>, Option<Box<Unserved>>),
@@ -86,7 +88,7 @@ impl Call {
             }
             213 => {
                 let (handle, _xml) = (Handle::decode(from)?, optional(from)?);
-                Ok((from.u64()? as u32 & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))
+                Ok(Self::begin(handle, from.u64()? as u32))
             }
             216 => Self::decode_old_perform(from).map(Some),
             298 => Ok(Some(match (Domain::decode(from)?.uuid, from.u32()?) {
@@ -95,7 +97,7 @@ impl Call {
             })),
             302 => {
                 let (handle, _) = (Handle::decode(from)?, parameters(from)?);
-                Ok((from.u32()? & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)))
+                Ok(Self::begin(handle, from.u32()?))
             }
             305 => Self::decode_perform(from).map(Some),
             316 => {
@@ -110,10 +112,20 @@ impl Call {
         }
     }
 
+    fn begin(handle: Handle, flags: u32) -> Option<Self> {
+        match moves_definition(flags) {
+            true => Some(Self::MoveDefinition(handle)),
+            false => (flags & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)),
+        }
+    }
+
     fn decode_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
         let handle = Handle::decode(from)?;
         let uri = optional(from)?;
         let (parameters, cookie, flags) = (parameters(from)?, from.bytes()?, from.u32()?);
+        if moves_definition(flags) {
+            return Ok(Self::MoveDefinition(handle));
+        }
         let unserved = unserved(handle.domain.uuid, uri.as_deref(), &parameters, cookie, flags);
         let order = order(handle.domain.uuid, uri, parameters, flags).map(Box::new);
         Ok(Self::Perform(handle, order, unserved))
@@ -183,6 +195,10 @@ fn with_bytes<'a, T>(
     let before = from.clone().rest();
     let value = decode(from)?;
     Ok((value, before[..before.len() - from.clone().rest().len()].into()))
+}
+
+fn moves_definition(flags: u32) -> bool {
+    flags & flags::OFFLINE != 0 && flags & flags::UNDEFINE_SOURCE != 0
 }
 
 fn optional(from: &mut Decoder<'_>) -> Result<Option<String>, Malformed> {

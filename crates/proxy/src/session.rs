@@ -177,15 +177,21 @@ impl Session {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
                 self.own_job(*uuid).filter(|it| !it.is_past()).or(self.jobs.find(*uuid))
             }
-            Call::Perform(it, ..) | Call::Steer(it, _) | Call::Resume(it) => {
-                self.jobs.find(it.domain.uuid)
-            }
+            Call::Perform(it, ..)
+            | Call::MoveDefinition(it)
+            | Call::Steer(it, _)
+            | Call::Resume(it) => self.jobs.find(it.domain.uuid),
             Call::Begin(_)
             | Call::LastJobStats(_)
             | Call::Subscribe { .. }
             | Call::Unsubscribe(_) => None,
         };
         match (call, job) {
+            (Call::MoveDefinition(handle), None) => {
+                self.probe(&handle.clone(), (message, slot), move |this, call, _| {
+                    this.move_definition(&handle, call)
+                })
+            }
             (Call::Begin(handle), _) => self.begin(handle, message),
             (Call::Perform(handle, order, unserved), None) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
@@ -200,11 +206,12 @@ impl Session {
             }
             // While the agent is away, libvirt has no job that would keep these from a guest that
             // has been handed over.
-            (Call::Perform(handle, ..) | Call::Resume(handle), Some(_)) => {
-                self.probe(&handle, (message, slot), |this, call, _| {
-                    this.refuse(&call, Refusal::Invalid, BUSY)
-                })
-            }
+            (
+                Call::Perform(handle, ..) | Call::MoveDefinition(handle) | Call::Resume(handle),
+                Some(_),
+            ) => self.probe(&handle, (message, slot), |this, call, _| {
+                this.refuse(&call, Refusal::Invalid, BUSY)
+            }),
             (Call::Steer(handle, Steer::StartPostcopy), Some(job)) => self.probe(
                 &handle.clone(),
                 (message, slot),

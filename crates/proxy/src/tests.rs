@@ -248,6 +248,26 @@ fn the_last_job_has_the_engines_figures_unless_libvirt_has_its_own() {
     }
 }
 
+#[test]
+fn an_offline_move_does_not_undefine_a_domain_with_a_tpm() {
+    const BEGIN: u32 = 302;
+    const GET_XML: u32 = 14;
+    let tpm = "<devices><tpm><backend type='emulator'/></tpm></devices>";
+    for (number, devices) in [(BEGIN, tpm), (PERFORM, tpm), (BEGIN, ""), (PERFORM, "")] {
+        let rig = Rig::new();
+        let head =
+            if number == BEGIN { domain(1).u32(0) } else { domain(1).u32(0).u32(0).bytes([]) };
+        let sent = call(number, head.u32(flags::OFFLINE | flags::UNDEFINE_SOURCE));
+        sent.write(&rig.caller).unwrap();
+        rig.answer(PROBE, 0, Encoder::default().u64(0));
+        rig.answer(GET_XML, 0, Encoder::default().bytes(format!("<domain>{devices}</domain>")));
+        match devices {
+            "" => assert_eq!(Message::read(&rig.libvirtd).unwrap(), sent),
+            _ => assert_eq!(rig.reply(number), Err(9)),
+        }
+    }
+}
+
 /// At an error Nova stops following the move.
 #[test]
 fn an_abort_that_comes_too_late_is_no_error_for_the_caller_that_polls() {

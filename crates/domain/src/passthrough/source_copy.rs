@@ -68,10 +68,10 @@ impl SourceCopy {
         Ok(resume_blocker::raise(&mut self.connection, &self.domain)?)
     }
 
-    /// Whether the domain's job is an outgoing migration. It waits for no job.
-    pub fn is_migrating(&mut self) -> Result<bool, Error> {
+    /// What the domain's job has sent, if that is an outgoing migration. It waits for no job.
+    pub fn sent_bytes(&mut self) -> Result<Option<u64>, Error> {
         let job = self.connection.job(&self.domain, false)?;
-        Ok(job.as_ref().is_some_and(JobStats::is_outgoing_migration))
+        Ok(job.filter(JobStats::is_outgoing_migration).map(|it| it.get("data_processed")))
     }
 
     /// What libvirt and QEMU say of the copy.
@@ -92,7 +92,7 @@ impl SourceCopy {
             (None | Some(State::ShutOff { .. }), _) => Here::Ended,
             (Some(State::Paused(Other(IN_POSTCOPY))), _) => Here::Postcopy,
             (Some(State::Paused(Other(POSTCOPY_FAILED))), _) => Here::PostcopyPaused,
-            _ if self.is_migrating()? => Here::Migrating,
+            _ if self.sent_bytes()?.is_some() => Here::Migrating,
             _ if self.is_sent()? => Here::Sent,
             (Some(State::Paused(Migration | ApiError)), _) => Here::Interrupted,
             _ => Here::Intact,

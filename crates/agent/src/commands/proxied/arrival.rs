@@ -22,8 +22,9 @@ impl Agent {
         let (attempt, libvirt) = (&incoming.attempt, self.proxied_libvirt()?);
         let take = |mut connection: Connection| grant::take(&mut connection, &grant::of(attempt));
         if libvirt.connect().and_then(take).map_err(internal)? {
-            let uuid = handle_of(&attempt.vm)?.uuid.to_string();
-            self.await_entry(&uuid, |it| it.is_none_or(Entry::has_failed));
+            let uuid = handle_of(&attempt.vm)?.uuid;
+            arrivals::withdraw(uuid);
+            self.await_entry(&uuid.to_string(), |it| it.is_none_or(Entry::has_failed));
             // An epoch that a clock has set too low is no reason to refuse libvirt's own migration too.
             let is_fresh = self.fresh_host().inventory.check_fresh(attempt);
             is_fresh.map_err(|it| StartError::cannot_carry(it).into_answer())?;
@@ -97,6 +98,9 @@ impl Agent {
         take_grant(&mut connection, &request.ticket)?;
         if let Some(domain) = find_active(&mut connection, &request.uuid)? {
             self.finish_arrival(connection, domain, request)?;
+        }
+        if request.discards {
+            arrivals::withdraw(uuid);
         }
         arrivals::on_hand_over(uuid);
         Ok(())

@@ -92,6 +92,11 @@ pub fn on_hand_over(uuid: Uuid) {
     ARRIVALS.lock().entry(uuid).and_modify(|it| it.awaits_hand_over = false);
 }
 
+/// Stops waiting for a call that has started no QEMU here, so that its proof judges no other move's.
+pub fn withdraw(uuid: Uuid) {
+    ARRIVALS.lock().retain(|domain, it| (*domain, it.stage) != (uuid, Expecting));
+}
+
 /// Whether a source or a guest may wait for this agent.
 pub fn needs_agent() -> bool {
     ARRIVALS.lock().values().any(|it| match it.stage {

@@ -34,6 +34,8 @@ struct Runner {
     open: Arc<OpenPassage>,
     copy: Option<SourceCopy>,
     began: Instant,
+    /// Whether libvirt's job was seen to have sent anything.
+    has_reached_qemu: bool,
     /// The last warning, which is not repeated.
     warned: String,
 }
@@ -41,7 +43,8 @@ struct Runner {
 /// `copy` has followed the domain's events since before the call. A later agent has none.
 pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<SourceCopy>) {
     let (passages, began) = (passages.clone(), Instant::now());
-    let mut runner = Runner { passages, open, copy, began, warned: String::new() };
+    let mut runner =
+        Runner { passages, open, copy, began, has_reached_qemu: false, warned: String::new() };
     decant_threads::BACKGROUND.run("passage", move || runner.run());
 }
 
@@ -75,11 +78,12 @@ impl Runner {
     fn await_reply(&mut self) {
         let open = self.open.clone();
         let mut status = open.status.lock();
-        while status.is_call_open && status.passage.may_be_queued() {
+        while status.is_call_open && !self.has_reached_qemu {
             drop(status);
-            let has_job = self.with_copy(|_, copy| Ok(copy.is_migrating()?));
+            let sent = self.with_copy(|_, copy| Ok(copy.sent_bytes()?));
             status = open.status.lock();
-            if matches!(has_job, Ok(true)) {
+            if let Ok(Some(bytes)) = sent {
+                self.has_reached_qemu = bytes > 0;
                 status.passage.on_look(Here::Migrating, self.began.elapsed());
             }
             open.changed.wait_while_for(&mut status, |it| it.is_call_open, POLL_INTERVAL);
@@ -230,7 +234,9 @@ impl Runner {
     /// Gives the destination what libvirt does not, or tells it that its copy has lost.
     fn hand_over(&self, discards: bool) -> Result<(), PeerError> {
         let record = &self.open.record;
-        if !record.needs_hand_over() {
+        // A destination whose QEMU was never reached may still expect one.
+        let may_expect = discards && record.uri.is_some() && !self.has_reached_qemu;
+        if !record.needs_hand_over() && !may_expect {
             return Ok(());
         }
         let Record { uuid, checkpoints, unlocked_files, arrives_paused, .. } = record.clone();
