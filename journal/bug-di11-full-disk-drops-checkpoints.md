@@ -11,3 +11,5 @@
 **Cost.** One more monitor command in the pause, only for a domain with bitmaps. Such a domain does not leave a full disk until that has room for them.
 
 **Test.** `a_move_fails_if_a_full_disk_has_no_room_…` in `lab/tests/lab/disks/kept.rs`.
+
+**A tester** of the fix found that `copy_on_read` hid the bitmaps, since `query-block` then shows a filter. The image's own node is now asked, and the test's disk has that filter.

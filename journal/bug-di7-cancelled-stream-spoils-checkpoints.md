@@ -10,3 +10,5 @@
 Copying each bitmap to a new one of the same name would take two steps, and an agent can die between them.
 
 **Test.** `a_checkpoint_outlasts_a_stream_that_is_cancelled` in `lab/tests/lab/disks/kept.rs`.
+
+**A tester** of the fix found that an aborted `virsh migrate` leaves the same mark, which failed decant's next move. Each move now clears it as it begins.

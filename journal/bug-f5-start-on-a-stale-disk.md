@@ -15,7 +15,8 @@ For a device or a link it sets the definition aside. It puts all back on the wor
 | Refuse the start in libvirt's hook | A host need not have the hook. |
 | Always remove the definition | A cloud writes it anew. |
 
-So between a source's boot and its agent's start, only the lack of autostart keeps the guest from its old disk.
+**Still open.** Between a source's boot and its agent's start, only the lack of autostart keeps the guest from its old disk (`power-cut unattended`).
+A tester of the fix found that such a guest's disk was then renamed at its next stop. The record now names its QEMU, and does not outlast another's start.
 
 **Cost.** One sync of a directory in the pause of a move that copies disks.
 

@@ -3,7 +3,7 @@
 # reaches the other host. Both QEMUs have the image open, and the one that loses must not write it as it ends.
 # b's agent stands still while its QEMU gets the last page, and until the guest has written on a again. qemu9 has no bar.
 # With `lazy` the image has lazy refcounts, and it is a's agent that stands still, until the guest has written on b.
-# With `refused` a's daemons die after the commit, and root tries to resume a's copy, which has opened the image by the time that is refused.
+# With `refused` a's daemons die after the commit, and root tries to resume a's copy, which has opened the image by the time that is refused. So b must give the guest back.
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
 CASE=$1 KIND=${2:-$1}
 . "$(dirname "$0")/lib/hosts.sh"
@@ -15,7 +15,7 @@ COMMON="vouched_directories = ['/srv/vms/unlocked']"
 host a; TABLE="socket = '$W/b.sock'" host b
 case $CASE in
 lazy) winner=b loser=a options='-o lazy_refcounts=on' ;;
-refused) winner=b loser=a ;;
+refused) winner=a loser=b ;;
 qemu9) python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;&
 *) winner=a loser=b ;;
 esac
@@ -44,19 +44,22 @@ esac >"$W/steps"
 decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
     grep 'lazy refcounts' "$W/said" && runs a web && fine "it is refused, with the reason" || fail "$(cat "$W/said")"; }
 await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"
-[ $loser = a ] || kill -STOP "${AGENT[b]}"
+[[ $CASE = @(lazy|refused) ]] || kill -STOP "${AGENT[b]}"
 v a migrate-setspeed web 10000
 if [ "$CASE" = refused ]; then
     await 120 test -e "$W/struck" || fail "no commit"
     end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; ! v a resume web || bug "virsh has resumed the copy that left"
     v a qemu-monitor-command web query-named-block-nodes | grep -q '"name":"one"' || fail "a has not loaded the bitmap"
-    rm "$W/struck"
+    before=$(cksum <"$image"); rm "$W/struck"
+    await 60 test ! -e "$W/b/run/libvirt/qemu/web.xml" || bug "b has taken an image that a's copy will write"
+    [ "$(cksum <"$image")" = "$before" ] || bug "the copy that lost has written the image"
+    start_agent a
 else
     await 60 eval '! runs a web' || fail "the last page was not sent"
 fi
 await 60 runs $winner web || fail "it does not run on $winner"
 guest $winner 'write -P 85 0 4M'
-before=$(cksum <"$image"); if [ "$CASE" = refused ]; then start_agent a; else kill -CONT "${AGENT[$loser]}"; fi
+before=$(cksum <"$image"); kill -CONT "${AGENT[$loser]}"
 is_alone() { [ -z "$(state $loser web)" ] && listed web "$winner .*running"; }
 await 90 is_alone || bug "web is not on $winner alone"
 after=$(cksum <"$image"); guest $winner flush

@@ -1,8 +1,8 @@
 #!/bin/bash
-# lost-with-local-disk.sh [link|power-cut]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
+# lost-with-local-disk.sh [link|power-cut [unattended]]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
 # It must not be possible to start it on the disk that lacks those writes.
 #   link       the disk's path is a link, which cannot be set aside
-#   power-cut  the source loses power first
+#   power-cut  the source loses power first. With `unattended`, the start comes before its agent is back.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/web.qcow2
@@ -17,7 +17,7 @@ await 60 advances b web || fail "it does not run on b"
 [ "$1" != power-cut ] || power_off a
 end "$(qemu_pid b web)"
 if [ "$1" = power-cut ]; then
-    power_on a; start_agent a; await 60 test ! -e "$W/a$file"
+    power_on a; [ "$2" = unattended ] || { start_agent a; await 60 test ! -e "$W/a$file"; }
 else
     await 60 listed web failed || fail "it is not listed as failed"
     decant migration show web | grep 'what to do'

@@ -28,9 +28,14 @@ def test():
     a.define("block", mib=32, more=BY_STREAM * (WAY == "stream"))
     a.sh(f"sed -i \"s,type='raw',type='qcow2',; s,{W}/shared/block.raw,/var/own/top,\" {W}/shared/block.xml")
     a.virsh(f"create {W}/shared/block.xml")
-    expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", "has other contents")
-    b.sh(f"cp {a.dir}/var/own/base /var/own")
+    a.sh(f"qemu-img convert -U /var/own/top {W}/shared/seen")
+    # A carrier of decant's copies the whole disk instead.
+    if WAY == "libvirt":
+        expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", "has other contents")
+        b.sh(f"cp {a.dir}/var/own/base /var/own")
     wrong or expect("block", f"--p2p --copy-storage-inc {WAY_OPTION}", None)
+    b.sh("qemu-img convert -U /var/own/top /var/own/seen")
+    wrong += ["it reads b's base"] * bool(b.sh(f"cmp -n 512 /var/own/seen {W}/shared/seen", check=False))
     assert wrong or a.has_served_by(WAY)
 
     a.define("marked", mib=32, more=BY_STREAM)

@@ -39,6 +39,8 @@ pub struct Disk {
     pub discards: bool,
     /// Whether its own image has `<encryption>`.
     pub is_encrypted: bool,
+    /// Whether one of its backing images has.
+    pub has_encrypted_base: bool,
     /// Its own image, unless that is on the network or the drive is empty.
     pub image: Option<Source>,
     /// Its backing files, and the external data files of all its images.
@@ -106,6 +108,8 @@ impl Disk {
             discards: attribute("driver", "discard") == Some("unmap"),
             is_encrypted: (own.into_iter().chain([disk]))
                 .any(|it| children(it, "encryption").next().is_some()),
+            has_encrypted_base: (children(disk, "backingStore").flat_map(|it| it.descendants()))
+                .any(|it| it.has_tag_name("encryption")),
             image: own.and_then(Source::read),
             backing_formats: (children(disk, "backingStore").flat_map(|it| it.descendants()))
                 .filter(|it| it.has_tag_name("backingStore"))

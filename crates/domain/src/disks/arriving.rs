@@ -182,6 +182,19 @@ impl Libvirt {
                     }
                 }
             }
+            // A caller's XML may name the chain, which then counts in place of the header's.
+            let lies_on = target.lies_on.as_ref().filter(|_| chooser == Chooser::Decant);
+            let is_proven = |base| {
+                find_image(storage, base)
+                    .is_ok_and(|(_, file)| proven.iter().any(|it| it.0.1.is_same(&file)))
+            };
+            if let Some(base) = lies_on.filter(|it| !is_proven(it)) {
+                let why = format!(
+                    "it lies on `{}`, which nothing proves; make it with no backing file",
+                    base.display()
+                );
+                return Err(DiskError::of_target(&path)(io::Error::other(why)));
+            }
             targets.push(target);
         }
         let is_compared = |it: &&Image| matches!(it.expected, Expected::Identical { .. });
@@ -326,6 +339,7 @@ impl ArrivingDisks {
                 path: it.real.clone(),
                 place: place_id(&it.found?).ok()?,
                 is_callers: false,
+                qemu: None,
             })
         });
         note_arrival(&self.domain, &Vec::from_iter(new))?;
@@ -425,6 +439,12 @@ impl ArrivingDisks {
             bitmaps: self.bitmaps.clone(),
             others,
             copies: Vec::new(),
+            given: self
+                .targets
+                .iter()
+                .filter(|it| it.place == Place::Given)
+                .map(|it| it.real.clone())
+                .collect(),
             state,
         })
     }

@@ -9,7 +9,6 @@ use serde_json::{Value, json};
 
 use crate::disks::activation::activate;
 use crate::disks::error::DiskError;
-use crate::disks::is_drive_of;
 
 /// How long a migration that has failed may take to let go of the bitmaps that it was sending.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,13 +49,17 @@ pub(crate) fn unstored_in(node: &Value) -> impl Iterator<Item = &Value> {
 pub(crate) struct NodesWithBitmaps(Vec<Value>);
 
 impl NodesWithBitmaps {
-    /// Call it before the move has added a job. QEMU's stream itself carries those of the disks that are `sent`.
+    /// QEMU's stream itself carries those of the disks that are `sent`.
     pub fn query(job: &mut Connection, domain: &Domain, sent: &[Disk]) -> Result<Self, Error> {
-        let drives = job.qmp(domain, "query-block", json!({}))?;
-        let is_stored = |drive: &&Value| !sent.iter().any(|it| is_drive_of(drive, &it.alias));
-        let nodes = drives.as_array().into_iter().flatten().filter(is_stored);
-        let nodes = nodes.map(|it| &it["inserted"]).filter(|it| unstored_in(it).next().is_some());
-        Ok(Self(nodes.map(|it| it["node-name"].clone()).collect()))
+        let mut disks = sound_bitmaps(job, domain)?;
+        disks.retain(|(disk, names)| {
+            !names.is_empty() && sent.iter().all(|it| it.target != disk.target)
+        });
+        // Someone else's migration may have failed.
+        if !disks.is_empty() {
+            store_again(job, domain)?;
+        }
+        Ok(Self(disks.iter().map(|it| node_of(&it.0)).collect()))
     }
 
     /// Call it once QEMU has given up its disks. It lets go of each bitmap that it could store, and only
@@ -85,15 +88,23 @@ pub(crate) fn sound_bitmaps(
     if disks.is_empty() {
         return Ok(Vec::new());
     }
-    let drives = libvirt.qmp(domain, "query-block", json!({}))?;
+    let all = unstored(libvirt, domain)?;
     let with_names = |disk: Disk| {
-        let own = drives.as_array().into_iter().flatten().filter(|it| is_drive_of(it, &disk.alias));
         let names =
-            own.flat_map(|it| unstored_in(&it["inserted"])).filter_map(|it| it["name"].as_str());
+            all.iter().filter(|it| it.node == node_of(&disk)).filter_map(|it| it.name.as_str());
         let names = names.map(|name| format!("{}/{name}", disk.target)).collect();
         (disk, names)
     };
     Ok(disks.into_iter().map(with_names).collect())
+}
+
+/// libvirt's name for the node of a disk's own image. The guest may reach that through a filter.
+fn node_of(disk: &Disk) -> Value {
+    let index = match disk.on_network.iter().find(|it| it.is_top) {
+        Some(image) => image.index,
+        None => disk.numbered.first().map(|it| it.0),
+    };
+    index.map(|it| format!("libvirt-{it}-format")).into()
 }
 
 /// Between Finish and Resume: has QEMU take its disks, and fails unless it finds the `expected` bitmaps sound.

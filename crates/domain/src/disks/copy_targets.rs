@@ -63,8 +63,8 @@ enum Obstacle {
     /// A copy of this domain's disk that a power cut has left, or that its definition here or the proxy's
     /// caller names. It is set aside.
     OldCopy,
-    /// A blank overlay, whose backing file may not be the one that is wanted. It is removed.
-    BlankOverlay,
+    /// A blank image of another size, or whose backing file may not be the one that is wanted. It is removed.
+    UnfitBlank,
 }
 
 /// A place that has passed the checks.
@@ -80,6 +80,8 @@ pub(crate) struct Target {
     obstacle: Option<Obstacle>,
     /// Whether it is an overlay that has nothing of its own.
     pub is_empty_overlay: bool,
+    /// The backing file that its header names, if it stays as it is.
+    pub lies_on: Option<PathBuf>,
 }
 
 impl Target {
@@ -139,28 +141,44 @@ impl Target {
         // A file that is mounted by itself cannot be renamed.
         let directory = storage.cached_stat(storage.find(real.parent().unwrap_or(&real))?)?;
         let is_replaceable = !is_device && directory.mount == stat.mount && wanted.can_be_made();
+        // The caller's copy may leave out what the overlay that it has chosen lies on.
+        let keeps_backing = is_ordered && !wanted.is_flat;
+        let backing = occupant.backing().filter(|_| keeps_backing);
         if relation == Relation::Unknown {
             check_contents_differ(&wanted, &occupant)?;
         } else if !is_replaceable {
-            let advice = "if nobody needs it, zero the device, or put a new image in its place";
+            let advice = match is_device && format == "raw" && !wanted.is_encrypted {
+                true => "if nobody needs it, zero it",
+                false => {
+                    "if nobody needs it, zero it, and make a new image there with `qemu-img create`"
+                }
+            };
             check_blank(&occupant, is_vouched, advice)?;
         } else if !is_vouched {
             let advice = "if nobody needs it, remove the file, or define this domain here to have it set aside";
             check_blank(&occupant, false, advice)?;
         } else if !occupant.is_plainly_blank() {
-            // The caller's copy may leave out what the overlay that it has chosen lies on.
-            let wanted = Wanted {
-                backing: occupant.backing().filter(|_| is_ordered && !wanted.is_flat),
-                ..wanted
-            };
+            let wanted = Wanted { backing, ..wanted };
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
         let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
         let place = if is_replaceable && !is_vouched { Place::BlankFile } else { Place::Given };
         let is_empty_overlay = header.has_backing_file();
-        if is_empty_overlay && (place == Place::BlankFile || is_replaceable && wanted.is_flat) {
-            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::BlankOverlay)));
+        // A raw disk may be a slice of its file or device.
+        let size = occupant.bytes()?;
+        let fits =
+            size == *bytes || size > *bytes && format == "raw" && (is_ordered || !is_replaceable);
+        if is_replaceable && (!fits || is_empty_overlay && !keeps_backing) {
+            return Ok(Self::vacant(
+                Wanted { backing, ..wanted },
+                real,
+                Place::Missing,
+                Some(Obstacle::UnfitBlank),
+            ));
+        } else if !fits {
+            return refuse(format!("it has {size} bytes; make it anew, with {bytes}"));
         }
+        let lies_on = occupant.backing().map(|it| path.with_file_name(it.0));
         Ok(Self {
             wanted,
             real,
@@ -169,6 +187,7 @@ impl Target {
             has_bitmaps,
             obstacle: None,
             is_empty_overlay,
+            lies_on,
         })
     }
 
@@ -181,6 +200,7 @@ impl Target {
             has_bitmaps: false,
             obstacle,
             is_empty_overlay: false,
+            lies_on: None,
         }
     }
 
@@ -206,7 +226,7 @@ impl Target {
                 let name = OwnFiles::of_host().set_aside(&self.real)?;
                 tracing::warn!(path = ?name, "set aside an earlier copy of an arriving disk");
             }
-            Some(Obstacle::BlankOverlay) => fs::remove_file(&self.real)?,
+            Some(Obstacle::UnfitBlank) => fs::remove_file(&self.real)?,
             None => {}
         }
         if self.place == Place::Missing {
@@ -272,7 +292,13 @@ pub(crate) fn pin(path: &Path) -> io::Result<File> {
 fn check_contents_differ(wanted: &Wanted, occupant: &Occupant<'_>) -> io::Result<()> {
     let doubt =
         "with no world-wide name it may be the source's own device, which a copy would erase";
-    check_blank(occupant, false, &format!("{doubt}; only if no other host has it, zero it"))?;
+    check_blank(
+        occupant,
+        false,
+        &format!(
+            "{doubt}; only if no other host has it, zero it, and then make any image on it anew"
+        ),
+    )?;
     match wanted.original_holds_data {
         true => Ok(()),
         false => Err(io::Error::other(format!(

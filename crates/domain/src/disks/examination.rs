@@ -12,9 +12,11 @@ use decant_vmm::storage::Storage;
 use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
 use crate::disks::flattening::flatten;
-use crate::disks::marking::{Marked, Purpose, check_fit_to_leave, list_bitmaps, note_originals};
+use crate::disks::marking::{
+    Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
+};
 use crate::disks::network::source::redirect;
-use crate::disks::plan::{Definition, DiskPlan, Handling, Order};
+use crate::disks::plan::{Definition, DiskPlan, Handling, Located, Order};
 use crate::disks::text;
 use crate::disks::users::check_no_writer;
 use crate::{Libvirt, find_qemu};
@@ -42,6 +44,14 @@ impl Libvirt {
     ) -> Result<Examined, String> {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
+        // No agent has a turn between the end of such a copy and the guest's start on it.
+        let is_unflushed = |it: &&Located| matches!(&it.handling, Handling::Copied { disk, .. } if disk.ignores_flushes);
+        if let Some(Located { target, .. }) = plan.images.iter().find(is_unflushed) {
+            return Err(format!(
+                "its disk {target} has `cache='unsafe'`, so libvirt's own migration would not flush \
+                 its copy; restart it with another cache mode"
+            ));
+        }
         self.have_examined(&mut libvirt, domain, (&plan, order), None, examine)
     }
 
@@ -70,6 +80,7 @@ impl Libvirt {
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
+        marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         note_originals(domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());

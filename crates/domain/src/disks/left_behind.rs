@@ -20,11 +20,11 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Libvirt;
 use crate::definition::{Stamp, undefine_inactive};
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
+use crate::{Libvirt, find_qemu};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
 /// set aside, and then `UUID.aside`. A destination has `UUID.arriving` until its move is concluded.
@@ -51,6 +51,9 @@ pub(crate) struct Original {
     /// Whether the proxy's caller sees to it after a move that has completed.
     #[serde(default)]
     pub is_callers: bool,
+    /// The identity of the QEMU that leaves it.
+    #[serde(default)]
+    pub qemu: Option<String>,
 }
 
 /// What has been set aside.
@@ -185,7 +188,15 @@ impl Libvirt {
 
     fn finish_departure(&self, own: &OwnFiles, uuid: Uuid, record: &Path) -> io::Result<()> {
         let mut libvirt = self.connect().map_err(io::Error::other)?;
-        if libvirt.active_domains().map_err(io::Error::other)?.iter().any(|it| it.uuid == uuid) {
+        let active = libvirt.active_domains().map_err(io::Error::other)?;
+        if let Some(domain) = active.iter().find(|it| it.uuid == uuid) {
+            let then = read::<Original>(record)?.into_iter().find_map(|it| it.qemu);
+            let now = find_qemu(domain)?.and_then(|it| it.identity().ok());
+            // The files are a running guest's again.
+            if then.zip(now).is_some_and(|(then, now)| then != now) {
+                tracing::error!(vm = domain.name, "it was started on disks that it may have left");
+                note_handover(domain, false)?;
+            }
             return Ok(());
         }
         let note = record.with_extension(ASIDE);

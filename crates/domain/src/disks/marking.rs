@@ -256,8 +256,12 @@ fn mark_original(marks: &Marks, path: &Path) -> Result<Option<Expected>, String>
 }
 
 /// A copy has only what the guest sees, and the old file is one that operators are told to remove.
-fn check_no_snapshot(marks: &Marks, Marked { path, handling, .. }: &Marked) -> io::Result<()> {
-    if !matches!(handling, Handling::Copied { disk, .. } if disk.format == "qcow2") {
+pub(crate) fn check_no_snapshot(
+    marks: &Marks,
+    Marked { path, handling, .. }: &Marked,
+) -> io::Result<()> {
+    if !matches!(handling, Handling::Copied { disk, .. } if disk.format == "qcow2" && disk.image.is_some())
+    {
         return Ok(());
     }
     let header = read_header(&marks.storage, find_image(&marks.storage, path)?.0)?;
@@ -279,12 +283,18 @@ pub(crate) fn note_originals(
     chooser: Chooser,
 ) -> io::Result<()> {
     let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
+    let qemu = find_qemu(domain)?.and_then(|it| it.identity().ok());
     for Marked { path, image, .. } in marked {
         let goes_to_network = image.expected.is_copy_to_network() && path.is_absolute();
         if goes_to_network || matches!(image.expected, Expected::Vacant { original: Some(_), .. }) {
             let (file, stat) = find_image(&marks.storage, path)?;
             if marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some() {
-                originals.push(Original { path: path.into(), place: place_id(&stat)?, is_callers });
+                originals.push(Original {
+                    path: path.into(),
+                    place: place_id(&stat)?,
+                    is_callers,
+                    qemu: qemu.clone(),
+                });
             }
         }
     }

@@ -41,8 +41,3 @@ pub(crate) mod users;
 fn text(error: impl ToString) -> String {
     error.to_string()
 }
-
-/// Whether an entry of QEMU's `query-block` is that of the disk with this alias.
-fn is_drive_of(drive: &serde_json::Value, alias: &str) -> bool {
-    drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
-}

@@ -63,6 +63,12 @@ impl Occupant<'_> {
         }
     }
 
+    /// Its size as a guest would see it.
+    pub fn bytes(&self) -> io::Result<u64> {
+        let format = if self.is_encrypted && self.format == "raw" { "luks" } else { self.format };
+        self.medium.image(format).bytes()
+    }
+
     fn has_data_elsewhere(&self) -> bool {
         // Any other VMDK file is a descriptor, which lists the files that have the data.
         let is_one_extent = self.start.starts_with(b"KDMV")

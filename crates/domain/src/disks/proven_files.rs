@@ -37,6 +37,9 @@ pub struct ProvenFiles {
     /// Firmware, UEFI variables, and storage that an operator has vouched for.
     pub(crate) others: Vec<FileId>,
     pub(crate) copies: Vec<PartialCopy>,
+    /// The other places that are copied into.
+    #[serde(default)]
+    pub(crate) given: Vec<PathBuf>,
     pub(crate) state: GuestState,
 }
 
@@ -61,8 +64,13 @@ impl ProvenFiles {
     /// Gives each copied disk its real name, for good. Call it once the copy is whole, before Finish.
     pub fn before_finish(&self) -> Result<(), DiskError> {
         Booking::stop_watch(Uuid(self.uuid));
+        // QEMU has flushed each copy, unless its disk has `cache='unsafe'`.
+        for path in &self.given {
+            fs::File::open(path)
+                .and_then(|it| it.sync_data())
+                .map_err(DiskError::of_target(path))?;
+        }
         for PartialCopy { path, partial, .. } in &self.copies {
-            // QEMU has flushed the copy, unless the disk has `cache='unsafe'`.
             let synced = fs::File::open(partial).and_then(|it| it.sync_data());
             match synced.and_then(|()| rename(partial, path)) {
                 // It has been renamed already. If it has gone instead, `before_resume` finds out.
@@ -191,6 +199,7 @@ mod tests {
             bitmaps: vec![],
             others: vec![],
             copies: vec![],
+            given: vec![],
             state: GuestState::default(),
         };
         let proven: ProvenFiles =

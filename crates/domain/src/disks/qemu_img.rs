@@ -136,8 +136,18 @@ impl Alone {
         Ok(serde_json::from_slice(&map)?)
     }
 
+    fn info(&self) -> io::Result<Value> {
+        let info = ask_with(&["info", "-U", "--output=json", &self.name()], self.1.as_deref())?;
+        Ok(serde_json::from_slice(&info)?)
+    }
+
+    /// Its size as a guest sees it. That needs no key.
+    pub fn bytes(&self) -> io::Result<u64> {
+        self.info()?["virtual-size"].as_u64().ok_or(io::ErrorKind::InvalidData.into())
+    }
+
     pub fn remove_bitmaps(&self) -> io::Result<()> {
-        let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.name()])?)?;
+        let info = self.info()?;
         let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
         let mut names = bitmaps.filter_map(|it| it["name"].as_str());
         names.try_for_each(|name| ask(&["bitmap", "--remove", "--", &self.name(), name]).map(drop))

@@ -7,7 +7,6 @@ use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
 use super::machine::{Command, Job, JobState, next_in_clearing};
-use crate::disks::is_drive_of;
 
 /// A job ends at once when its connection is cut, unless it waits for the source's own storage.
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -159,6 +158,11 @@ impl Jobs<'_> {
 /// if the buffer holds all of them, or only one chunk. With any size in between, some do.
 fn buffer_bytes(rate: Option<u64>) -> u64 {
     if rate.is_some_and(|it| it < FULL_BUFFER_RATE) { CHUNK_BYTES } else { FULL_BUFFER_BYTES }
+}
+
+/// Whether an entry of QEMU's `query-block` is that of the disk with this alias.
+fn is_drive_of(drive: &Value, alias: &str) -> bool {
+    drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
 }
 
 fn name(index: usize) -> String {

@@ -328,6 +328,15 @@ mod tests {
     }
 
     #[test]
+    fn an_encrypted_base_is_not_copied_into_a_plain_image() {
+        let base = "<backingStore><source file='/shared/b'><encryption/></source></backingStore>";
+        for (own, moves) in [("", false), ("<encryption/>", true)] {
+            let disk = format!("<source file='/local/a'>{own}</source>{base}");
+            assert_eq!(plan(&disk).refusal.is_none(), moves);
+        }
+    }
+
+    #[test]
     fn storage_on_qemus_command_line_needs_the_operators_word() {
         let moves = |arguments: &str| {
             let line =

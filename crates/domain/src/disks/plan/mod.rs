@@ -3,7 +3,7 @@
 mod caller;
 mod listed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use decant_api::disks::Image;
@@ -108,6 +108,15 @@ impl DiskPlan {
                     "its disk {target} is `<shareable/>`, so a copy would part it from the other \
                      domains that have it; {remedy}"
                 ));
+            } else if disk.has_encrypted_base
+                && !disk.is_encrypted
+                && is_copied
+                && self.chooser == Chooser::Decant
+            {
+                return Err(format!(
+                    "its disk {target} is not encrypted, so a copy would have the data of its \
+                     encrypted backing file in the clear; {remedy}"
+                ));
             }
         }
         // A disk on the network has no path.
@@ -138,8 +147,12 @@ impl DiskPlan {
 
     /// Adds the disks' sizes, which the XML lacks. A waiting QEMU keeps those that it started with.
     pub fn measured(mut self, libvirt: &mut Connection, domain: &Domain) -> Result<Self, Error> {
-        for target in BTreeSet::from_iter(self.images.iter().map(|it| &it.target)) {
-            self.sizes.insert(target.clone(), libvirt.capacity(domain, target)?);
+        for disk in libvirt.disks(domain, false)? {
+            if disk.image.is_some() || !disk.on_network.is_empty() || !disk.direct_pools.is_empty()
+            {
+                let bytes = libvirt.capacity(domain, &disk.target)?;
+                self.sizes.insert(disk.target, bytes);
+            }
         }
         Ok(self)
     }

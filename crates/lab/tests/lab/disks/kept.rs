@@ -125,6 +125,15 @@ fn an_image_that_no_agent_can_make_takes_a_copy_only_while_it_is_blank() {
             let refusal = hosts.rehearse_copy(format, format != "vmdk").unwrap_err().to_string();
             assert!(refusal.contains("holds other data"), "{refusal}");
         }
+        for (making, reason) in
+            [("qcow2 2M", "has 2097152 bytes"), ("-F raw -b raw qcow2 4M", "lies on")]
+        {
+            hosts.0.retry("an image", || {
+                hosts.locally("b", &format!("qemu-img create {key} {qcow2} {making}"))
+            })?;
+            let refusal = hosts.rehearse_copy("qcow2", true).unwrap_err().to_string();
+            assert!(refusal.contains(reason), "{refusal}");
+        }
         hosts.locally("b", "qemu-img create -f vmdk -o subformat=monolithicFlat vmdk 4M")?;
         let refusal = hosts.rehearse_copy("vmdk", false).unwrap_err().to_string();
         assert!(refusal.contains("in other files"), "{refusal}");
@@ -163,7 +172,10 @@ fn a_move_fails_if_a_full_disk_has_no_room_for_the_bitmaps_that_it_hands_over() 
         let hosts = Hosts::start(options)?;
         let (rig, disk) = (&hosts.0, format!("{LOCAL}/web"));
         rig.run("a", &format!("mount -n -t tmpfs -o size=20M,mode=777 local {LOCAL}"))?;
-        hosts.boot("web", 1)?;
+        hosts.make_disk("web", 1)?;
+        // So the guest reaches the image through a filter.
+        let xml = format!("<driver type='qcow2' copy_on_read='on'/><source file='{disk}'/>");
+        hosts.boot_from("web", ("file", &xml), "", "")?;
         rig.virsh("a", "checkpoint-create-as web monday")?;
         hosts.locally("a", "! cat /dev/zero >filler")?;
         hosts.start_agents(&["web"])?;
@@ -212,6 +224,28 @@ fn a_disk_is_not_parted_from_a_reader_that_has_it_by_another_path() {
         hosts.start_agents(&["writer", "web"])?;
         let refusal = hosts.send("web", "b", None).unwrap_err().to_string();
         assert!(refusal.contains("a copy would part them"), "{refusal}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_into_a_given_file_is_flushed_though_its_disk_ignores_flushes() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        hosts.0.script(
+            "b",
+            &format!("mkfs.ext4 -q /var/disk 64M; mount -n -o loop /var/disk {LOCAL}"),
+        )?;
+        hosts.locally("b", "truncate -s 4M web; sync -f web")?;
+        let sum = hosts.locally("a", "head -c 4M /dev/urandom | tee web | md5sum")?;
+        let disk = format!("<driver type='raw' cache='unsafe'/><source file='{LOCAL}/web'/>");
+        hosts.boot_from("web", ("file", &disk), "", "")?;
+        hosts.define_on_b_too("web")?;
+        hosts.start_agents(&["web"])?;
+        hosts.migrate("web", "b")?;
+        // Only what has reached the disk would outlast the power.
+        let cut = "cp /var/disk /var/cut; mkdir /var/after; mount -n -o loop /var/cut /var/after";
+        assert_eq!(hosts.0.script("b", &format!("{cut}; md5sum </var/after/web"))?, sum);
         Ok(())
     });
 }
