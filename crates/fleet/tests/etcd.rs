@@ -377,3 +377,15 @@ async fn a_running_controller_takes_up_new_certificates_for_etcd() {
     };
     timeout(PATIENCE, leads).await.expect("it never leads");
 }
+
+#[tokio::test]
+async fn a_certificate_for_etcd_needs_no_newline_at_its_end() {
+    let dir = TempDir::new().unwrap();
+    make_certs(dir.path());
+    let file = dir.path().join("cert.pem");
+    fs::write(&file, fs::read_to_string(&file).unwrap().trim_end()).unwrap();
+    let (endpoints, certs) = (vec!["https://127.0.0.1:1".into()], Some(dir.path().into()));
+    let complaint =
+        complaint(&EtcdConfig { endpoints, certs, user: None, password_file: None }).await;
+    assert!(complaint.contains("127.0.0.1:1"), "it did not try to connect: {complaint}");
+}
