@@ -540,6 +540,9 @@ pub struct RolloutIntent {
     /// The hosts that were left out, each with what blocked it, unless it had the patch.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub skipped: BTreeMap<String, Option<String>>,
+    /// The hosts that it has patched, and that have been removed since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub patched_and_removed: BTreeSet<String>,
     /// The rollout began with an install hook, so a leader that has none must not do without.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_install_hook: bool,

@@ -68,6 +68,7 @@ impl Fleet {
             ended_ms: None,
             failures: 0,
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
+            patched_and_removed: BTreeSet::new(),
             has_install_hook: self.hooks.installs,
             has_check_hook: self.hooks.checks,
             moves_from: Some(self.bookmark(now_ms)),
@@ -158,8 +159,8 @@ impl Fleet {
         });
     }
 
-    /// Counts a host that is being removed as skipped. If it is added again, it must not be due for a
-    /// second hook.
+    /// Counts a host that is being removed as skipped, unless it was patched. If it is added again, it
+    /// must not be due for a second hook.
     pub(super) fn drop_from_rollout(&mut self, name: &str) {
         let Some(mut rollout) = self.rollout.clone().filter(|it| it.hosts.contains(name)) else {
             return;
@@ -172,7 +173,10 @@ impl Fleet {
             _ => Some("it was removed before its patch".into()),
         };
         rollout.hosts.remove(name);
-        rollout.skipped.insert(name.into(), why_unpatched);
+        match why_unpatched {
+            Some(why) => _ = rollout.skipped.insert(name.into(), Some(why)),
+            None => _ = rollout.patched_and_removed.insert(name.into()),
+        }
         self.set_rollout(rollout);
     }
 

@@ -11,7 +11,16 @@ impl Fleet {
     pub fn rollout(&self) -> Result<Rollout, Error> {
         let rollout = self.rollout.as_ref().ok_or(Error::NoRollout)?;
         let members = rollout.hosts.iter().filter_map(|name| Some((name, self.hosts.get(name)?)));
-        let hosts: Vec<_> = members.map(|(name, host)| self.member(name, host)).collect();
+        let removed = rollout.patched_and_removed.iter().map(|name| Member {
+            name: name.clone(),
+            stage: Stage::Patched,
+            waits_for: None,
+            is_uncordoned: false,
+            turn: Default::default(),
+        });
+        let mut hosts =
+            Vec::from_iter(members.map(|(name, host)| self.member(name, host)).chain(removed));
+        hosts.sort_by(|one, other| one.name.cmp(&other.name));
         let hindered = |member: &Member| match &member.stage {
             Stage::Waiting { blockers } => Some(!blockers.is_empty()),
             Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
