@@ -126,10 +126,12 @@ pub struct StartDrain {
     /// Replaces each leaving VM's own goal for its brownout; 0 is no limit.
     // For 0, which is off by default, see `Parameters` in crates/api/src/migration.rs.
     pub max_brownout_ms: Option<u64>,
-    /// What to do about VMs that cannot move: `block` or `shut-down`. Left out, a drain that is under
-    /// way keeps its own, and a new one blocks.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub unmovable: Option<Unmovable>,
+    /// What to do about VMs that cannot move: `block` or `shut-down`. Each request replaces the last one's.
+    pub unmovable: Unmovable,
+    /// Whether a drain that is under way keeps its own `unmovable` instead. A controller of f0f1ece6
+    /// refuses this key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_unmovable: bool,
 }
 
 /// What to do about VMs that cannot move.

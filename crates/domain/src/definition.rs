@@ -216,6 +216,11 @@ pub fn resume_autostart(connection: &mut Connection, domain: &Domain) -> Result<
         .map_err(|error| Error::failed("have its autostart set", error))
 }
 
+/// Whether [`resume_autostart`] has anything to undo.
+pub fn is_autostart_suspended(domain: &Domain) -> bool {
+    suspended_links(domain).iter().any(|link| link.is_symlink())
+}
+
 fn suspended_links(domain: &Domain) -> [PathBuf; 2] {
     let link = |kind| Path::new(AUTOSTART_DIR).join(format!("{}.{kind}", domain.uuid));
     ["suspended", "once-suspended"].map(link)

@@ -42,6 +42,7 @@ impl Agent {
             agent.host.lock().set_knows_domains(outcome.is_ok());
             if outcome.is_ok() {
                 agent.settle_arrivals();
+                agent.resume_autostarts();
             }
             // While libvirtd is away, nothing could be done about them.
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };

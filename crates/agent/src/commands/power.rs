@@ -4,11 +4,13 @@ use std::time::{Duration, Instant};
 
 use decant_api::{Problem, ProblemKind};
 use decant_domain::Libvirt;
-use decant_domain::definition::{resume_autostart, suspend_autostart};
+use decant_domain::definition::{is_autostart_suspended, resume_autostart, suspend_autostart};
 use decant_libvirt::{Connection, Domain};
 
 use super::Agent;
 use super::domains::is_in_hand;
+use crate::domains::handle_of;
+use crate::inventory::CopyState;
 use crate::moving::internal;
 
 /// An order to start that has waited longer is dropped, since the domain may run elsewhere by then.
@@ -50,6 +52,29 @@ impl Agent {
     /// The domain's autostart stays off, since it may run elsewhere.
     pub fn forget_shutdown(&self, uuid: &str) -> Result<(), Problem> {
         self.shut_down.remove(uuid).map_err(internal)
+    }
+
+    /// Gives each domain that was so forgotten its autostart back, once someone has started it here.
+    pub(super) fn resume_autostarts(&self) {
+        let host = self.host.lock();
+        let entries = host.inventory.entries.values();
+        let started = entries.filter(|it| it.state == CopyState::Running && it.attempt.is_none());
+        let domains = Vec::from_iter(started.filter_map(|it| handle_of(&it.spec).ok()));
+        drop(host);
+        for uuid in domains.into_iter().filter(is_autostart_suspended).map(|it| it.uuid.to_string())
+        {
+            let is_forgotten = || !self.shut_down.contains(&uuid);
+            let resume = |libvirt: &mut _, domain: &_, is_active| match is_active && is_forgotten()
+            {
+                true => resume_autostart(libvirt, domain).map_err(internal),
+                false => Ok(()),
+            };
+            if is_forgotten()
+                && let Err(error) = self.switch_domain(&uuid, resume)
+            {
+                tracing::warn!(uuid, %error, "cannot give a domain its autostart back");
+            }
+        }
     }
 
     /// `switch` is told whether the domain is active.

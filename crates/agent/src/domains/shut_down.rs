@@ -25,17 +25,25 @@ impl ShutDown {
     }
 
     fn open(directory: PathBuf) -> Self {
+        let this = Self { directory, ..Self::default() };
+        // With no directory the host has no list, not an empty one: an agent of f0f1ece6 kept none.
+        if let Err(error) = this.read()
+            && error.kind() != ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot tell which domains were shut down");
+        }
+        this
+    }
+
+    fn read(&self) -> io::Result<()> {
         let read = |link: io::Result<fs::DirEntry>| {
             let link = link?;
             let name = fs::read_link(link.path())?;
             Ok((link.file_name().display().to_string(), name.display().to_string()))
         };
-        let names: io::Result<_> = match fs::read_dir(&directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
-            links => links.and_then(|links| links.map(read).collect()),
-        };
-        let warn = |error: &_| tracing::warn!(%error, ?directory, "cannot tell which domains were shut down");
-        Self { names: names.inspect_err(warn).ok().into(), directory }
+        let names = fs::read_dir(&self.directory)?.map(read).collect::<io::Result<_>>()?;
+        self.names.lock().get_or_insert(names);
+        Ok(())
     }
 
     /// See [`decant_api::agent::Report::shut_down`].
@@ -49,6 +57,9 @@ impl ShutDown {
 
     pub fn add(&self, uuid: &str, name: &str) -> io::Result<()> {
         fs::create_dir_all(&self.directory)?;
+        if self.names.lock().is_none() {
+            self.read()?;
+        }
         match std::os::unix::fs::symlink(name, self.directory.join(uuid)) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => self.sync()?,
@@ -83,6 +94,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let open = || ShutDown::open(parent.path().join("shut-down"));
         let first = open();
+        assert_eq!(first.list(), None, "an earlier release may have shut some down");
         for (uuid, name) in [("1", "web"), ("2", "db"), ("1", "web")] {
             first.add(uuid, name).unwrap();
         }

@@ -130,14 +130,17 @@ impl Command {
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return dry_run(session, &name).await,
-            Self::Drain { name, max_brownout, unmovable, wait, .. } if wait.no_wait => {
-                controller
-                    .drain_with(&name, &StartDrain { max_brownout_ms: max_brownout, unmovable })
-                    .await?
-            }
             Self::Drain { name, max_brownout, unmovable, wait_blocked, wait, .. } => {
-                let request = StartDrain { max_brownout_ms: max_brownout, unmovable };
-                return drain(session, &name, request, wait_blocked, wait).await;
+                // Only a controller that gives drains an ID knows this key.
+                let keeps_unmovable =
+                    unmovable.is_none() && controller.host(&name).await?.drain_id.is_some();
+                let unmovable = unmovable.unwrap_or_default();
+                let request =
+                    StartDrain { max_brownout_ms: max_brownout, unmovable, keeps_unmovable };
+                if !wait.no_wait {
+                    return drain(session, &name, request, wait_blocked, wait).await;
+                }
+                controller.drain_with(&name, &request).await?
             }
         };
         output

@@ -29,10 +29,7 @@ fn policy() -> Policy {
 }
 
 fn drain(simulator: &mut FleetSimulator, unmovable: Unmovable) {
-    simulator
-        .fleet
-        .drain_with("a", StartDrain { unmovable: Some(unmovable), ..StartDrain::default() })
-        .unwrap();
+    simulator.fleet.drain_with("a", StartDrain { unmovable, ..StartDrain::default() }).unwrap();
 }
 
 fn gpu(simulator: &FleetSimulator) -> Vec<Vm> {
@@ -403,7 +400,8 @@ fn a_repeated_drain_keeps_its_id_and_its_leave_to_shut_down_and_a_new_one_has_ne
         if is_new {
             simulator.fleet.uncordon("a").unwrap();
         }
-        simulator.fleet.drain("a").unwrap();
+        let request = StartDrain { keeps_unmovable: true, ..StartDrain::default() };
+        simulator.fleet.drain_with("a", request).unwrap();
         simulator.handovers(60);
         assert_eq!(gpu(&simulator).len(), usize::from(is_new));
         assert_eq!(simulator.fleet.host("a").unwrap().drain_id != id, is_new);
@@ -473,4 +471,14 @@ fn a_domain_that_only_its_host_remembers_is_started_after_an_old_store_and_else_
         let first = (0..30).find_map(|_| simulator.tick(1000).pop());
         assert_eq!(first, Some(Order::Repair { host: "a".into(), repair }));
     }
+}
+
+/// The command of f0f1ece6 sends that for `--unmovable block`.
+#[test]
+fn a_request_that_names_no_policy_ends_a_drains_leave_to_shut_down() {
+    let mut simulator = at_rest(site(|_| ()));
+    drain(&mut simulator, Unmovable::ShutDown);
+    simulator.fleet.drain_with("a", serde_json::from_str("{}").unwrap()).unwrap();
+    simulator.handovers(60);
+    assert_eq!(gpu(&simulator).len(), 1);
 }

@@ -24,6 +24,7 @@ impl Fleet {
             intent.set_cordon(false);
             (intent.drain, intent.drain_id) = (false, None);
             (intent.may_shut_down, intent.max_brownout_ms) = (false, None);
+            intent.has_outdated_restarts |= intent.outdated;
             // The operator thus vouches that it is not about to reboot, whatever the store has missed.
             (intent.has_bad_patch, intent.closed_by_old_store, intent.outdated) =
                 Default::default();
@@ -43,7 +44,7 @@ impl Fleet {
 
     /// Like [`Self::drain`]. A goal in `request` applies to the drain's moves that start from now on.
     pub fn drain_with(&mut self, name: &str, request: StartDrain) -> Result<(), Error> {
-        if request.unmovable == Some(Unmovable::Skip) {
+        if request.unmovable == Unmovable::Skip {
             return Err(Error::Invalid(
                 "only a rollout can skip a host; give `block` or `shut-down`".into(),
             ));
@@ -52,13 +53,14 @@ impl Fleet {
         let start = self.bookmark(self.time_of_day_ms());
         let id = self.draw_id();
         self.amend(name, |intent| {
+            if !(intent.drain && request.keeps_unmovable) {
+                intent.may_shut_down = request.unmovable == Unmovable::ShutDown;
+            }
             if !intent.drain {
                 (intent.drain_start, intent.drain_id) = (Some(start), Some(id));
             }
             intent.set_cordon(true);
             (intent.drain, intent.is_consolidating) = (true, false);
-            intent.may_shut_down =
-                request.unmovable.map_or(intent.may_shut_down, |it| it == Unmovable::ShutDown);
             intent.max_brownout_ms = request.max_brownout_ms.or(intent.max_brownout_ms);
         });
         for copy in self.hosts[name].copies() {

@@ -34,7 +34,7 @@ impl Fleet {
             self.amend(&name, |it| {
                 (it.outdated, it.has_outdated_vms) = (true, is_unheard);
                 // The copy's drain may have ended long ago, and its leave to shut down with it.
-                (it.has_outdated_restarts, it.may_shut_down) = (true, false);
+                it.may_shut_down = false;
                 // A run that was withdrawn may have been replaced since.
                 (it.hook_run, it.is_handover_unchecked) = (None, false);
             });
@@ -77,7 +77,7 @@ impl Fleet {
         let is_closed = was_drained || host.live_copies().next().is_none();
         let awaits_hook = self.patch_status(name, host) != Patch::Done && !host.is_patching();
         self.amend(name, |intent| {
-            intent.outdated = false;
+            (intent.outdated, intent.has_outdated_restarts) = (false, true);
             intent.closed_by_old_store |= was_drained;
             if is_closed {
                 intent.set_cordon(true);

@@ -2,8 +2,8 @@
 
 use decant_api::VmState::Running;
 use decant_api::agent::Definitions;
-use decant_api::controller::Drain;
-use decant_api::rollout::{Policy, StartRollout};
+use decant_api::controller::{AddHost, Drain};
+use decant_api::rollout::{Policy, Stage, StartRollout};
 use decant_api::{DomainSettings, MigrationEngine};
 
 use super::rollout_tests::handovers;
@@ -143,4 +143,26 @@ fn a_silent_host_whose_hook_may_go_on_is_removed_only_on_the_operators_word() {
     assert_eq!(script.fleet.remove_host("b"), Err(Error::UnfinishedHook("b".into())));
     script.fleet.patch_done("b").unwrap();
     script.fleet.remove_host("b").unwrap();
+}
+
+#[test]
+fn a_host_that_is_removed_after_its_patch_still_counts_as_patched() {
+    let mut script = handed_over(false);
+    script.reboots("b");
+    script.fleet.patch_done("b").unwrap();
+    script.step();
+    script.fleet.remove_host("b").unwrap();
+    let rollout = script.fleet.rollout().unwrap();
+    assert_eq!((&rollout.hosts[0].stage, rollout.skipped), (&Stage::Patched, vec![]));
+}
+
+#[test]
+fn a_host_that_is_added_after_a_lost_store_keeps_its_list_of_domains_to_start() {
+    let mut script = Script::new();
+    script.fleet.handle_old_store("a", 5);
+    script.fleet.add_host("c", AddHost::at(([192, 0, 2, 1], 7401).into())).unwrap();
+    let shut_down = Some([("1".into(), "web".into())].into());
+    script.fleet.handle_report(Report { shut_down, ..script.report("c", None, None) });
+    script.step();
+    assert_eq!(script.fleet.host("c").unwrap().to_restart, ["web"]);
 }

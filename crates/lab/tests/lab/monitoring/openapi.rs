@@ -230,6 +230,7 @@ fn an_agent_is_as_its_document_says() {
         api.call("DELETE /v2/drained", NONE);
         api.call("GET /v2/doctor", NONE);
         api.exchange("POST /v2/domains/1/shutdown", NONE, 400);
+        api.call("DELETE /v2/domains/1/shutdown", NONE);
         api.exchange("POST /v2/domains/1/start", NONE, 400);
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
