@@ -14,9 +14,9 @@ tries() { has_struck || { timeout 60 decant vm migrate web --to b --no-wait >/de
 ticks_pass() { [ "$(ticks a web)" -gt "$1" ]; }
 FAIL_ON_B="xen-save-devices-state: kill -9 \$(cat $W/b/run/libvirt/qemu/web.pid)"
 await 60 at_rest || fail "web is not listed"
-# 34 is Suspend, 307 Confirm, and 29 sets autostart.
+# 34 is Suspend, 307 Confirm, and 15 comes just before autostart is put back.
 for call in "blockdev-add decant-bar-2" "blockdev-add decant-bar-3" 34 \
-    "blockdev-del decant-bar-3" "blockdev-del decant-bar-2" 307 29; do
+    "blockdev-del decant-bar-3" "blockdev-del decant-bar-2" 307 15; do
     [ "$1" = agent ] && victim=${AGENT[a]} || victim=${LIBVIRTD[a]}
     { [[ $call = blockdev-add* || $call = 34 ]] || echo "$FAIL_ON_B"; echo "$call: kill -9 $victim"; } >"$W/next"; mv "$W/next" "$W/steps"
     await 90 tries || { runs b web && bug "the move went by without a bar"; fail "no call of $call"; }
