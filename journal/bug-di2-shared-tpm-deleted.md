@@ -10,3 +10,5 @@
 A state that is each host's own is now saved before Prepare overwrites it, and before Confirm deletes it with a definition.
 
 **Test.** `a_tpm_state_that_is_shared_unknown_to_libvirt_bars_the_move` and `a_tpm_state_is_saved_before_libvirt_overwrites_or_deletes_it`, in the lab.
+
+**A tester** of the fix lost the state all the same, if the setting was in `qemu.conf` and libvirtd had yet to read it. It now counts only if libvirtd has started since that file changed, and is 10.9 or later.

@@ -6,6 +6,7 @@
 //! the same one.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
@@ -13,9 +14,9 @@ use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Handle, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Libvirt;
 use crate::carrier::stream_rehearsal::qemu_conf;
 use crate::disks::text;
+use crate::{Libvirt, STATUS_DIR};
 
 /// The file systems that libvirt takes for shared from its release 9.0 on.
 const KNOWN: [&str; 10] = [
@@ -96,10 +97,15 @@ impl Libvirt {
     /// `None` if the domain has no TPM, or this host no state of it.
     fn find_tpm(&self, storage: &Storage, xml: &DomainXml<'_>) -> Result<Option<State>, String> {
         let Some(named) = xml.tpm_state() else { return Ok(None) };
-        let state = match State::find(storage, &named) {
+        let mut state = match State::find(storage, &named) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             state => state.map_err(unusable(&named))?,
         };
+        if state.is_listed {
+            // Both came with libvirt 10.9, and an older one ignores the setting.
+            let has_setting = self.connect().and_then(|mut it| it.can_detect_zeroes());
+            state.is_known = has_setting.map_err(text)?;
+        }
         match is_within(&state.path, &self.directories) && !state.is_known {
             true => Err(refusal(&state.path)),
             false => Ok(Some(state)),
@@ -119,16 +125,26 @@ struct State {
     path: PathBuf,
     /// Whether this host's libvirt takes it for shared.
     is_known: bool,
+    /// Whether that is only by `shared_filesystems`.
+    is_listed: bool,
 }
 
 impl State {
     fn find(storage: &Storage, named: &Path) -> io::Result<Self> {
         let file = storage.find(named)?;
         let (path, kind) = (storage.real_path(file)?, storage.file_system(&storage.stat(file)?)?);
-        let is_known = kind.is_some_and(|it| KNOWN.contains(&&*it))
-            || is_within(&path, &shared_filesystems(&qemu_conf()));
-        Ok(Self { file, path, is_known })
+        let is_native = kind.is_some_and(|it| KNOWN.contains(&&*it));
+        let is_listed = !is_native
+            && is_within(&path, &shared_filesystems(&qemu_conf()))
+            && has_loaded_settings();
+        Ok(Self { file, path, is_known: is_native || is_listed, is_listed })
     }
+}
+
+/// Whether libvirtd has started since `qemu.conf` was last changed. No call tells what it has read.
+fn has_loaded_settings() -> bool {
+    let changed = |path: &Path| path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+    changed("/etc/libvirt/qemu.conf".as_ref()) < changed(&Path::new(STATUS_DIR).join("driver.pid"))
 }
 
 /// That setting of `qemu.conf`: a list of strings, which may take several lines.
@@ -165,7 +181,7 @@ fn refusal(state: &Path) -> String {
     format!(
         "its TPM's state in `{}` is on shared storage that libvirt takes for each host's own, and \
          would blank and delete; list its directory in `shared_filesystems` in qemu.conf on every \
-         host, and restart libvirtd",
+         host, and then restart libvirtd, which must be 10.9 or later",
         state.display()
     )
 }

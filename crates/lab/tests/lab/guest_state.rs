@@ -163,8 +163,14 @@ fn a_tpm_state_that_is_shared_unknown_to_libvirt_bars_the_move() {
         start_bare(&rig, "web", MigrationEngine::Libvirt, tpm)?;
         rig.testbed.start_agents()?;
         rig.settle("web")?;
-        let refusal = rig.send("web", "b", Postcopy::Never).unwrap_err().to_string();
-        assert!(refusal.contains("shared_filesystems"), "{refusal}");
+        // The second time the setting is there, but libvirtd has not read it.
+        let list = "sed -i \"/^shared_filesystems/s|]|, '/var/states']|\" /etc/libvirt/qemu.conf";
+        for step in ["true", list] {
+            rig.hosts().iter().try_for_each(|host| rig.script(host, step).map(drop))?;
+            let refusal = rig.send("web", "b", Postcopy::Never).unwrap_err().to_string();
+            assert!(refusal.contains("shared_filesystems"), "{refusal}");
+            rig.settle("web")?;
+        }
         rig.run("a", &format!("grep -q {CERTIFIED} /var/states/web"))?;
 
         rig.script("b", "umount -n /var/states; chmod 777 /var/states")?;
