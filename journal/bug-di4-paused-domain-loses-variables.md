@@ -11,3 +11,5 @@
 **Cost.** That job and its flush are in the pause of a domain with UEFI.
 
 **Test.** `a_paused_domain_has_its_uefi_variables_stored_under_…` and `a_guest_stays_if_its_uefi_variables_cannot_be_written`, in the lab.
+
+**A tester** of the fix lost them on a destination of the last release. A source now refuses that move (`checks/findings/libvirt/paused-to-old-host.sh`).

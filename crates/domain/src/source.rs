@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use self::stream::Sending;
+use crate::carrier::flash;
 use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
 use crate::carrier::saver::{Saver, private_directory};
@@ -116,6 +117,9 @@ impl Departure {
             let (regions, sizes) = layout.transpose()?.map(|it| (it.regions, it.sizes)).unzip();
             let mut regions = Vec::from_iter(regions.into_iter().flatten().map(|it| it.name));
             let is_paused = connection.state(domain)? == State::Paused(User);
+            if is_paused && !DomainXml::parse(&begun.xml)?.writable_flash().is_empty() {
+                regions.push(flash::NEEDS_STORING.into());
+            }
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,
                 cookie: begun.cookie,

@@ -28,6 +28,16 @@ type Trouble = Box<dyn std::error::Error>;
 /// Ends the cookie of a destination that takes flash with the state. To libvirt it is a comment.
 const WELCOME: &str = "<!--decant:flash-->\0";
 
+/// Stands among the regions of a paused guest that has flash. A destination of the last release, which
+/// would not store that, finds no such RAM, and refuses the move with these words.
+pub const NEEDS_STORING: &str =
+    "a paused guest's UEFI variables; upgrade decant on the destination";
+
+/// Whether a destination that has sent this cookie takes flash, and stores it.
+pub fn is_welcome(invitation: &str) -> bool {
+    invitation.ends_with(WELCOME)
+}
+
 /// Names the job that writes the file, and the block node from which it reads.
 const JOB: &str = "decant-flash";
 const JOB_INTERVAL: Duration = Duration::from_micros(500);
@@ -67,7 +77,7 @@ impl FlashWatch {
         if self.chips.iter().all(|(chip, old)| old.is_some() && *old == look(&self.storage, chip)) {
             return Ok(contents);
         }
-        if !invitation.ends_with(WELCOME) {
+        if !is_welcome(invitation) {
             return Err("its guest has written UEFI variables during the move, which the \
                         destination would lose; try again, or upgrade decant there"
                 .into());

@@ -189,6 +189,7 @@ impl Arrival {
 
 /// Where a waiting QEMU maps the RAM that the engine is to fill.
 fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> {
+    let names = Vec::from_iter(names.iter().filter(|it| *it != flash::NEEDS_STORING));
     // A record with no region is that of QEMU's stream.
     if names.is_empty() {
         return Err(failed("it was offered with no RAM"));
@@ -199,5 +200,5 @@ fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> 
         layout::find_region(&maps, name)
             .ok_or_else(|| cannot_carry(format!("no file holds `{name}`")))
     };
-    names.iter().map(find).collect()
+    names.into_iter().map(find).collect()
 }

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{Departure, is_migrating_out};
 use crate::carrier::confinement::Confinement;
-use crate::carrier::flash::FlashWatch;
+use crate::carrier::flash::{FlashWatch, NEEDS_STORING, is_welcome};
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
 use crate::disks::bitmap_storage::NodesWithBitmaps;
@@ -152,6 +152,9 @@ impl StreamSender for Departure {
             NodesWithBitmaps::query(job, domain, &sent)
         });
         let with_bitmaps = with_bitmaps.map_err(|error| self.copy.blame(ACTION, error))?;
+        if self.copy.stays_paused && !sending.flash.is_empty() && !is_welcome(&invitation.cookie) {
+            return Err(Error::failed(ACTION, format!("no file would hold {NEEDS_STORING}")));
+        }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
         self.take_steps(ACTION, job, steps.before)?;
         *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
