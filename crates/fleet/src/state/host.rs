@@ -487,6 +487,10 @@ impl HostRecord {
     }
 
     pub fn capacity_mib(&self) -> u64 {
+        if self.report.is_none() && self.used_mib() > 0 {
+            // Only the store tells of the host's VMs, and so of its room.
+            return self.intent.capacity_mib.unwrap_or(self.used_mib());
+        }
         self.claimed_mib().min(self.intent.capacity_mib.unwrap_or(u64::MAX))
     }
 

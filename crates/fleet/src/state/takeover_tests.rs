@@ -305,6 +305,10 @@ impl World {
     }
 
     fn check_truth(&self, fleet: &Fleet) {
+        assert!(
+            fleet.hosts().iter().all(|it| it.used_mib <= it.capacity_mib),
+            "a host is overfull"
+        );
         let listed = fleet.vms();
         for name in VMS {
             let is_in_precopy = |it: &Vm| {
