@@ -12,6 +12,7 @@ A bitmap of the same name in the old copy's memory would make the load fail, but
 
 **Cost.** Three monitor commands in the pause, for a domain with bitmaps on a shared disk.
 
-**Still open** in a call that the proxy passes on, where libvirt resumes the guest by itself.
+**Still open** in a call that the proxy passes on, where libvirt resumes the guest by itself; for a bitmap that is made between the proof and Begin; and under a controller or a destination of the last release.
+There the agent still kills such a copy as soon as it is back (`libvirt/shared-tpm.sh source killed`).
 
 **Test.** `libvirt/barred-copy-stores-bitmaps.sh`.
