@@ -1,7 +1,5 @@
 //! A domain's XML: what it says, and the few changes that a destination makes to it.
 
-use std::path::Path;
-
 use roxmltree::{Document, Node, ParsingOptions};
 
 use crate::writer::{Edits, escaped};
@@ -100,15 +98,6 @@ impl<'a> DomainXml<'a> {
     pub fn is_pinned_to_libvirt(&self) -> bool {
         let mut marks = self.all("metadata").flat_map(|metadata| metadata.children());
         marks.any(|it| it.has_tag_name(("urn:decant:engine", "engine")) && text_of(it) == "libvirt")
-    }
-
-    /// The target (`vda`) and the file of each disk that is a file, and that the guest may write.
-    pub fn writable_files(&self) -> impl Iterator<Item = (&str, &Path)> {
-        let writable = self.all("devices/disk").filter(|disk| child(*disk, "readonly").is_none());
-        writable.filter_map(|disk| {
-            let file = child(disk, "source")?.attribute("file")?;
-            Some((child(disk, "target")?.attribute("dev")?, Path::new(file)))
-        })
     }
 
     /// The host's directories that its guest can mount, or the sockets of the daemons that serve them.

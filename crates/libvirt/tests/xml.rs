@@ -54,7 +54,6 @@ fn facts_are_read() {
     assert!(!xml.reads_disks_by_threads());
     assert!(DomainXml::parse(&edited(" io='native'", "")).unwrap().reads_disks_by_threads());
     assert_eq!(xml.machine().unwrap(), "pc-q35-10.0");
-    assert_eq!(Vec::from_iter(xml.writable_files()), [("vda", "/srv/vms/web.qcow2".as_ref())]);
 }
 
 #[test]
