@@ -66,7 +66,7 @@ pub struct Departure {
     /// The engine gives it as the move starts.
     relay: OnceLock<Arc<dyn Relay>>,
     disks: Disks,
-    /// Empty if QEMU's stream carries the domain, and in a later agent.
+    /// Empty in a later agent.
     servers: ServerWatch,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
@@ -259,7 +259,7 @@ impl Departure {
         offer: Option<&Offer>,
     ) -> Result<Arc<Self>, Error> {
         let offered_definition = offer.and_then(|offer| offer.definition.clone());
-        let watched = offer.filter(|it| it.stream.is_none()).map(|it| Disk::all_in(&it.xml));
+        let watched = offer.map(|it| Disk::all_in(&it.xml));
         let watched = watched.transpose().map_err(|it| Error::failed("be guarded", it))?;
         let servers =
             ServerWatch::new(&copy.libvirt, &watched.unwrap_or_default(), copy.attachment().pid);

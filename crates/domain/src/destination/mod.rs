@@ -38,6 +38,7 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
 use crate::disks::arriving::ArrivingDisks;
+use crate::disks::network::destination::while_probing;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{interrupts, taps, tpm_placeholder};
@@ -323,7 +324,7 @@ impl Vmm for Arrival {
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
         let mut waiting = self.waiting.lock();
-        let mut load = || {
+        let load = || {
             // Or the guest would stay paused until after the commit, and only then find out.
             let waiting = waiting.as_mut().filter(|it| !it.job.is_closed());
             let waiting = waiting.ok_or_else(|| io::Error::other("libvirtd has exited"))?;
@@ -346,7 +347,10 @@ impl Vmm for Arrival {
             }
         };
         self.is_loading.store(true, Ordering::Relaxed);
-        if let Err(error) = load() {
+        let nodes = self.copy.record().proven.map(|it| it.nodes).unwrap_or_default();
+        let loaded = while_probing(&nodes, self.copy.attachment().pid, load);
+        // A QEMU that is cut off from a disk would keep libvirt, and so the paused guest, waiting for its end.
+        if let Err(error) = loaded.map_err(|why| self.copy.blame("take the guest", why))? {
             let why = match waiting.take() {
                 Some(mut waiting) => with_last_words(error, &mut waiting.job, &self.copy.domain),
                 None => error.to_string(),

@@ -17,6 +17,7 @@ use decant_vmm::storage::Storage;
 use crate::disks::bitmap_storage::sound_bitmaps;
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
+use crate::disks::network::source::check_not_own;
 use crate::disks::open_images::check_not_swapped;
 use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
 use crate::disks::qcow2::Header;
@@ -152,6 +153,13 @@ impl Libvirt {
         }
         for defined in &plan.defined {
             marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
+        }
+        for Marked { path, image, .. } in &marked {
+            if let Expected::Device { peers, .. } = &image.expected
+                && peers.iter().all(|it| self.check_server(&it.address.to_string()).is_err())
+            {
+                check_not_own(&path.display(), peers)?;
+            }
         }
         Ok((marks, marked))
     }

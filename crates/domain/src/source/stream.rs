@@ -14,6 +14,7 @@ use crate::carrier::flash::{FlashWatch, NEEDS_STORING, is_welcome};
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
 use crate::disks::bitmap_storage::NodesWithBitmaps;
+use crate::disks::network::stream_watch::StreamWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
@@ -37,7 +38,7 @@ struct Abort {
 pub(super) struct Sending {
     options: Stream,
     /// While Perform runs.
-    images: Mutex<Option<ImageWatch>>,
+    watches: Mutex<Option<(ImageWatch, StreamWatch)>>,
     flash: Vec<Flash>,
     /// Stands for the device state: Perform's answer, and then the flash if that has changed.
     state: Mutex<Option<Vec<u8>>>,
@@ -45,7 +46,7 @@ pub(super) struct Sending {
 
 impl Sending {
     pub fn new(options: Stream, flash: Vec<Flash>) -> Self {
-        Self { options, images: None.into(), flash, state: None.into() }
+        Self { options, watches: None.into(), flash, state: None.into() }
     }
 
     pub fn connections(&self) -> u8 {
@@ -156,12 +157,15 @@ impl StreamSender for Departure {
             return Err(Error::failed(ACTION, format!("no file would hold {NEEDS_STORING}")));
         }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
+        let servers =
+            StreamWatch::start(&self.copy.libvirt, (domain, process.pid()), &self.servers);
+        let servers = servers.map_err(|error| self.copy.blame(ACTION, error))?;
         self.take_steps(ACTION, job, steps.before)?;
-        *sending.images.lock() = Some(ImageWatch::start(&self.copy.libvirt, domain));
+        *sending.watches.lock() = Some((ImageWatch::start(&self.copy.libvirt, domain), servers));
         let began = Instant::now();
         let performed =
             qemu::perform(job, domain, (&sending.options, &sockets), invitation, address);
-        sending.images.lock().take();
+        sending.watches.lock().take();
         let cookie = match self.copy.watch(performed) {
             Ok(cookie) => cookie,
             Err(error) => {
@@ -186,7 +190,8 @@ impl StreamSender for Departure {
     }
 
     fn poll(&self) -> Result<Option<StreamFigures>, Error> {
-        if let Some(refusal) = self.sending()?.images.lock().as_ref().and_then(ImageWatch::refusal)
+        if let Some((images, servers)) = &*self.sending()?.watches.lock()
+            && let Some(refusal) = images.refusal().or_else(|| servers.refusal())
         {
             return Err(Error::failed("hand its disks over", refusal));
         }

@@ -32,6 +32,9 @@ use crate::net::WeakSender;
 use crate::{Error, Move};
 use decant_core::timeout::TICK;
 
+/// On a link that takes longer than this to drain, the disks are checked again before the pause.
+const DISK_CHECK_LIFE: Duration = Duration::from_millis(500);
+
 /// Pages sent before the first peek. Each later gap is twice as long, up to a limit.
 const FIRST_GAP: u64 = 4096;
 
@@ -212,6 +215,7 @@ pub fn run(
     let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
     precopy.end_round();
     let reason = reason.and_then(|it| outbox.dirty_log().disks.check_before_pause().map(|()| it));
+    let checked_at = Instant::now();
     // Wait for running scans even after a failure: one could clear a dirty bit that the next
     // attempt needs.
     let held = outbox.hold();
@@ -229,6 +233,9 @@ pub fn run(
         machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
     }
     flow.await_drained_link();
+    if checked_at.elapsed() > DISK_CHECK_LIFE {
+        outbox.dirty_log().disks.check_before_pause()?;
+    }
     Ok(reason)
 }
 

@@ -3,17 +3,19 @@
 //! A name can lead to another address on each host, and an address to another machine: it may be each
 //! host's own, or each host may have a storage network of its own with the same numbers.
 
+mod link;
+
 use std::io::{self, Read};
 use std::net::{IpAddr, Shutdown, SocketAddr, TcpStream};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::time::Duration;
 use std::{collections::BTreeSet, fs};
 
 use decant_api::disks::Peer;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 
+pub use self::link::{Link, Probe};
 use crate::Process;
 
 /// It allows for two lost SYNs.
@@ -21,8 +23,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The far ends of the connections that the process `pid` has open.
 pub fn connections(pid: i32) -> io::Result<BTreeSet<SocketAddr>> {
+    Ok(links(pid)?.iter().filter(|it| it.is_open()).map(|it| it.address).collect())
+}
+
+/// The connections of the process `pid`, with those whose far end has hung up.
+pub fn links(pid: i32) -> io::Result<Vec<Link>> {
     let process = Process::adopt(pid.cast_unsigned())?.ok_or(io::ErrorKind::NotFound)?;
-    let mut addresses = BTreeSet::new();
+    let mut links = Vec::new();
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))?.flatten() {
         let name = fs::read_link(entry.path()).unwrap_or_default();
         let fd = entry.file_name().to_string_lossy().parse().ok();
@@ -31,17 +38,10 @@ pub fn connections(pid: i32) -> io::Result<BTreeSet<SocketAddr>> {
         };
         match pidfd_getfd(process.as_fd(), fd, PidfdGetfdFlags::empty()) {
             Err(Errno::BADF) => {}
-            socket => addresses.extend(far_end(&socket?)),
+            socket => links.extend(Link::of(socket?)),
         }
     }
-    Ok(addresses)
-}
-
-/// `None` too once the far end has hung up, which an idle client may not notice.
-fn far_end(socket: &OwnedFd) -> Option<SocketAddr> {
-    let address = SocketAddr::try_from(rustix::net::getpeername(socket).ok()??).ok()?;
-    let events = poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default()));
-    (events != Ok(1)).then(|| canonical(address))
+    Ok(links)
 }
 
 /// The form in which two hosts can compare an address.
@@ -69,7 +69,7 @@ pub fn reach(address: SocketAddr) -> io::Result<Peer> {
 /// Fails unless a program serves that address. The kernel also takes connections for one that hangs, so
 /// it must greet a new client, as NBD and Ceph do, or hang up on one that says nothing, as iSCSI does.
 pub fn await_answer(address: SocketAddr, timeout: Duration) -> io::Result<()> {
-    let client = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+    let client = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT.min(timeout))?;
     // It fails if the server has hung up already.
     _ = client.shutdown(Shutdown::Write);
     await_byte(&client, timeout)

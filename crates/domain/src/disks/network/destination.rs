@@ -1,17 +1,24 @@
 //! The destination's part: that it reaches the source's servers, and that its QEMU has.
 
 use std::fmt::Display;
+use std::io;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use decant_api::disks::{Peer, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
-use decant_vmm::disks::peers::connections;
+use decant_vmm::disks::peers::{Link, Probe, connections, links};
 use serde::{Deserialize, Serialize};
 
 use super::servers::{VOUCH, carrying, is_ceph, node_sizes, provable, reach_first, resolve};
 use crate::Libvirt;
 use crate::disks::error::DiskError;
+
+/// The guest is paused meanwhile. It allows for two lost keepalives.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+
+const PROBE_INTERVAL: Duration = Duration::from_micros(200);
 
 /// A network disk that an arriving QEMU must have when its guest first runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,8 +26,55 @@ pub(crate) struct ProvenNode {
     name: String,
     node: Option<String>,
     bytes: Option<u64>,
-    /// The source's servers that this QEMU was connected to. None, if the operator vouches for them.
+    /// Its servers that this QEMU was connected to. There may be none if the operator vouches for them.
     addresses: Vec<SocketAddr>,
+    /// Whether it has one connection to itself. A client of Ceph opens and closes its own as it likes.
+    #[serde(default)]
+    has_own_link: bool,
+}
+
+/// The first of the `nodes` that the connections to these addresses may leave without one.
+fn unserved<'a>(nodes: &'a [ProvenNode], links: &[SocketAddr]) -> Option<&'a ProvenNode> {
+    nodes.iter().filter(|it| !it.addresses.is_empty()).find(|node| {
+        let sharers = nodes.iter().filter(|it| it.has_own_link && it.addresses == node.addresses);
+        links.iter().filter(|it| node.addresses.contains(it)).count() < sharers.count().max(1)
+    })
+}
+
+/// Before the commit: runs `load`, and fails unless the servers of the `nodes` meanwhile answer on the
+/// connections of the QEMU with that `pid`. Finish, or the guest, would wait for one that is cut off.
+pub(crate) fn while_probing<T>(
+    nodes: &[ProvenNode],
+    pid: i32,
+    load: impl FnOnce() -> T,
+) -> Result<T, DiskError> {
+    if nodes.is_empty() {
+        return Ok(load());
+    }
+    let carries = |link: &Link| nodes.iter().any(|it| it.addresses.contains(&link.address));
+    let probes = links(pid)?.into_iter().filter(carries).map(Link::probe);
+    let probes = probes.collect::<io::Result<Vec<_>>>()?;
+    let deadline = Instant::now() + PROBE_TIMEOUT;
+    let lacking = |counts: fn(&Probe) -> bool| {
+        let links = probes.iter().filter(|it| counts(it)).map(|it| it.link.address);
+        unserved(nodes, &Vec::from_iter(links))
+    };
+    let check_open = || match lacking(|it| it.link.is_open()) {
+        Some(node) => Err(not_connected(&node.name)),
+        None => Ok(()),
+    };
+    check_open()?;
+    let loaded = load();
+    while let Some(ProvenNode { name, .. }) = lacking(Probe::is_answered) {
+        check_open()?;
+        if Instant::now() > deadline {
+            return Err(DiskError::Refused(format!(
+                "the server of {name} does not answer QEMU here; check this host's way to it"
+            )));
+        }
+        std::thread::sleep(PROBE_INTERVAL);
+    }
+    Ok(loaded)
 }
 
 impl Libvirt {
@@ -97,18 +151,28 @@ impl Libvirt {
                 )
                 .into());
             };
-            let mut addresses = Vec::new();
-            if !is_vouched && served.copy.is_none() {
-                let open = connections(pid)?;
-                addresses.extend(
-                    served.peers.iter().map(|it| it.address).filter(|it| open.contains(it)),
-                );
-                if addresses.is_empty() {
-                    return Err(not_connected(&served.name));
-                }
+            let open = connections(pid)?;
+            let is_proven = !is_vouched && served.copy.is_none();
+            let addresses = match is_proven {
+                true => served
+                    .peers
+                    .iter()
+                    .map(|it| it.address)
+                    .filter(|it| open.contains(it))
+                    .collect(),
+                false => carrying(location, &resolve(location), &open),
+            };
+            if is_proven && addresses.is_empty() {
+                return Err(not_connected(&served.name));
             }
-            let (name, node) = (served.name.clone(), image.node_name());
-            nodes.push(ProvenNode { name, node, bytes: served.bytes, addresses });
+            let (name, node, bytes) = (served.name.clone(), image.node_name(), served.bytes);
+            nodes.push(ProvenNode {
+                name,
+                node,
+                bytes,
+                addresses,
+                has_own_link: !is_ceph(location),
+            });
         }
         Ok(nodes)
     }
@@ -124,11 +188,12 @@ pub(crate) fn check_nodes(
     if nodes.is_empty() {
         return Ok(());
     }
-    let (open, sizes) = (connections(pid)?, node_sizes(libvirt, domain)?);
-    for ProvenNode { name, node, bytes, addresses } in nodes {
-        if !addresses.is_empty() && !addresses.iter().any(|it| open.contains(it)) {
-            return Err(not_connected(name));
-        }
+    let open = links(pid)?.into_iter().filter(Link::is_open).map(|it| it.address);
+    if let Some(node) = unserved(nodes, &Vec::from_iter(open)) {
+        return Err(not_connected(&node.name));
+    }
+    let sizes = node_sizes(libvirt, domain)?;
+    for ProvenNode { name, node, bytes, .. } in nodes {
         match (node.as_ref().and_then(|it| sizes.get(it)), bytes) {
             (None, _) => return Err(format!("QEMU does not have {name} open here").into()),
             (Some(own), Some(bytes)) if own != bytes => {
@@ -216,6 +281,16 @@ mod tests {
         for host in [host, vouching] {
             assert!(host.verify_served(&other).unwrap_err().contains("would be nbd:web"));
         }
+    }
+
+    #[test]
+    fn each_disk_on_one_server_needs_a_connection_of_its_own() {
+        let server = "192.0.2.1:10809".parse().unwrap();
+        let (name, addresses) = (String::new(), vec![server]);
+        let node = ProvenNode { name, node: None, bytes: None, addresses, has_own_link: true };
+        let nodes = [node.clone(), node];
+        assert!(unserved(&nodes, &[server]).is_some());
+        assert!(unserved(&nodes, &[server, server]).is_none());
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | before Prepare, and in a dry run | reach, by the XML's servers, a machine that the source's QEMU is connected to |
 //! | after Prepare | have a QEMU that names only proven images, and is connected to those machines |
+//! | in the pause, before the commit | hear from the server on each of those connections |
 //! | between Finish and Resume | still be connected, and have each image at the source's size |
 //!
 //! An image that only the definition names has the first of these. The place of a copy that the proxy's
@@ -19,3 +20,4 @@ pub(crate) mod destination;
 pub(crate) mod plan;
 mod servers;
 pub(crate) mod source;
+pub(crate) mod stream_watch;

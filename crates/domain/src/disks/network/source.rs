@@ -1,28 +1,35 @@
 //! The source's part: where its QEMU is connected, and whether those servers answer.
 
+use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::disks::{CopyPlace, Expected, Image, Location, ServedImage};
+use decant_api::disks::{CopyPlace, Expected, Image, Location, Peer, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain};
-use decant_vmm::disks::peers::{await_answer, connections, describe, has_room_for_two};
+use decant_vmm::disks::peers::{
+    Link, await_answer, connections, describe, has_room_for_two, links,
+};
 use decant_vmm::qemu::await_completions;
 
 use super::plan::{NetworkCopy, top};
-use super::servers::{VOUCH, carrying, has_proof, node_sizes, provable, reach_first, resolve};
+use super::servers::{
+    VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
+};
 use crate::disks::error::DiskError;
 use crate::disks::text;
 use crate::{Found, Libvirt, find_qemu};
 
 /// Less than the engine waits for a disk, so that the failure names the server.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What it costs to find that an NBD server is full.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A network disk that a QEMU of this host has open.
+#[derive(Clone)]
 struct Attached {
     location: Location,
     resolved: Vec<SocketAddr>,
@@ -41,7 +48,10 @@ impl Attached {
     /// Where the QEMU with that `pid` is connected for it. Fails unless each of those servers answers.
     fn answering(&self, pid: i32) -> Result<Vec<SocketAddr>, String> {
         let Self { location, resolved, .. } = self;
-        let addresses = carrying(location, resolved, &connections(pid).map_err(text)?);
+        let mut addresses = carrying(location, resolved, &connections(pid).map_err(text)?);
+        if addresses.is_empty() && !self.is_vouched && self.has_lapsed(pid).map_err(text)? {
+            addresses.push(reach_first(location, resolved)?.address);
+        }
         if addresses.is_empty() && !self.is_vouched {
             return Err(format!(
                 "its QEMU is connected to no server of {location}; check that server, and that its \
@@ -55,11 +65,44 @@ impl Attached {
         }
         Ok(addresses)
     }
+
+    /// Whether that QEMU has lost its connection, and has none to an address that the server's name once
+    /// had. For NBD it connects again only at the guest's next request.
+    fn has_lapsed(&self, pid: i32) -> std::io::Result<bool> {
+        let links = links(pid)?;
+        let has_port =
+            |link: &Link| self.resolved.iter().any(|it| it.port() == link.address.port());
+        let was_hung_up = links.iter().any(|it| self.resolved.contains(&it.address));
+        Ok(self.location.protocol == "nbd" && (was_hung_up || !links.iter().any(has_port)))
+    }
+
+    /// Fails if the disk would go down with this host, which has it from these `peers`.
+    fn check_outlives_host(&self, peers: &[Peer]) -> Result<(), String> {
+        let monitors =
+            || self.resolved.iter().map(|it| describe(*it)).collect::<Result<Vec<_>, _>>();
+        match is_ceph(&self.location) {
+            _ if self.is_vouched => Ok(()),
+            // A cluster outlives any one of its OSDs.
+            true => check_not_own(&self.location, &monitors().map_err(text)?),
+            false => check_not_own(&self.location, peers),
+        }
+    }
+}
+
+/// Fails if all the `servers` of an image are this very host, which is drained in order to be rebooted.
+pub(crate) fn check_not_own(image: &dyn Display, servers: &[Peer]) -> Result<(), String> {
+    match servers.first().filter(|_| servers.iter().all(|it| it.local_to.is_some())) {
+        Some(Peer { address, .. }) => Err(format!(
+            "{image} is served by its own host, at {address}, so the guest would lose it when that \
+             host goes down; move it to other storage, or if the address then fails over, {VOUCH}"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// The servers of a leaving domain's disks. QEMU's pause would wait for one that hangs, with the guest
 /// frozen, and neither `/proc` nor QEMU shows that of a disk which is idle.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ServerWatch(Vec<Attached>);
 
 impl ServerWatch {
@@ -78,6 +121,12 @@ impl ServerWatch {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Those of a QEMU's `connections` that lead to a server which can be asked.
+    pub(super) fn among(&self, connections: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
+        let roomy = self.0.iter().filter(|it| !it.is_full);
+        roomy.flat_map(|it| carrying(&it.location, &it.resolved, connections)).collect()
     }
 
     /// Fails unless the QEMU with that `pid` is connected to each, and each answers.
@@ -119,7 +168,7 @@ impl Libvirt {
             self.check_unprovable(disk, is_copied, is_left)?;
             for image in provable(disk).filter(|it| !is_left(it)) {
                 let attached = Attached::new(self, image);
-                found.push((disk, image, attached.answering(pid)?, attached.resolved));
+                found.push((disk, image, attached.answering(pid)?, attached));
             }
         }
         if found.is_empty() {
@@ -132,10 +181,10 @@ impl Libvirt {
         await_completions(qmp, ANSWER_TIMEOUT).map_err(text)?;
         let sizes = node_sizes(libvirt, domain).map_err(text)?;
         let mut images = Vec::new();
-        for (disk, image, addresses, resolved) in found {
+        for (disk, image, addresses, attached) in found {
             let can_grow = disk.is_writable && image.is_top && !image.is_raw;
             let served = ServedImage {
-                resolved: resolved.iter().map(SocketAddr::ip).collect(),
+                resolved: attached.resolved.iter().map(SocketAddr::ip).collect(),
                 peers: addresses
                     .into_iter()
                     .map(describe)
@@ -147,6 +196,7 @@ impl Libvirt {
                     .filter(|_| !can_grow),
                 ..by_name(disk, image)
             };
+            attached.check_outlives_host(&served.peers)?;
             images.push(image_of(served));
         }
         Ok(images)
@@ -157,18 +207,19 @@ impl Libvirt {
     pub(crate) fn describe_defined(&self, disk: &Disk, pid: i32) -> Result<Vec<Image>, String> {
         self.check_unprovable(disk, false, |_| false)?;
         let describe_one = |image: &NetworkImage| {
-            let Attached { location, resolved, is_vouched, .. } = Attached::new(self, image);
+            let attached @ Attached { location, resolved, .. } = &Attached::new(self, image);
             // Only Ceph's configuration knows such monitors, but the domain's other disks show the cluster.
             let is_configured = location.servers.iter().all(|it| it.is_path());
-            let osd = carrying(&location, &[], &connections(pid).map_err(text)?).pop();
+            let osd = carrying(location, &[], &connections(pid).map_err(text)?).pop();
             let peers = match osd.filter(|_| is_configured) {
-                _ if is_vouched => Vec::new(),
+                _ if attached.is_vouched => Vec::new(),
                 Some(osd) => vec![describe(osd).map_err(text)?],
                 None => {
                     let remedy = |why| format!("{why}; detach it with `--config`, or {VOUCH}");
-                    vec![reach_first(&location, &resolved).map_err(remedy)?]
+                    vec![reach_first(location, resolved).map_err(remedy)?]
                 }
             };
+            attached.check_outlives_host(&peers)?;
             let resolved = resolved.iter().map(SocketAddr::ip).collect();
             let served = ServedImage { resolved, peers, ..by_name(disk, image) };
             Ok(Image { only_defined: true, ..image_of(served) })
