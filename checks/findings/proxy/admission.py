@@ -21,7 +21,20 @@ import sys
 import threading
 from pathlib import Path
 
-from rig import CALL, FINISH, PASSED_ON, RELAY, Host, Mailbox, W, hang_up, main, say, sh, wait
+from rig import (
+    CALL,
+    FINISH,
+    PASSED_ON,
+    RELAY,
+    Host,
+    Mailbox,
+    W,
+    hang_up,
+    main,
+    say,
+    sh,
+    wait,
+)
 
 PREPARE = 303
 OWN, FOR_LIBVIRT = ["--p2p", "--p2p --postcopy"], [f"--p2p {PASSED_ON}", ""]

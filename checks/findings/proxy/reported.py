@@ -2,7 +2,17 @@
 """Nova permits postcopy, and forces the move of a domain that the engine declines. The source's agent must report that move.
 With `libvirt` the call is passed on."""
 
-from rig import BY_STREAM, NOVA, POSTCOPY, WAY_PARAMETERS, Host, Mailbox, Nova, main, wait
+from rig import (
+    BY_STREAM,
+    NOVA,
+    POSTCOPY,
+    WAY_PARAMETERS,
+    Host,
+    Mailbox,
+    Nova,
+    main,
+    wait,
+)
 
 
 def test():
