@@ -63,6 +63,7 @@ struct State {
     step: Step,
     local: LocalState,
     is_committed: bool,
+    is_held_copy_needed: bool,
     postcopy_requested: bool,
     /// See [`Engine::send_supervised`](crate::Engine::send_supervised).
     is_supervised: bool,
@@ -85,6 +86,11 @@ impl Move {
     /// The state of this host's copy.
     pub fn local_state(&self) -> LocalState {
         self.0.state.lock().local
+    }
+
+    /// See [`Status::is_held_copy_needed`].
+    pub fn is_held_copy_needed(&self) -> bool {
+        self.0.state.lock().is_held_copy_needed
     }
 
     /// Cancels the migration. If this succeeds, the VM will not be handed over.
@@ -196,6 +202,7 @@ impl Move {
             step,
             local,
             is_committed: false,
+            is_held_copy_needed: false,
             postcopy_requested: false,
             is_supervised: false,
             disk_progress: DiskProgress::default(),
@@ -435,6 +442,7 @@ impl Move {
         let before = state.summary();
         (state.step, state.local) = (status.step, status.local);
         state.is_committed = status.is_committed;
+        state.is_held_copy_needed = status.is_held_copy_needed;
         if !state.record.migration.phase.is_over() {
             apply(status, &mut state.record.migration);
         }

@@ -29,6 +29,7 @@ impl Agent {
             // Again and again, since a command may have been starting one.
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
             if self.moves().iter().any(|it| needs_agent(&it.migration()))
+                || self.engine.moves().iter().any(|it| it.is_held_copy_needed())
                 || passages.as_ref().is_some_and(|it| it.needs_agent())
                 || arrivals::needs_agent()
             {

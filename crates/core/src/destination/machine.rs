@@ -431,6 +431,7 @@ impl Destination {
             local: handover.local_state(),
             failure,
             is_committed: handover.is_committed(),
+            is_held_copy_needed: false,
             stall,
             downtime: None,
             postcopy: postcopy

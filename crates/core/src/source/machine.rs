@@ -22,6 +22,9 @@ use crate::{Carrier, Cause, Stall, Status, TooLate, recovery};
 /// The idle timeout of a guest that is paused and not committed, unless its downtime goal is longer.
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The most that its downtime goal lengthens that timeout to.
+const MAX_PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A guest that is not committed resumes after this much downtime, however well the destination answers.
 /// Or after twice its downtime goal, if that is longer.
 const MAX_DOWNTIME: Duration = Duration::from_secs(10);
@@ -236,7 +239,7 @@ impl Source {
     pub fn handle(&mut self, input: Input, now: Instant) {
         // A failover can fit between two readings. If the load waits for a page whose answer blocks each
         // control connection in turn, one would follow another for as long as a pause may last.
-        let patience = FAILOVER_IN_PAUSE.max(self.downtime_goal());
+        let patience = FAILOVER_IN_PAUSE.max(self.patience());
         let has_failed_again = matches!(input, Input::Disconnected(_))
             && self.handover.has_reconnected_while_loading()
             && self.time_since_save(now).is_some_and(|it| it >= patience);
@@ -497,7 +500,7 @@ impl Source {
         let drained_at = self.sent_state.as_ref().and_then(|sent| sent.drained_at);
         let is_state_draining = drained_at.is_some_and(|at| now - at < MIN_PAUSE_TIMEOUT);
         let has_no_way = self.is_interrupted && !may_fail_over && !is_state_draining;
-        if has_no_way && downtime.is_some_and(|it| it >= self.downtime_goal()) {
+        if has_no_way && downtime.is_some_and(|it| it >= self.patience()) {
             self.handle(Input::DowntimeGoalPassed, now);
         }
         if let Some(cause) = self.idle_timeout(now) {
@@ -521,10 +524,23 @@ impl Source {
         Duration::from_millis(self.parameters.max_downtime_ms)
     }
 
+    /// How long a paused guest waits for a destination that it cannot reach.
+    fn patience(&self) -> Duration {
+        self.downtime_goal().min(MAX_PAUSE_TIMEOUT)
+    }
+
+    /// A destination that comes back to a held copy has the postcopy timeout anew.
+    fn is_held_copy_needed(&self) -> bool {
+        self.handover.is_serving_held()
+            && self.handover.carrier() == Carrier::Engine
+            && self.idle.heard_at() > self.ended_at
+            && !self.idle.has_outlasted(&self.parameters)
+    }
+
     fn idle_timeout(&self, now: Instant) -> Option<Cause> {
         let idle = self.idle.idle();
         let is_overdue = match self.handover.step() {
-            Step::Pausing => idle > self.downtime_goal().max(MIN_PAUSE_TIMEOUT),
+            Step::Pausing => idle > self.patience().max(MIN_PAUSE_TIMEOUT),
             Step::Committed => self.idle.has_outlasted(&self.parameters),
             // A short postcopy timeout does not cut short the search for a connection that works.
             _ => {
@@ -674,6 +690,7 @@ impl Source {
             local: handover.local_state(),
             failure,
             is_committed: handover.is_committed(),
+            is_held_copy_needed: self.is_held_copy_needed(),
             stall: self.stall.filter(|_| !handover.is_concluded()),
             downtime: since(self.paused_at, self.resumed_at).map(|it| it + self.paused_earlier),
             postcopy: since(self.paused_at.and(self.resumed_at), self.ended_at)

@@ -133,3 +133,30 @@ fn a_committed_source_that_restarts_without_its_guest_asks_the_destination() {
     until("the source is done", || recovered.migration().phase.is_over());
     assert_eq!((recovered.migration().failure, recovered.local_state()), (None, LocalState::Gone));
 }
+
+#[test]
+fn a_held_copy_is_needed_from_its_destinations_return_until_the_last_page() {
+    let mut pair = with_every_page_missing();
+    let [resuming, healed, seen] = std::array::from_fn(|_| Flag::default());
+    *pair.new.on_resume.lock() = Some(Box::new({
+        let (resuming, seen) = (resuming.clone(), seen.clone());
+        move |_| {
+            resuming.raise();
+            seen.wait("the copy is needed");
+            Ok(())
+        }
+    }));
+    let is_healed = healed.clone();
+    let moves = held_after(SHORT_POSTCOPY_TIMEOUT_MS, &mut pair, move |frame: &mut Frame| {
+        if frame.header.round == Round::FINAL && frame.has_data() {
+            resuming.wait("the destination has the commit");
+        }
+        if resuming.is_raised() && !is_healed.is_raised() { Fate::Reset } else { Fate::Pass }
+    });
+    assert!(!moves.out.is_held_copy_needed());
+    healed.raise();
+    until("the copy is needed", || moves.out.is_held_copy_needed());
+    seen.raise();
+    until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
+    until("the copy is needed no more", || !moves.out.is_held_copy_needed());
+}

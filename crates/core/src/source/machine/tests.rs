@@ -371,3 +371,14 @@ fn h14_the_time_for_which_the_agent_stood_still_is_not_charged_to_the_disks() {
     let failure = rig.source.status().failure;
     assert!(matches!(failure, Some((VmOutcome::Stayed, Cause::DiskHung(_)))), "{failure:?}");
 }
+
+#[test]
+fn a_paused_guest_waits_ten_seconds_at_most_for_a_silent_destination() {
+    let mut rig = Rig::in_precopy(Parameters { max_downtime_ms: 40_000, ..Parameters::default() });
+    rig.cut();
+    rig.pause();
+    rig.run(9_000);
+    assert_eq!(rig.outcome(), None);
+    rig.run(1_100);
+    assert_eq!(rig.outcome(), Some(VmOutcome::Stayed));
+}
