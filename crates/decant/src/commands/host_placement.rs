@@ -90,13 +90,14 @@ async fn follow(session: &Session, plan: &Consolidation, wait: Wait) -> Result<(
     };
     let goes_on = "it goes on by itself; `decant host uncordon HOST` ends it for a host".into();
     let hosts: Vec<Host> = wait.on(ended, goes_on).await?;
-    let left = Vec::from_iter(hosts.iter().filter(|host| host.vms > 0).map(|host| &*host.name));
-    let emptied = hosts.len() - left.len();
+    let is_empty = |name| hosts.iter().any(|it| it.name == name && it.reachable && it.vms == 0);
+    let left = Vec::from_iter(plan.hosts.iter().map(String::as_str).filter(|it| !is_empty(*it)));
+    let emptied = plan.hosts.len() - left.len();
     session.output.result(plan, |plan| format!("{emptied} of {} hosts emptied", plan.hosts.len()));
     match left.is_empty() {
         true => Ok(()),
         false => Err(Error::Failed(format!(
-            "VMs are left on {}; see `decant migration list`, and run this again",
+            "VMs are left, or may be, on {}; see `decant migration list`, and run this again",
             left.join(", ")
         ))),
     }

@@ -100,7 +100,13 @@ async fn start(session: &Session, request: &StartRebalance, wait: Wait) -> Resul
                 noted = Instant::now();
             }
             tokio::time::sleep(POLL_INTERVAL).await;
-            rebalance = controller.rebalance().await?;
+            let latest = controller.rebalance().await?;
+            if latest.started_ms != rebalance.started_ms {
+                let advice =
+                    "another rebalance has taken this one's place; run this again after it";
+                return Err(Error::Failed(advice.into()));
+            }
+            rebalance = latest;
         }
         Ok(rebalance)
     };

@@ -271,3 +271,41 @@ fn vms_on_a_host_that_the_leader_has_never_heard_are_named_as_not_back() {
     simulator.elect_leader();
     assert_eq!(simulator.rebalance(&request, |_| ()).0.stranded.count, 2);
 }
+
+#[test]
+fn a_vm_whose_move_is_cut_off_is_named_at_the_end_of_a_rebalance() {
+    for (goal, silent) in [(None, "a"), (None, "b"), (Some(spread()), "a")] {
+        let (mut simulator, back) = after_a_drain();
+        simulator.settle();
+        simulator.set_link_rate("b", 1);
+        let (end, ordered) = simulator.rebalance(&goal.unwrap_or(back), |it| {
+            if it.is_moving() {
+                it.set_reachable(silent, false);
+            }
+        });
+        assert!(ordered > 0);
+        let named = end.stranded.blockers.iter().filter(|it| it.reason.contains("during its move"));
+        assert_eq!(named.count(), ordered, "{end:?}");
+    }
+}
+
+#[test]
+fn a_rebalance_never_has_the_start_of_the_one_that_it_replaces() {
+    let (mut simulator, request) = after_a_drain();
+    let [first, second] = [request, spread()].map(|request| {
+        simulator.fleet.start_rebalance(&request).unwrap();
+        simulator.fleet.rebalance().unwrap().started_ms
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn a_host_that_the_leader_has_never_heard_is_not_listed_as_empty() {
+    let (mut simulator, _) = after_a_drain();
+    simulator.settle();
+    let usage = |it: &FleetSimulator| it.fleet.host("b").map(|it| (it.vms, it.used_mib)).unwrap();
+    let before = usage(&simulator);
+    simulator.set_reachable("b", false);
+    simulator.elect_leader();
+    assert_eq!((usage(&simulator), before.0), (before, 3));
+}

@@ -408,3 +408,19 @@ fn a_report_says_that_an_old_store_lacks_moves_unless_its_period_is_later() {
     script.fleet.start_rollout(StartRollout::default(), 0).unwrap();
     assert_eq!(report(&script).0.dropped_until_ms, None);
 }
+
+#[test]
+fn a_move_that_completes_after_its_source_has_given_up_lacks_that_sources_counts() {
+    let (mut script, attempt) = Script::draining();
+    let ended_at = |at_us| vec![Mark { milestone: Ended, at_us }];
+    let mut given_up = failed(&attempt, VmOutcome::InDoubt).unwrap();
+    (given_up.stats.remaining_bytes, given_up.timeline) = (4096, ended_at(8));
+    script.says("a", Some((Held, 1)), Some(given_up));
+    let completed = Migration { timeline: ended_at(23), ..going(&attempt, Phase::Completed) };
+    script.says("b", Some((Running, 2)), Some(completed));
+    let Migration { stats, timeline, .. } = script.fleet.migration(attempt.id).unwrap();
+    assert_eq!(
+        (stats.lacks_source_counts, stats.remaining_bytes, timeline),
+        (true, 0, ended_at(23))
+    );
+}

@@ -65,6 +65,10 @@ impl Fleet {
         index.qualified_keys.extend(self.registry.keys().filter(|it| it.contains('/')).cloned());
         for entry in self.registry.values() {
             *index.entry_counts.entry(entry.host.clone()).or_default() += 1;
+            if super::names::is_alive(entry) {
+                let live = index.live_entries.entry(entry.host.clone()).or_default();
+                *live = (live.0 + 1, live.1 + entry.spec.memory_mib);
+            }
             if !copies.iter().any(|it| it.host == entry.host && is_entry_of(entry, &it.spec)) {
                 index.restless.insert(entry.spec.name.clone());
             }

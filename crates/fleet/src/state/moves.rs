@@ -110,6 +110,12 @@ impl MoveRecord {
                 refused_deltas,
                 ..merged.stats
             };
+            // A source that gives up stops counting, though its held copy goes on serving pages.
+            let sources_failure = self.source.as_ref().and_then(|it| it.failure.as_ref());
+            if phase == Phase::Completed && sources_failure.is_some() {
+                (merged.stats.lacks_source_counts, merged.stats.remaining_bytes) = (true, 0);
+                merged.timeline.retain(|mark| mark.milestone != Milestone::Ended);
+            }
             for mark in &destination.timeline {
                 if merged.timeline.iter().all(|known| known.milestone != mark.milestone) {
                     merged.timeline.push(*mark);

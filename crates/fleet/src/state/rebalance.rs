@@ -39,7 +39,12 @@ pub(super) struct Progress {
 impl Fleet {
     /// Starts a rebalance, in place of any that is under way.
     pub fn start_rebalance(&mut self, request: &StartRebalance) -> Result<(), Error> {
-        self.set_rebalance(self.rebalance_intent(request)?);
+        let mut intent = self.rebalance_intent(request)?;
+        // A waiting command knows its own rebalance by its start.
+        if self.rebalance.as_ref().is_some_and(|it| it.started_ms == intent.started_ms) {
+            intent.started_ms += 1;
+        }
+        self.set_rebalance(intent);
         self.rebalancing = Progress { is_requested: true, ..Progress::default() };
         Ok(())
     }
@@ -227,13 +232,32 @@ impl Fleet {
         }
         // The plan counts on the moves that are under way, whoever has ordered them.
         let under_way = snapshot.transfers.iter().map(|it| [it.vm, it.source, it.destination]);
-        let moving = under_way.map(|it| it.map(String::from)).filter(|it| self.is_moving(it));
-        (progress.queue, progress.moving) = (queue, moving.collect());
+        let (moving, cut_off): (_, Vec<_>) =
+            under_way.map(|it| it.map(String::from)).partition(|it| self.is_moving(it));
+        (progress.queue, progress.moving) = (queue, moving);
+        for [vm, source, destination] in cut_off.into_iter().filter(|it| self.bears_on(&goal, it)) {
+            let silent = if self.is_reachable(&source) { destination } else { source };
+            let reason = format!("host `{silent}` fell silent during its move");
+            plan.stranded.blockers.push(Blocker { vm: Some(vm), reason });
+            plan.stranded.count += 1;
+        }
+        plan.stranded.blockers.truncate(Stranded::MAX_BLOCKERS);
         (progress.plans, progress.active_ms) = (progress.plans + 1, self.now_ms);
         if plan.stranded != intent.stranded {
             self.set_rebalance(RebalanceIntent { stranded: plan.stranded, ..intent });
         }
         plan.move_count + progress.moving.len() > 0 && progress.plans <= MAX_PLANS
+    }
+
+    /// Whether a move that a silent host has left open may end short of the goal.
+    fn bears_on(&self, goal: &Goal, [vm, source, destination]: &[String; 3]) -> bool {
+        let hosts = [source, destination];
+        let may_miss = match goal {
+            Goal::Spread => true,
+            Goal::Back(origins) => (self.entries_of(vm))
+                .any(|(_, it)| hosts.iter().any(|host| origins.is_displaced(&it.spec, host))),
+        };
+        may_miss && !hosts.iter().all(|host| self.is_reachable(host))
     }
 
     /// The VMs whose latest moves have failed since then.

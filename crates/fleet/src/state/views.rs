@@ -149,6 +149,10 @@ impl Fleet {
     }
 
     pub(super) fn describe(&self, name: &str, host: &HostRecord) -> controller::Host {
+        // Only the registry knows the VMs of a host that this leader has not heard.
+        let registered =
+            self.index.live_entries.get(name).filter(|_| host.last_boot_id().is_none());
+        let (vms, used_mib) = registered.copied().unwrap_or((host.live.0, host.used_mib()));
         controller::Host {
             name: name.into(),
             address: host.intent.address,
@@ -170,8 +174,8 @@ impl Fleet {
             compute_service: host.compute.as_ref().map(|it| it.view()),
             capacity_mib: host.capacity_mib(),
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
-            used_mib: host.used_mib(),
-            vms: host.live.0,
+            used_mib,
+            vms,
             shut_off: host
                 .shut_off()
                 .take_while(|_| host.has_drain() || host.is_patching())

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use decant_api::{Vm, VmState};
 use indexmap::IndexSet;
 
+use super::names::is_alive;
 use super::registry::is_entry_of;
 use super::{Fleet, HostRecord};
 
@@ -20,6 +21,8 @@ pub(super) struct VmIndex {
     pub qualified_keys: BTreeSet<String>,
     /// How many of the registry's entries name each host.
     pub entry_counts: HashMap<String, usize>,
+    /// How many of those may be alive, and their memory in MiB.
+    pub live_entries: HashMap<String, (usize, u64)>,
 }
 
 impl VmIndex {
@@ -37,6 +40,10 @@ impl VmIndex {
     pub fn count_in(&mut self, key: &str, entry: &Vm) {
         self.qualified_keys.extend(key.contains('/').then(|| key.into()));
         *self.entry_counts.entry(entry.host.clone()).or_default() += 1;
+        if is_alive(entry) {
+            let (count, mib) = self.live_entries.entry(entry.host.clone()).or_default();
+            (*count, *mib) = (*count + 1, *mib + entry.spec.memory_mib);
+        }
     }
 
     pub fn count_out(&mut self, key: &str, entry: &Vm) {
@@ -44,6 +51,11 @@ impl VmIndex {
         match self.entry_counts.get_mut(&entry.host).expect("it was counted in") {
             1 => drop(self.entry_counts.remove(&entry.host)),
             count => *count -= 1,
+        }
+        match self.live_entries.get_mut(&entry.host).filter(|_| is_alive(entry)) {
+            Some((1, _)) => drop(self.live_entries.remove(&entry.host)),
+            Some((count, mib)) => (*count, *mib) = (*count - 1, *mib - entry.spec.memory_mib),
+            None => {}
         }
     }
 }
