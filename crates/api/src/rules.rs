@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Parameters;
+use crate::{Parameters, Postcopy};
 
 /// Keys with their values, as on a Kubernetes node.
 pub type Labels = BTreeMap<String, String>;
@@ -61,6 +61,41 @@ pub struct SetVmRules {
     pub host_selector: Option<Labels>,
     /// Replaces all the VM's migration parameters.
     pub parameters: Option<Parameters>,
+    /// Changes some of the VM's migration parameters.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub change_parameters: Option<ParameterChanges>,
     /// Unsets the VM's migration parameters.
     pub unset_parameters: bool,
+}
+
+/// New values for some migration parameters. What is left out is kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+#[expect(missing_docs, reason = "they are those of `Parameters`")]
+pub struct ParameterChanges {
+    pub postcopy: Option<Postcopy>,
+    pub max_downtime_ms: Option<u64>,
+    pub max_throttle_percent: Option<u8>,
+    pub max_brownout_ms: Option<u64>,
+    pub postcopy_timeout_ms: Option<u64>,
+    /// Removes the postcopy timeout.
+    pub waits_forever: bool,
+    pub streams: Option<u8>,
+    pub bandwidth: Option<u64>,
+}
+
+impl ParameterChanges {
+    /// The parameters that result.
+    pub fn over(&self, old: Parameters) -> Parameters {
+        let timeout = self.postcopy_timeout_ms.or(old.postcopy_timeout_ms);
+        Parameters {
+            postcopy: self.postcopy.unwrap_or(old.postcopy),
+            max_downtime_ms: self.max_downtime_ms.unwrap_or(old.max_downtime_ms),
+            max_throttle_percent: self.max_throttle_percent.unwrap_or(old.max_throttle_percent),
+            max_brownout_ms: self.max_brownout_ms.unwrap_or(old.max_brownout_ms),
+            postcopy_timeout_ms: timeout.filter(|_| !self.waits_forever),
+            streams: self.streams.unwrap_or(old.streams),
+            bandwidth: self.bandwidth.or(old.bandwidth),
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! The options that set a VM's migration parameters.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use decant_api::rules::ParameterChanges;
 use decant_api::{Parameters, Postcopy};
 
 use crate::units;
@@ -41,16 +42,19 @@ struct PostcopyTimeout(Option<u64>);
 
 impl ParameterArgs {
     pub fn over(&self, parameters: Parameters) -> Parameters {
-        Parameters {
-            postcopy: self.postcopy.unwrap_or(parameters.postcopy),
-            max_downtime_ms: self.max_downtime.unwrap_or(parameters.max_downtime_ms),
-            max_throttle_percent: self.max_throttle.unwrap_or(parameters.max_throttle_percent),
-            max_brownout_ms: self.max_brownout.unwrap_or(parameters.max_brownout_ms),
-            postcopy_timeout_ms: self
-                .postcopy_timeout
-                .map_or(parameters.postcopy_timeout_ms, |postcopy_timeout| postcopy_timeout.0),
-            streams: self.streams.unwrap_or(parameters.streams),
-            bandwidth: self.bandwidth.or(parameters.bandwidth),
+        self.changes().over(parameters)
+    }
+
+    pub fn changes(&self) -> ParameterChanges {
+        ParameterChanges {
+            postcopy: self.postcopy,
+            max_downtime_ms: self.max_downtime,
+            max_throttle_percent: self.max_throttle,
+            max_brownout_ms: self.max_brownout,
+            postcopy_timeout_ms: self.postcopy_timeout.and_then(|it| it.0),
+            waits_forever: self.postcopy_timeout == Some(PostcopyTimeout(None)),
+            streams: self.streams,
+            bandwidth: self.bandwidth,
         }
     }
 }

@@ -1,8 +1,7 @@
 //! `decant vm pin`, `unpin`, `set`, `unset` and `rules`.
 
-use decant_api::lists::VmQuery;
+use decant_api::Parameters;
 use decant_api::rules::{Labels, SetVmRules, VmRules};
-use decant_api::{Parameters, Vm};
 use serde_json::json;
 
 use super::parameters::ParameterArgs;
@@ -72,11 +71,9 @@ impl Command {
             Self::Pin { name } => (name, SetVmRules { pinned: Some(true), ..none }),
             Self::Unpin { name } => (name, SetVmRules { pinned: Some(false), ..none }),
             Self::Set { name, anti_affinity_group, host_selector, parameters } => {
-                let parameters = match parameters == ParameterArgs::default() {
-                    true => None,
-                    false => Some(parameters.over(parameters_of(session, &name).await?)),
-                };
-                (name, SetVmRules { anti_affinity_group, host_selector, parameters, ..none })
+                let change_parameters =
+                    (parameters != ParameterArgs::default()).then(|| parameters.changes());
+                (name, SetVmRules { anti_affinity_group, host_selector, change_parameters, ..none })
             }
             Self::Unset { name, anti_affinity_group, host_selector, parameters } => {
                 let request = SetVmRules {
@@ -95,19 +92,6 @@ impl Command {
         output.result(&rules, |rules| list(std::slice::from_ref(rules)));
         Ok(())
     }
-}
-
-/// The parameters that are in force for a VM. A domain that is shut off has only its rules.
-async fn parameters_of(
-    Session { controller, .. }: &Session,
-    name: &str,
-) -> Result<Parameters, Error> {
-    let rules = controller.set_vm_rules(name, &SetVmRules::default()).await?;
-    let listed = controller
-        .vms_where(VmQuery { name: Some(rules.vm.clone()), ..VmQuery::default() })
-        .await?;
-    let own = listed.iter().find(|Vm { spec, .. }| spec.domain().map(|it| it.uuid) == rules.uuid);
-    Ok(rules.parameters.or(own.map(|vm| vm.spec.parameters)).unwrap_or_default())
 }
 
 fn list(all: &[VmRules]) -> String {

@@ -32,6 +32,8 @@ pub enum Error {
         either(hosts), hosts[0]
     )]
     Ambiguous { vm: String, hosts: Vec<String> },
+    #[error("several domains that are shut off are called `{vm}`; give a UUID, such as {}", uuids.join(" or "))]
+    AmbiguousRules { vm: String, uuids: Vec<String> },
     #[error("VM `{0}` is being destroyed")]
     Destroying(String),
     #[error(

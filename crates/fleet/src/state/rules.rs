@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use decant_api::VmSpec;
 use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
+use decant_api::{Parameters, VmSpec};
 
 use super::compute_host::{KEEPS_NO_PARAMETERS, is_novas};
 use super::intent::set_or_remove;
@@ -34,11 +34,17 @@ impl Fleet {
 
     /// Changes a VM's rules. They bind the moves that start from now on, and cause none.
     pub fn set_vm_rules(&mut self, vm: &str, request: SetVmRules) -> Result<VmRules, Error> {
-        let SetVmRules { pinned, anti_affinity_group, host_selector, parameters, unset_parameters } =
-            request;
+        let SetVmRules {
+            pinned,
+            anti_affinity_group,
+            host_selector,
+            parameters,
+            change_parameters,
+            unset_parameters,
+        } = request;
         let mut rules = self.find_rules(vm)?;
-        if parameters.is_some() && self.select(vm, is_alive).is_ok_and(|(_, it)| is_novas(&it.spec))
-        {
+        let sets_parameters = parameters.is_some() || change_parameters.is_some();
+        if sets_parameters && self.select(vm, is_alive).is_ok_and(|(_, it)| is_novas(&it.spec)) {
             return Err(Error::Invalid(format!("`{vm}` is a server: {KEEPS_NO_PARAMETERS}")));
         }
         rules.pinned = pinned.unwrap_or(rules.pinned);
@@ -46,6 +52,10 @@ impl Fleet {
             anti_affinity_group.or(rules.anti_affinity_group).filter(|it| !it.is_empty());
         rules.host_selector = host_selector.unwrap_or(rules.host_selector);
         rules.parameters = parameters.or(rules.parameters.filter(|_| !unset_parameters));
+        if let Some(changes) = change_parameters {
+            let old = rules.parameters.map_or_else(|| self.own_parameters(vm, &rules), Ok)?;
+            rules.parameters = Some(changes.over(old));
+        }
 
         check_labels(&rules.host_selector)?;
         let mut groups = rules.anti_affinity_group.iter();
@@ -83,13 +93,36 @@ impl Fleet {
         let spec = match self.select(words, is_alive) {
             Ok((_, vm)) => vm.spec,
             Err(error @ Error::NoSuchVm(_)) => {
-                let by_name = || self.rules.values().find(|it| it.vm == words);
-                return self.rules.get(words).or_else(by_name).cloned().ok_or(error);
+                let mut named = self.rules.values().filter(|it| it.vm == words);
+                let found = self.rules.get(words).or_else(|| named.next()).ok_or(error)?;
+                if let Some(other) = named.find(|it| *it != found) {
+                    let uuids =
+                        Vec::from_iter([found, other].into_iter().filter_map(|it| it.uuid.clone()));
+                    return Err(Error::AmbiguousRules { vm: words.into(), uuids });
+                }
+                // The domain may run under another name by now.
+                let mut copies = self.hosts.values().flat_map(|host| host.live_copies());
+                match copies
+                    .find(|it| found.uuid.is_some() && it.spec.uuid() == found.uuid.as_deref())
+                {
+                    Some(renamed) => renamed.spec.clone(),
+                    None => return Ok(found.clone()),
+                }
             }
             Err(error) => return Err(error),
         };
         let rules = self.rules_of(&spec).cloned().unwrap_or_default();
         Ok(VmRules { uuid: spec.uuid().map(String::from), vm: spec.name, ..rules })
+    }
+
+    /// The parameters that a VM was booted with. Only its host knows them, and a domain has none.
+    fn own_parameters(&self, words: &str, rules: &VmRules) -> Result<Parameters, Error> {
+        if rules.uuid.is_some() {
+            return Ok(Parameters::default());
+        }
+        let host = self.select(words, is_alive)?.1.host;
+        let copy = self.hosts.get(&host).and_then(|it| it.copy(&rules.vm));
+        copy.map(|it| it.spec.parameters).ok_or(Error::Unreachable(host))
     }
 
     fn store_rules(&mut self, key: String, vm: &str, rules: Option<VmRules>) {
