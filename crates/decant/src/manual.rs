@@ -1,7 +1,6 @@
 //! Sample configurations, and the man pages and shell completions that are made from the same definitions
 //! as `--help`.
 
-use std::io::Write;
 use std::path::Path;
 
 use clap::CommandFactory;
@@ -29,13 +28,7 @@ pub fn print_completions(shell: Shell) -> Result<(), Error> {
 }
 
 fn print(text: &[u8]) -> Result<(), Error> {
-    match std::io::stdout().write_all(text) {
-        // A reader that has seen enough, such as `head`, is no error.
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
-            Err(Error::Failed(format!("cannot write to standard output: {error}")))
-        }
-        _ => Ok(()),
-    }
+    crate::show::print(text).map(drop)
 }
 
 pub fn write_pages(dir: &Path) -> Result<(), Error> {

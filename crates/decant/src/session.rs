@@ -21,9 +21,9 @@ pub struct SessionArgs {
         env = "DECANT_CONTROLLER",
         value_name = "HOST:PORT",
         value_delimiter = ',',
-        value_parser = units::parse_address
+        value_parser = parse_controller
     )]
-    pub controller: Vec<SocketAddr>,
+    controller: Vec<Controller>,
     /// An operator's certificate directory, made by `decant certs`
     #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
@@ -34,6 +34,23 @@ pub struct SessionArgs {
     /// Print the result as JSON
     #[arg(long, global = true)]
     json: bool,
+}
+
+/// One of several may be gone with its name, so a failed lookup is no error of usage.
+#[derive(Clone)]
+enum Controller {
+    At(SocketAddr),
+    NotFound(String),
+    Blank,
+}
+
+fn parse_controller(text: &str) -> Result<Controller, String> {
+    let has_port = text.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
+    match units::parse_address(text) {
+        Err(_) if text.is_empty() => Ok(Controller::Blank),
+        Err(_) if has_port => Ok(Controller::NotFound(text.into())),
+        found => found.map(Controller::At),
+    }
 }
 
 pub struct Session {
@@ -48,11 +65,28 @@ impl SessionArgs {
 
     pub fn open(&self) -> Result<Session, Error> {
         let nowhere = "say where the controller is: --controller HOST:PORT, or DECANT_CONTROLLER";
-        if self.controller.is_empty() {
-            return Err(Error::Usage(nowhere));
+        let (addresses, unfound) = self.controllers();
+        if addresses.is_empty() {
+            let unreachable = unfound.first().map(|it| Error::Unreachable(it.clone()));
+            return Err(unreachable.unwrap_or(Error::Usage(nowhere)));
         }
-        let controller = ControllerClient::any_of(&self.controller, self.identity()?.as_ref());
+        let controller = ControllerClient::any_of(&addresses, self.identity()?.as_ref());
         Ok(Session { controller, output: self.output() })
+    }
+
+    /// The controllers' addresses, and a complaint for each whose name was not found.
+    pub fn controllers(&self) -> (Vec<SocketAddr>, Vec<String>) {
+        let (mut addresses, mut unfound) = (Vec::new(), Vec::new());
+        for controller in &self.controller {
+            match controller {
+                Controller::At(address) => addresses.push(*address),
+                Controller::NotFound(it) => {
+                    unfound.push(format!("controller {it}: its name was not found"))
+                }
+                Controller::Blank => {}
+            }
+        }
+        (addresses, unfound)
     }
 
     /// The operator's certificate, which is valid now; or none, for plain TCP.

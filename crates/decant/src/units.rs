@@ -25,7 +25,12 @@ pub fn parse_time(text: &str) -> Result<Duration, String> {
 
 /// Reads a time, such as `50ms`, as milliseconds.
 pub fn parse_ms(text: &str) -> Result<u64, String> {
-    u64::try_from(parse_time(text)?.as_millis()).map_err(|_| "that is too long".into())
+    let time = parse_time(text)?;
+    // It would be rounded to 0, which can mean no limit.
+    if !time.is_zero() && time.as_millis() == 0 {
+        return Err("give 1ms at least".into());
+    }
+    u64::try_from(time.as_millis()).map_err(|_| "that is too long".into())
 }
 
 /// Milliseconds, or 0 for `none`.
@@ -92,6 +97,12 @@ mod tests {
         for bad in ["512", "0GiB", "-1G", "0.5MiB", "4gbit", "GiB", "infG"] {
             assert!(parse_mib(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_limit_of_under_a_millisecond_is_not_taken_for_none() {
+        assert!(parse_limit_ms("500us").is_err());
+        assert_eq!(["1ms", "none"].map(parse_limit_ms), [Ok(1), Ok(0)]);
     }
 
     #[test]

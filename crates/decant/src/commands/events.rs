@@ -1,7 +1,6 @@
 //! `decant events`.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use decant_api::events::{Event, EventKind, Resume};
@@ -68,7 +67,7 @@ async fn follow(Session { controller, output }: &Session) -> Result<(), Error> {
                 continue;
             }
             let text = if output.json { json!(event).to_string() } else { line(&event) };
-            if writeln!(std::io::stdout(), "{text}").is_err() {
+            if !crate::show::print(format!("{text}\n").as_bytes())? {
                 return Ok(());
             }
         }

@@ -73,7 +73,7 @@ async fn record_certificates_in_use(
             Principal::Host(name) => {
                 Vec::from_iter(open.controller.host(name).await.map(|it| it.address))
             }
-            _ if *holder == Principal::controller() => session.controller.clone(),
+            _ if *holder == Principal::controller() => session.controllers().0,
             _ => continue,
         };
         for address in addresses {
@@ -92,6 +92,7 @@ async fn find_daemons(session: &SessionArgs) -> (Vec<(String, Daemon)>, Vec<Stri
         Ok((session, identity)) => (session.controller, identity),
         Err(error) => return (Vec::new(), vec![format!("any daemon: {error}")]),
     };
+    let (addresses, unfound) = session.controllers();
     let (hosts, missed) = match controller.hosts().await {
         Ok(hosts) => (hosts, Vec::new()),
         Err(error) => (Vec::new(), vec![format!("any host: {error}")]),
@@ -100,11 +101,11 @@ async fn find_daemons(session: &SessionArgs) -> (Vec<(String, Daemon)>, Vec<Stri
         let client = AgentClient::new(&host.name, host.address, identity.as_ref());
         (format!("host `{}`", host.name), Daemon::Agent(client.into()))
     });
-    let controllers = session.controller.iter().map(|&address| {
+    let controllers = addresses.iter().map(|&address| {
         let client = ControllerClient::new(address, identity.as_ref());
         (format!("controller {address}"), Daemon::Controller(client))
     });
-    (agents.chain(controllers).collect(), missed)
+    (agents.chain(controllers).collect(), [missed, unfound].concat())
 }
 
 impl Daemon {

@@ -1,6 +1,5 @@
 //! `decant vm`.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -226,10 +225,10 @@ fn resolved(name: &str, resume: bool) -> String {
 
 /// Ends when the reader has seen enough, or with an error when the VM is gone.
 async fn follow_console(session: &Session, name: &str) -> Result<(), Error> {
-    let (mut stdout, mut from) = (std::io::stdout(), 0);
+    let mut from = 0;
     loop {
         let console = session.controller.console(name, from).await?;
-        if stdout.write_all(console.text.as_bytes()).and_then(|()| stdout.flush()).is_err() {
+        if !crate::show::print(console.text.as_bytes())? {
             return Ok(());
         }
         from = console.next;

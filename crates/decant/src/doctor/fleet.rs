@@ -21,30 +21,32 @@ const DRAINS_AT_ONCE: usize = 8;
 
 /// Checks the controllers and their hosts. There are no findings unless a controller was named.
 pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
-    if session.controller.is_empty() {
-        return Vec::new();
+    let (addresses, unfound) = session.controllers();
+    let mut findings = Vec::from_iter(unfound.into_iter().map(|it| failed(it).of("operator")));
+    if addresses.is_empty() {
+        return findings;
     }
     let identity = match session.identity() {
         Ok(identity) => identity,
         Err(error) => return vec![failed(error).of("operator")],
     };
-    let (identity, mut findings) = (identity.as_ref(), Vec::new());
+    let identity = identity.as_ref();
     findings
         .extend(identity.map(|it| it.expiry().map_or_else(failed, check_expiry).of("operator")));
-    for &address in &session.controller {
+    for &address in &addresses {
         let outcome = check_connection(address, &Principal::controller(), identity).await;
         let outcome = outcome.unwrap_or_else(|error| {
             failed(format!("{error}; run `decant doctor` on that machine"))
         });
         findings.push(outcome.of(format!("controller {address}")));
     }
-    let controller = ControllerClient::any_of(&session.controller, identity);
+    let controller = ControllerClient::any_of(&addresses, identity);
     match controller.hosts().await {
         Ok(all) => {
             findings.extend(hosts(&all, identity).await);
             findings.extend(drains(&controller, &all).await);
             if let Some(identity) = identity {
-                findings.extend(revocations(&session.controller, &all, identity).await);
+                findings.extend(revocations(&addresses, &all, identity).await);
             }
         }
         Err(error) => findings.push(failed(Error::from(error)).of("hosts")),

@@ -31,11 +31,8 @@ impl Output {
         } else {
             text(value)
         };
-        // A reader that has seen enough, such as `head`, is no error.
-        if let Err(error) = writeln!(std::io::stdout(), "{text}")
-            && error.kind() != std::io::ErrorKind::BrokenPipe
-        {
-            note(format!("decant: cannot print the result: {error}"));
+        if let Err(error) = print(format!("{text}\n").as_bytes()) {
+            note(format!("decant: {error}"));
             std::process::exit(1);
         }
     }
@@ -43,6 +40,19 @@ impl Output {
     /// Prints the result of a command that has nothing to tell but that it worked.
     pub fn done(self, text: String) {
         self.result(&serde_json::Map::new(), |_| text);
+    }
+}
+
+/// Writes to standard output, and says whether anyone still reads it. A reader that has seen enough,
+/// such as `head`, is no error.
+pub fn print(text: &[u8]) -> Result<bool, crate::Error> {
+    let mut stdout = std::io::stdout();
+    match stdout.write_all(text).and_then(|()| stdout.flush()) {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(false),
+        Err(error) => {
+            Err(crate::Error::Failed(format!("cannot write to standard output: {error}")))
+        }
     }
 }
 

@@ -131,3 +131,18 @@ fn the_list_and_the_doctor_tell_of_a_capacity_that_is_not_yet_believed() {
     site.expect("host add a IP:7401", 0, "open");
     site.expect("host list --json", 0, r#""capacity_mib": 72"#);
 }
+
+#[test]
+fn events_that_cannot_be_printed_as_they_come_are_a_failure() {
+    let status = Site::start().command("events --follow").stdout(full()).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_controller_whose_name_is_not_found_keeps_no_command_from_the_others() {
+    let site = Site::start();
+    // No resolver is asked about a name with an empty label.
+    site.expect("host list --controller no..name:7400,IP:7400", 0, "");
+    site.expect("host list --controller no..name:7400", 4, "no..name:7400: its name was not found");
+    site.expect("sample-config agent --controller=", 0, "");
+}
