@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
@@ -127,13 +126,8 @@ async fn watch(Access(agent): Access) -> Response {
     lines(decant_http::reports(agent.changes.subscribe(), Pace::default(), move || agent.report()))
 }
 
-async fn deltas(
-    Access(agent): Access,
-    headers: HeaderMap,
-    Query(pace): Query<Pace>,
-) -> Result<Response, ErrorResponse> {
-    decant_http::check_controller_release(&headers)?;
-    Ok(lines(decant_http::deltas(agent.changes.subscribe(), pace, move || agent.report())))
+async fn deltas(Access(agent): Access, Query(pace): Query<Pace>) -> Response {
+    lines(decant_http::deltas(agent.changes.subscribe(), pace, move || agent.report()))
 }
 
 async fn watermark(Access(agent): Access) -> Json<Watermark> {

@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::ProblemKind;
-use decant_api::agent::{FEATURES, FEATURES_HEADER, FencingToken, Watermark, counter_limit};
+use decant_api::agent::{FencingToken, Watermark, counter_limit};
 use decant_trust::Principal;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -170,16 +170,4 @@ pub fn token_of(headers: &HeaderMap) -> Result<Option<FencingToken>, ErrorRespon
 fn clock_us() -> u64 {
     let now = clock_gettime(ClockId::Boottime);
     now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1_000
-}
-
-/// Refuses a controller from before 39a7c91, which would misread a report and leave a host's libvirt
-/// locked. A reader that has no fencing token is no controller.
-pub fn check_controller_release(headers: &HeaderMap) -> Result<(), ErrorResponse> {
-    let listed = headers.get(FEATURES_HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
-    let is_listed = |feature| listed.split(',').any(|it| it == feature);
-    if headers.contains_key(TOKEN_HEADER) && !FEATURES.split(',').all(is_listed) {
-        let message = "this controller is older than 39a7c91, and this agent no longer serves those; upgrade it";
-        return Err(ErrorResponse::new(ProblemKind::Invalid, message));
-    }
-    Ok(())
 }

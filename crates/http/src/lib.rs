@@ -25,7 +25,7 @@ pub use audit::{AUDIT, audited};
 pub use blocking::blocking;
 pub use client::{Error, Page, RawBody, Watch, innermost};
 pub use connect::{certificate_expiry, probe_port, server_certificate};
-pub use fencing::{FenceGate, check_controller_release, check_token, token_of};
+pub use fencing::{FenceGate, check_token, token_of};
 pub use handler::{Caller, ErrorResponse, Json, Path, Query, Reply, lines};
 pub use machine::probe_machine;
 pub use metrics::Scrape;

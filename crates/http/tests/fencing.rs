@@ -1,7 +1,6 @@
 //! Fences, as an agent's server enforces them.
 
 use axum::Router;
-use axum::http::HeaderMap;
 use axum::routing::delete;
 use decant_api::agent::FencingToken;
 use decant_http::{AgentClient, FenceGate, serve};
@@ -64,18 +63,4 @@ async fn only_a_controllers_request_makes_a_host_busy() {
         AgentClient::new("a", address, Some(&identity(caller))).destroy_vm("vm").await.unwrap();
         assert_eq!(counts.recv(), Ok(busy));
     }
-}
-
-#[test]
-fn a_controller_from_before_the_last_release_is_refused_and_a_plain_reader_is_not() {
-    let is_served = |headers: &[(&'static str, &'static str)]| {
-        let header =
-            |&(name, value): &(&str, &str)| (name.parse().unwrap(), value.parse().unwrap());
-        decant_http::check_controller_release(&headers.iter().map(header).collect::<HeaderMap>())
-            .is_ok()
-    };
-    let fence = ("decant-fence", "{}");
-    assert!(is_served(&[]));
-    assert!(is_served(&[fence, ("decant-features", "paused,queued,checkpoints,start-lock")]));
-    assert!(!is_served(&[fence, ("decant-features", "paused,queued")]) && !is_served(&[fence]));
 }

@@ -55,7 +55,6 @@ fn upgrade() -> Result<()> {
 
     let boot_b = hold_on_a(rig, &by_engine, &by_libvirt)?;
 
-    // The old controller still lists the engine's copy on b, of which a new one has never heard.
     let mut before = Listing::of(rig)?;
     for name in [&by_engine, &by_libvirt] {
         before.vms.insert(name.clone(), ("a".into(), VmState::Held));
@@ -99,9 +98,8 @@ fn upgrade() -> Result<()> {
     }
     migrate(rig, &running, "a")?;
     migrate(rig, &by_engine, "d")?;
-    // QEMU's own stream needs both hosts upgraded, and the refusal says which is not.
-    let refusal = cli(rig, &format!("vm migrate {by_libvirt} --to d")).unwrap_err().to_string();
-    assert!(refusal.contains("upgrade decant on `d`"), "{refusal}");
+    migrate(rig, &by_libvirt, "d")?;
+    migrate(rig, &by_libvirt, "a")?;
     guests[0].expect_on("d")?;
     guests[1].expect_on("a")?;
     guests[2].expect_on("a")?;
@@ -209,10 +207,9 @@ fn upgrade_agent(rig: &Rig, name: &str) -> Result<()> {
 /// Returns what boots b again.
 fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal<'a>> {
     let (testbed, b) = (&rig.testbed, rig.testbed.host("b"));
-    // At this rate neither ends by itself.
-    let send_slowly = |name: &str| {
+    let send = |name: &str, mib_per_s: u64| {
         let parameters = Parameters {
-            bandwidth: Some(1 << 20),
+            bandwidth: Some(mib_per_s << 20),
             max_downtime_ms: 8000,
             postcopy_timeout_ms: Some(5000),
             ..Parameters::default()
@@ -225,20 +222,14 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
             Ok(id)
         })
     };
-    let (engines_move, _) = (send_slowly(by_engine)?, send_slowly(by_libvirt)?);
+    // The engine's move ends when it is told to. The stream has no postcopy, and takes some 20 s.
+    let (engines_move, streams_move) = (send(by_engine, 1)?, send(by_libvirt, 24)?);
     let libvirtd = b.libvirtd.as_ref().and_then(|it| it.daemon.pid()).context("no libvirtd")?;
     kill_process(Pid::from_raw(libvirtd as i32).unwrap(), Signal::STOP)?;
 
-    rig.virsh("a", &format!("migrate-setspeed {by_libvirt} 10000"))?;
-    rig.retry("libvirt's call to Finish to reach b", || {
-        // Its keepalives are far shorter.
-        let sockets = rig.run("b", "ss -Htn state established sport = :16509")?;
-        let unread = sockets.lines().filter_map(|it| it.split_whitespace().next()?.parse().ok());
-        ensure!(unread.max() > Some(400_u64), "{sockets}");
-        Ok(())
-    })?;
     cli(rig, &format!("migration postcopy {by_engine}"))?;
     await_commit(rig, by_engine, engines_move)?;
+    await_commit(rig, by_libvirt, streams_move)?;
     let boot = b.power_off(Harm::Crashed, None)?.heal;
 
     rig.retry("both copies to be held", || {
@@ -253,7 +244,7 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
 }
 
 fn await_commit(rig: &Rig, name: &str, id: MigrationId) -> Result<()> {
-    rig.retry("the engine's commit", || {
+    rig.retry(&format!("the commit of {name}"), || {
         let history = rig.testbed.log.read();
         let attempt = history.vms[name].attempts.iter().find(|it| it.id() == id);
         attempt.and_then(|it| it.at(Milestone::Committed)).map(drop).context("there is none")
