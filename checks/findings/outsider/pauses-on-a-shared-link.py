@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """C18. Three sources move guests to one destination over 20 Mbit/s, with postcopy forbidden and a goal of 100 ms. It prints each pause.
 A measurement, for a quiet machine. About 3 minutes.
-The guests write at a steady rate: their usual burst before a pause takes this link 200 ms, though nothing else is on it."""
+The guests write at a steady rate. With `burst` they speed up before a pause, which takes this link 200 ms, though nothing else is on it."""
 from trial import *
 
 GOAL_MS = 100
@@ -11,7 +11,7 @@ pauses, failures = [], []
 
 def work(source, mib):
     for _ in range(3):
-        vm = boot(fleet, source, mib, {"rate": 20, "threads": 1, "lazy": 600, "burst": 0})
+        vm = boot(fleet, source, mib, {"rate": 20, "threads": 1, "lazy": 600} | ({} if "burst" in sys.argv else {"burst": 0}))
         call = fleet.decant("vm", "migrate", vm, "--to", "d", "--postcopy", "never", "--max-downtime", f"{GOAL_MS}ms", "--no-wait")
         call.rc == 0 or give_up(call.err)
         _, m = outcome(fleet, SimpleNamespace(vm=vm, id=call.answer["id"], began=now()), 300)

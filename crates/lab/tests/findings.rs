@@ -19,7 +19,8 @@ fn main() -> ExitCode {
     }
     for line in lines("open") {
         let (case, bug) = line.split_once(": ").expect("a line of `open` ends with `: reason`");
-        cases.entry(case.into()).or_default().open_bug = Some(bug.into());
+        let entry = cases.entry(case.trim_start_matches("slow ").into()).or_default();
+        (entry.open_bug, entry.is_slow) = (Some(bug.into()), case.starts_with("slow "));
     }
     let trials = cases.into_iter().map(|(line, case)| case.trial(line)).collect();
     // Only the queue of `scripts/test` knows how many fit side by side.
@@ -34,6 +35,8 @@ struct Case {
     is_regression: bool,
     /// What the script's line `BUG` must say.
     open_bug: Option<String>,
+    /// Whether an open case takes minutes, or needs a quiet machine or OpenStack.
+    is_slow: bool,
 }
 
 impl Case {
@@ -49,7 +52,7 @@ impl Case {
             Some(bug) => shows(script(&line)?, &bug),
             None => passes(script(&line)?),
         };
-        Trial::test(name, run).with_ignored_flag(list == "cases")
+        Trial::test(name, run).with_ignored_flag(list == "cases" || self.is_slow)
     }
 }
 
