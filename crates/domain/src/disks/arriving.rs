@@ -340,6 +340,7 @@ impl ArrivingDisks {
                 place: place_id(&it.found?).ok()?,
                 is_callers: false,
                 qemu: None,
+                is_state: false,
             })
         });
         note_arrival(&self.domain, &Vec::from_iter(new))?;

@@ -81,7 +81,7 @@ impl Libvirt {
     ) -> Result<Examined, String> {
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
-        note_originals(domain, (&marks, &marked), plan.chooser).map_err(text)?;
+        note_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
         if definition == Definition::GoesUnproven {

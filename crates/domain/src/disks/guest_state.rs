@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::disks::Source;
-use decant_libvirt::{Connection, Domain, DomainXml};
+use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
 use rustix::fs::{FileType, OFlags};
@@ -62,6 +62,17 @@ impl Libvirt {
             }
         }
         Ok(shared)
+    }
+
+    /// On a source: the files of the running domain's state that no other host will write.
+    pub(crate) fn own_state(
+        &self,
+        storage: &Storage,
+        domain: &Domain,
+    ) -> Result<Vec<PathBuf>, decant_libvirt::Error> {
+        let mut files = files_of(&DomainXml::parse(&self.connect()?.xml(domain, XmlView::Live)?)?);
+        files.retain(|it| !is_within(it, &self.directories) && !is_known_as_shared(storage, it));
+        Ok(files)
     }
 
     /// On a destination, before Prepare: refuses a TPM's state that libvirt would destroy, and saves the

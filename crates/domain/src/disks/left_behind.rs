@@ -54,6 +54,10 @@ pub(crate) struct Original {
     /// The identity of the QEMU that leaves it.
     #[serde(default)]
     pub qemu: Option<String>,
+    /// Whether it has UEFI variables or a TPM's state. libvirt would make such a file anew, and start the
+    /// guest with a blank one. So it stays, and the definition is set aside.
+    #[serde(default)]
+    pub is_state: bool,
 }
 
 /// What has been set aside.
@@ -235,9 +239,14 @@ impl Libvirt {
 fn set_aside(
     own: &OwnFiles,
     libvirt: &mut Connection,
-    Original { path, place, .. }: &Original,
+    Original { path, place, is_state, .. }: &Original,
     (has_left, modified): (Option<Uuid>, Option<u64>),
 ) -> io::Result<Fate> {
+    if *is_state {
+        let mut defined = libvirt.inactive_domains().map_err(io::Error::other)?;
+        defined.retain(|it| Some(it.uuid) == has_left);
+        return Ok(Fate::Stays(defined));
+    }
     let storage = Storage::spawn()?;
     let (file, stat) = match find_image(&storage, path) {
         Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),

@@ -75,7 +75,7 @@ impl Libvirt {
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         if purpose == Purpose::Move {
-            note_originals(domain, (&marks, &marked), Chooser::Decant).map_err(text)?;
+            note_originals(self, domain, (&marks, &marked), Chooser::Decant).map_err(text)?;
         }
         if carrier == Some(MigrationEngine::Decant) {
             self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
@@ -284,8 +284,10 @@ pub(crate) fn check_no_snapshot(
     }
 }
 
-/// Records the files and devices that the copied disks will leave: those that QEMU has open.
+/// Records the files and devices that the copied disks will leave: those that QEMU has open. The
+/// guest's UEFI variables and TPM state are left too, unless they are shared.
 pub(crate) fn note_originals(
+    host: &Libvirt,
     domain: &Domain,
     (marks, marked): (&Marks, &[Marked]),
     chooser: Chooser,
@@ -302,9 +304,19 @@ pub(crate) fn note_originals(
                     place: place_id(&stat)?,
                     is_callers,
                     qemu: qemu.clone(),
+                    is_state: false,
                 });
             }
         }
+    }
+    for path in host.own_state(&marks.storage, domain).map_err(io::Error::other)? {
+        originals.push(Original {
+            path,
+            place: String::new(),
+            is_callers,
+            qemu: qemu.clone(),
+            is_state: true,
+        });
     }
     note_departure(domain, &originals)
 }
