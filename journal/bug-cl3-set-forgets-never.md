@@ -4,6 +4,6 @@
 
 **Cause.** The command read the VM's parameters from the list, and wrote them all back. For a host that the leader has not heard, the list has only defaults.
 
-**Fix.** The command sends only its changes, and the controller merges them. If only an unheard host knows the VM's parameters, it refuses.
+**Fix.** The command sends only its changes, and the controller merges them. If only a silent host knows the VM's parameters, it refuses.
 
 **Test.** `clients/set-forgets-never.sh`.

@@ -121,7 +121,8 @@ impl Fleet {
             return Ok(Parameters::default());
         }
         let host = self.select(words, is_alive)?.1.host;
-        let copy = self.hosts.get(&host).and_then(|it| it.copy(&rules.vm));
+        let copy =
+            self.hosts.get(&host).filter(|it| it.reachable).and_then(|it| it.copy(&rules.vm));
         copy.map(|it| it.spec.parameters).ok_or(Error::Unreachable(host))
     }
 
