@@ -457,6 +457,7 @@ fn text_gives_qemu_no_options_and_libvirt_no_paths() {
         entry("<entry name='x' file='/srv/vms/a,file=/etc/shadow'/>"),
         device("<graphics type='vnc'><listen type='address' address='a,reverse=on'/></graphics>"),
         device("<graphics type='vnc' listen='a,reverse=on'/>"),
+        alone("<clock offset='timezone' timezone=':/etc/shadow'/>"),
         alone("<cpu><model>qemu64,pmu=on</model></cpu>"),
         alone("<os><initrd>/srv/vms/a,/etc/shadow</initrd></os>"),
         alone("<os><initrd>/srv/vms/link a</initrd></os>"),
@@ -472,6 +473,7 @@ fn text_gives_qemu_no_options_and_libvirt_no_paths() {
         ),
         device("<graphics type='vnc' passwd='a,b/c'/>"),
         alone("<title>a, b/c</title><cputune><vcpupin vcpu='0' cpuset='1,3'/></cputune>"),
+        alone("<clock offset='timezone' timezone='Europe/Paris'/>"),
         alone("<resource><partition>/machine/web</partition></resource>"),
     ] {
         assert_eq!(vet(&xml), Ok(()));

@@ -51,6 +51,7 @@ pub(super) fn vet(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
         let is_free = PATH_ATTRIBUTES.contains(&key)
             || FREE_ATTRIBUTES.contains(&key)
             || is_firmware_entry && key == "name"
+            || key == "timezone" && is_time_zone(value)
             || path == "devices/disk/source" && ["dev", "name"].contains(&key);
         if value.contains('/') && !is_free {
             verdict.refuse(format!("<{name}> has a `/` in its `{key}`"));
@@ -76,6 +77,11 @@ pub(super) fn vet(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
     if let Some(found) = forbidden.iter().find(|it| text.contains(**it)) {
         verdict.risk(format!("<{name}> has a `{found}`, which can name a file of this host's"));
     }
+}
+
+/// A time zone becomes QEMU's `TZ`, which can also name any file.
+fn is_time_zone(value: &str) -> bool {
+    !value.starts_with(['/', ':']) && !value.contains("..")
 }
 
 impl DomainXml<'_> {
