@@ -113,12 +113,24 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.
 - [What can make a daemon panic](panic-audit.md), and why an agent grows.
 - [One table of routes, and the field's words outside the engine](routes-and-names.md).
+- [A discard in postcopy may be ignored](discards-in-postcopy.md).
+- [A guest's state that is on no disk](guest-state.md).
+- [One answer to "may this host reboot?"](may-reboot.md).
+- [Copies to the network](network-copies.md).
+- [A refusal is final](refusals-are-final.md).
+- [Limits in one place](route-limits.md).
+- [The store keeps what an answer rests on](what-the-store-knows.md).
 
 ## Bugs
 
 One file for each bug that was known at 1d217ea, or found since: how it showed, who found it, its cause, its fix, what that cost, and its test. Those marked *open* are not fixed, or only in part;
 [the README](../README.md#known-issues) says what they mean for operators.
 
+- [A5](bug-a5-timeout-restarts.md). A paused postcopy's timeout began again with each leader.
+- [A6](bug-a6-agent-down-ends-guest.md). Under the proxy, a source's agent that stayed down ended the guest.
+- [A11](bug-a11-thin-pool-filled.md). A copy could fill a thin pool.
+- [A12 and F14](bug-a12-network-disk-on-the-xmls-word.md). A network disk could be another disk on the destination.
+- [A14](bug-a14-no-agent-leaves-guest-paused.md). A move to a host with no agent could leave the guest paused.
 - [C1](bug-c1-slow-link-livelock.md). A link that turned slow killed the guest, or made a precopy endless.
 - [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back.
 - [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
@@ -144,9 +156,73 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
 - [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
 - [C25](bug-c25-awaited-page-comes-late.md). With one connection left, a guest waited over 3 s for a page.
+- [CL1](bug-cl1-old-end-answers-a-poll.md). A completed move hid the one under way.
+- [CL2](bug-cl2-replaced-rebalance.md). `rebalance back` exited with 0 for another rebalance's end.
+- [CL3](bug-cl3-set-forgets-never.md). `vm set` dropped a VM's `--postcopy never`.
+- [CL4](bug-cl4-rebalance-with-a-fault.md). A fault in a rebalance's last move gave exit code 0.
+- [CL5](bug-cl5-two-sets.md). Of two `vm set` at once, one was lost.
+- [CL6](bug-cl6-unheard-host-is-empty.md). A host that the leader had not heard passed for empty.
+- [CL7](bug-cl7-renamed-domain.md). A renamed domain was moved though it was pinned.
+- [CL8](bug-cl8-shut-off-namesakes.md). `vm unpin` chose among shut-off namesakes.
+- [CL9](bug-cl9-repeated-drain.md). A repeated drain dropped `--unmovable shut-down`.
+- [CL10](bug-cl10-dry-run-says-blocked.md). A dry run said `blocked` of a drain that worked.
+- [CL11](bug-cl11-old-command.md). The command of 39a7c91 could not read a rollout with a new option.
+- [CL12](bug-cl12-name-not-found.md). One controller's lost name failed every command.
+- [CL13](bug-cl13-brownout-rounded-away.md). `--max-brownout 500us` became no limit.
+- [CL14](bug-cl14-follow-on-a-full-disk.md). `events --follow` on a full disk exited with 0.
+- [CL15](bug-cl15-removed-from-rollout.md). A rollout exited with 0, and a host of it was in service unpatched.
+- [CL16](bug-cl16-etcd-certificate-newline.md). etcd's client certificate needed a newline at its end.
+- [CL17](bug-cl17-rollout-ends-before-it-began.md). After the clock was put right, a rollout ended before it began.
+- [CO1](bug-co1-long-pause-for-a-dead-destination.md). A paused guest waited for a dead destination for all of `--max-downtime`.
+- [CO6](bug-co6-sigterm-leaves-a-postcopy.md). One SIGTERM ended an agent while a guest fetched from it.
+- [CO7](bug-co7-counts-stop-at-the-timeout.md). A move that completed after its postcopy timeout had false figures.
+- [CT1](bug-ct1-offline-move-deletes-tpm.md). An offline move through the proxy deleted a TPM's state.
+- [CT2](bug-ct2-added-host-forgets.md). A host that was added after a lost store was told to forget whom to start.
+- [CT3](bug-ct3-upgraded-host-forgets.md). An upgraded agent's empty list replaced a restored store's true one.
+- [CT4](bug-ct4-old-command-cannot-block.md). f0f1ece6's `--unmovable block` was ignored, and the guest shut down.
+- [CT5](bug-ct5-stale-proof-kills-next-move.md). A failed call's proof judged the next move.
+- [CT6](bug-ct6-no-fallback-for-old-destination.md). An upgraded source did not fall back for a destination of the last release.
+- [CT7](bug-ct7-removed-after-patch.md). Removing a patched host made it `skipped`.
+- [DI1](bug-di1-data-file-erased.md). A shared data file was copied onto itself.
+- [DI2](bug-di2-shared-tpm-deleted.md). A move deleted a TPM's shared state, and a cancelled one blanked it.
+- [DI3](bug-di3-volume-left-to-root.md). A pool's volume was left to root.
+- [DI4, EV7](bug-di4-paused-domain-loses-variables.md). A paused domain lost its UEFI variables.
+- [DI5](bug-di5-stream-loses-variables.md). QEMU's stream lost UEFI variables that were written in precopy.
+- [DI6, EV8](bug-di6-defined-tpm-deleted.md). The state of a TPM that only the definition had was deleted.
+- [DI7](bug-di7-cancelled-stream-spoils-checkpoints.md). A cancelled stream spoiled a local disk's checkpoints.
+- [DI8](bug-di8-zeroed-overlay-deleted.md). An overlay with only zeroed clusters was deleted.
+- [DI9](bug-di9-slice-never-moves.md). A local slice with an offset never moved.
+- [DI10](bug-di10-cancel-crashes-the-source.md). A cancel in a disk's copy crashed the source's QEMU.
+- [DI11](bug-di11-full-disk-drops-checkpoints.md). A full disk dropped checkpoints in silence.
+- [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
+- [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
+- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
+- [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
 - [E25](bug-e25-abort-at-exit.md). A process that exited during a TLS handshake could abort.
+- [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move was called blocked for a moment.
+- [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
+- [EV1](bug-ev1-asleep-in-the-stream.md). A guest that fell asleep under QEMU's stream could not be woken.
+- [EV2](bug-ev2-definition-on-the-old-disk.md). A snapshot on the destination left the definition on the old disk.
+- [EV3](bug-ev3-checkpoints-lost-behind-a-job.md). A long job on the destination made a move drop its checkpoints.
+- [EV4](bug-ev4-shut-down-though-movable.md). A guest that could move was shut down.
+- [EV5](bug-ev5-cancel-aborts-another-job.md). The cancel of QEMU's stream aborted someone else's job.
+- [EV6](bug-ev6-cancel-restores-autostart.md). A cancelled move turned autostart on against the operator.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
+- [F5](bug-f5-start-on-a-stale-disk.md). A lost VM could start on the disk that it had left.
+- [F17](bug-f17-old-copy-stores-bitmaps.md). A copy that had left could write to the guest's image.
+- [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
+- [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.
+- [GU4](bug-gu4-socket-with-no-mode.md). A socket with no `mode` was connected to.
+- [GU5](bug-gu5-host-fills-an-agent.md). A host's certificate made any agent run out of memory.
+- [GU6](bug-gu6-name-of-dots.md). A domain named `..` deleted other domains' files.
+- [GU7](bug-gu7-nvram-left-out.md). UEFI variables with no path overwrote another domain's.
+- [GU8](bug-gu8-refused-variables-overwritten.md). The proxy had libvirt overwrite UEFI variables that the destination had refused to.
+- [GU9](bug-gu9-queue-outlives-caller.md). One host's questions kept other hosts out.
+- [GU10](bug-gu10-long-rack.md). An oversized rack deposed the leader.
+- [GU11](bug-gu11-password-in-log.md). A password reached the logs.
+- [GU12](bug-gu12-managed-save-passed-on.md). A domain was passed on to a host with an old managed save image.
+- [GU13](bug-gu13-copy-over-data.md). Under the proxy, a copy overwrote an image that held data.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS. *Open.*
 - [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*
 - [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image. *Open.*
@@ -166,6 +242,24 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
 - [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`. *Open.*
+- [HA5](bug-ha5-time-zone-refused.md). A domain with `timezone='Europe/Paris'` could not move.
+- [HI1](bug-hi1-dead-vm-runs-again.md). A dead VM was `running` again once its removed host was added.
+- [HI2](bug-hi2-running-on-a-drained-host.md). A VM was `running` on the drained host that it had left.
+- [HI3](bug-hi3-unsent-move-in-doubt.md). A move that never began stayed `in-doubt`.
+- [HI4](bug-hi4-unknown-names-too-few.md). After a restore, `unknown` left out the host that ran the VM.
+- [HI5](bug-hi5-report-hides-a-gap.md). After a restore, the report lacked moves and did not say so.
+- [HI6](bug-hi6-false-alarm.md). A store that was never lost was called lost.
+- [HI9](bug-hi9-follower-drops-ends.md). `events --follow` dropped events after a controller's clock went back.
+- [HI10](bug-hi10-long-silence-names-one.md). `unknown` named only the source of a move that had completed.
+- [HI12](bug-hi12-canary-gets-a-vm.md). A canary with the untried patch went back into service.
+- [HI14](bug-hi14-boot-on-an-unsaved-host.md). A VM was booted on a host that the store did not know to be in service.
+- [HI15](bug-hi15-boot-that-waits.md). A boot that waited on its host was in no report, so its name was booted again.
+- [HI16](bug-hi16-running-for-ever.md). A VM on a dead host stayed `running` while the lead kept changing.
+- [HI18](bug-hi18-outcome-dropped-early.md). After a takeover an outcome was forgotten too early.
+- [HI19](bug-hi19-show-picks-an-older-move.md). After a takeover `migration show VM` gave an older move.
+- [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
+- [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
+- [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
@@ -182,6 +276,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM could not be opened never gave up.
 - [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
 - [K33](bug-k33-dead-hosts-vms-running.md). A dead host's VMs were listed as `running` until it was removed.
+- [K34](bug-k34-forgotten-move.md). A move that its controller and both hosts forgot got no outcome.
 - [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock was set back, an agent forgot its newest moves first.
 - [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
 - [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life. *Open.*
@@ -218,7 +313,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
-- [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died.
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever.
 - [L21](bug-l21-first-starts-hang-libvirtd.md). Domains that arrived side by side hung a fresh libvirtd.
 - [L22](bug-l22-mounted-disk-stays-roots.md). A disk whose only name is a mount stayed root's.
@@ -231,6 +325,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L29](bug-l29-old-bitmap-bars-return.md). A domain with a checkpoint could not return to the local disk that it had left.
 - [L30](bug-l30-failure-told-as-a-cancel.md). A failure at the destination was told as "cancelled by an operator".
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
+- [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died.
 - [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file. *Open.*
 - [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven. *Open.*
 - [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
@@ -240,28 +335,18 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare. *Open.*
 - [L42](bug-l42-libvirt-forgets-an-arrived-guest.md). libvirt forgot an arrived guest whose definition only the agent could write.
 - [L43](bug-l43-slow-source-taken-for-silent.md). A destination gave up on a source that was still taking its order.
+- [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
-- [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
 - [M4](bug-m4-rollout-waits-for-ever.md). A rollout waited for ever for a host that could not be emptied.
 - [M5](bug-m5-old-store-believed.md). An old store was believed from its second term on.
 - [M6](bug-m6-old-store-mid-rollout.md). An old store that was noticed still ran a hook again, or opened its host.
-- [K34](bug-k34-forgotten-move.md). A move that its controller and both hosts forgot got no outcome.
 - [M7](bug-m7-empty-store-believed.md). An empty store was believed, against an agent's word.
 - [M8](bug-m8-discard-kills-guest.md). The advice of a drain, `vm resolve --discard`, killed a guest that ran.
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
-- [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
-- [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
-- [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
-- [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1.
-- [E26](bug-e26-drain-just-after-a-move.md). A drain just after a move was called blocked for a moment.
-- [E27](bug-e27-load-failure-loses-its-reason.md). A failed load could lose its reason.
-- [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
-- [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
-- [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
 - [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.
@@ -292,8 +377,60 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
 - [O7](bug-o7-client-never-pings.md). A call sometimes waited two minutes for a dead server.
+- [OP1](bug-op1-kernel-kept-back.md). The runbook's hook installed no new kernel.
+- [OP2](bug-op2-unconfirmed-stays-off.md). After a restore, a domain was shut down and never started.
+- [OP3](bug-op3-lock-lifted.md). A host that might still reboot stopped refusing `virsh start`.
+- [OP4 and HI13](bug-op4-hi13-lost-vm-uncounted.md). A VM that was lost across a change of leader did not pause the rollout.
+- [OP5](bug-op5-skips-failed-host.md). `--skip-patched` left out a host that had failed under 39a7c91.
+- [OP6](bug-op6-another-rollouts-exit-code.md). A waiting `rollout start` gave another rollout's exit code.
+- [OP7](bug-op7-shut-down-in-backup.md). A domain was shut down in its backup.
+- [OP8](bug-op8-restart-forgotten.md). A domain that was shut down was forgotten.
+- [OP9](bug-op9-restore-opens-patching-host.md). After a restore, a VM was moved to a host in mid-patch.
+- [PX1](bug-px1-start-lock-in-novas-task.md). A drain killed a server that Nova was rebooting.
+- [PX2](bug-px2-unconfirmed-resize.md). The source of an unconfirmed resize was drained.
+- [PX3](bug-px3-resume-on-a-drained-host.md). A suspended server lost its RAM when it was resumed on a drained host.
+- [PX4](bug-px4-cell-goes-down.md). A cell that went down made a host `drained`.
+- [PX5](bug-px5-swap-disk-never-moves.md). A server with swap or an ephemeral disk never moved.
+- [PX6](bug-px6-late-abort-gives-wrong-host.md). Nova's timeout just after the commit made it record the wrong host.
+- [PX7](bug-px7-persistent-not-honoured.md). `--persistent --undefinesource` succeeded, and did neither.
+- [PX8](bug-px8-disks-counted-as-memory.md). A copied disk was counted as memory.
+- [PX9](bug-px9-old-abort-ends-new-move.md). An old move's abort answered Nova's poll of the next.
+- [PX10](bug-px10-token-ends-in-move.md). Nova was given a token that expired in the move.
+- [PX11](bug-px11-last-job-has-no-figures.md). After a move by the engine, the source's last job had only zeros.
+- [RE1](bug-re1-resumed-by-hand.md). The source was resumed after the guest had run on its destination.
+- [RE2](bug-re2-old-definition-wins.md). An edit in postcopy made the destination's old definition win.
+- [RE3, RE4, RE5](bug-re3-whole-guest-called-lost.md). A guest that was saved, moved on or shut down was called lost.
+- [RE6, RE7](bug-re6-suspend-in-postcopy.md). A suspend or resume in postcopy was undone.
+- [RE8](bug-re8-downtime-outlives-move.md). A cancelled stream left its downtime limit on the domain.
+- [RE9, RE10](bug-re9-waiting-call-aborts-qemu.md). A waiting call aborted Debian 12's QEMU.
+- [RE11](bug-re11-offer-hangs-domain.md). A move just after a backup's start held up the domain for 30 s.
+- [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
+- [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
+- [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
+- [ST4](bug-st4-destination-cut-from-storage.md). A destination that was cut off from storage got the guest.
+- [ST5](bug-st5-one-of-two-disks-reset.md). With two disks on one server, a dead connection passed.
+- [ST6](bug-st6-lun-resized-in-the-set-up.md). A LUN that was resized in the set-up arrived with its old size.
+- [ST7](bug-st7-copy-never-flushed.md). A copy into a given place was never flushed.
+- [ST8](bug-st8-defined-network-disk.md). A network disk that only the definition named was not proven.
+- [ST9](bug-st9-drained-host-serves-disk.md). A drained host still served a guest's disk.
+- [ST10](bug-st10-snapshots-left-by-the-proxy.md). The proxy left internal snapshots behind.
+- [ST11](bug-st11-server-hangs-in-stream.md). A server that hung during QEMU's stream froze the guest.
+- [ST12](bug-st12-held-after-a-power-cut.md). After a destination's power cut, a stale copy stayed held.
+- [ST13](bug-st13-idle-disk-after-restart.md). A restart of an idle disk's NBD server blocked a drain.
+- [ST14](bug-st14-served-disk-never-copied.md). A disk that its own host serves could not be copied.
+- [ST15](bug-st15-place-that-cannot-work.md). A dry run passed a place that could never take the copy.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
 - [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk left its source's definition.
+- [TO1](bug-to1-reboot-in-postcopy.md). An orderly reboot killed the source's QEMU in postcopy.
+- [TO2](bug-to2-removed-and-added.md). `host remove` and `host add` opened a host whose hook still ran.
+- [TO3](bug-to3-nova-move-forgotten.md). Two servers of one anti-affinity group were sent to one host.
+- [TO4](bug-to4-etcd-certificates.md). Renewed certificates for etcd were never read.
+- [TO5](bug-to5-passed-on-move-unreported.md). The controller did not see its own drain's move, if the proxy passed it on.
+- [TO6](bug-to6-nova-ignores-parameters.md). A drain through Nova ignored a server's lasting parameters.
+- [TO7](bug-to7-dead-compute-service.md). A patch that broke nova-compute passed on every host.
+- [TO8](bug-to8-back-after-a-restore.md). After a restore, `rebalance back` exited with 0 with VMs on the wrong hosts.
+- [TO9](bug-to9-enroll-on-a-follower.md). `enroll` added no host while its controller was a follower.
+- [TO10](bug-to10-second-authority.md). `enroll` made a second authority.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM.
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
@@ -327,3 +464,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
 - [Y4](bug-y4-too-many-regions.md). A guest with many regions aborted its source.
 - [Y5](bug-y5-thread-cannot-start.md). A thread that could not start aborted the agent.
+- [`vm destroy` did not say that it had killed a held copy](bug-destroy-hides-a-kill.md).
+- [`enroll` took a comment for a setting, and changed the file's mode](bug-enroll-misreads-a-kept-file.md).
+- [The reason of an `unknown` VM was 2 KB long](bug-long-reason.md).
+- [A revoked host's certificate still worked](bug-revoked-host-still-works.md).
+- [A test's script could act on the real machine](bug-scripts-on-the-real-host.md).
+- [A source gave its cause as "silent for 0ns"](bug-silent-for-0ns.md).
+- [A source could start a guest with its old UEFI variables and TPM state](bug-stale-state-on-the-source.md).

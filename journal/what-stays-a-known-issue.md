@@ -1,6 +1,6 @@
 # Which known issues are outside the fault model
 
-**The problem.** A review of 39a7c91 proposed to drop five of [the known issues](../docs/known-issues.md): two into their promises' wording, two as acts of root, and one into the page on security.
+**The problem.** A review of 39a7c91 proposed to drop five of [the known issues](../README.md#known-issues): two into their promises' wording, two as acts of root, and one into the page on security.
 But a case leaves [the fault model](../docs/promises.md#the-fault-model) only if stock libvirt, with no decant, does the same harm on the same steps. Each was judged by that rule, and so was L21, which had no control.
 
 | issue | proposed | control | verdict |
