@@ -1,6 +1,6 @@
 //! Settles how each move has ended. Whatever follows from an end is queued for the store along with it.
 
-use decant_api::{MigrationId, Phase, Vm, VmOutcome};
+use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::{Fleet, HostRecord, MoveOrder, Summary};
@@ -138,6 +138,7 @@ impl Fleet {
         for (name, id) in self.moves.last_listed() {
             self.hosts.get_mut(name).map(|host| host.listed.insert(id));
         }
+        self.infer_counted_doubts();
         // An earlier release stores an outcome with no change to the registry, and a leader may die
         // between the two.
         let completed = self.moves.inherited().values().filter(|it| it.failure.is_none());
@@ -145,6 +146,24 @@ impl Fleet {
         completed.sort_by_key(|it| it.summary.as_ref().map(|it| it.epoch));
         completed.iter().for_each(|outcome| self.register_outcome(outcome));
         self.moves.ids().into_iter().for_each(|id| self.retire_if_unlisted(id, false));
+    }
+
+    /// A leader of f0f1ece6 marks an order only with its event, a moment after it has counted the move
+    /// as a failure. But by then it has stored the source's held copy.
+    fn infer_counted_doubts(&mut self) {
+        let was_seen_held = |order: &MoveOrder| {
+            let entry = self.entry_on(&order.hosts[0], &order.summary.vm);
+            order.is_counted.is_none()
+                && !order.has_ended
+                && entry
+                    .is_some_and(|it| (it.state, it.epoch) == (VmState::Held, order.summary.epoch))
+        };
+        let mut ids = self.moves.ids();
+        ids.retain(|&id| self.moves.order_of(id).is_some_and(was_seen_held));
+        ids.truncate(self.rollout.as_ref().map_or(0, |it| it.failures));
+        for id in ids {
+            self.moves.amend_order(id, &mut self.changes, |it| it.is_counted = Some(true));
+        }
     }
 
     /// Retires the moves that only this host might still have listed. Call it once that has reported,

@@ -595,3 +595,17 @@ fn a_destroy_that_cannot_reach_the_destination_says_that_it_killed_the_held_copy
     let words = script.fleet.confirm_destroyed(&target).unwrap_err().to_string();
     assert!(words.starts_with("the copy on host `a` was killed, but VM `vm` may be on host `b`"));
 }
+
+#[test]
+fn a_doubt_that_a_leader_of_f0f1ece6_has_counted_and_not_yet_told_is_not_counted_again() {
+    let (mut script, attempt) = Script::draining();
+    script.fleet.start_rollout(Default::default(), 0).unwrap();
+    for _ in 0..2 {
+        script.fleet.handle_unreachable("b", "off");
+        script.says("a", Some((VmState::Held, 2)), failed(&attempt, VmOutcome::InDoubt));
+        assert_eq!(script.fleet.rollout().unwrap().failures, 1);
+        let Fleet { moves, changes, .. } = &mut script.fleet;
+        moves.amend_order(attempt.id, changes, |it| (it.is_counted, it.testimony) = (None, None));
+        script = script.with_a_new_controller();
+    }
+}
