@@ -6,6 +6,6 @@
 
 **Cause.** The servers were asked only as the stream began.
 
-**Fix.** They are asked all through it. QEMU chooses when to pause, so a server that is 200 ms late slows the stream to a crawl, and after 8 s fails the move. The engine asks again if its link took over 500 ms to drain. A server that stops in the last half second before a pause still holds that pause until it answers.
+**Fix.** They are asked all through it. QEMU chooses when to pause, so a server that is 200 ms late slows the stream and sets its downtime goal to 1 ms, and after 2 s fails the move. A low bandwidth alone, for 8 s, failed: QEMU still sends 10 Mbit/s, and throttled the guest until that converged. The engine asks again if its link took over 500 ms to drain. A server that stops in the last half second before a pause, or the last 3 MiB of an idle guest's stream, still holds that pause until it answers.
 
 **Test.** `checks/findings/libvirt/network-disk-faults.sh hang by-stream`.
