@@ -16,7 +16,7 @@ use decant_api::proxy::Copies;
 use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::{ApiError, Migration, User};
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Connection, Domain, DomainXml, Parameter, State, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, Parameter, State, XmlView, flags};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -442,7 +442,13 @@ impl Departure {
     fn wake_if_sent(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
         let domain = &self.copy.domain;
         if job.qmp(domain, "query-status", json!({}))?["status"] == "postmigrate" {
+            // With `<on_reboot>destroy</on_reboot>`, the reset would end QEMU.
+            job.qmp(domain, "set-action", json!({ "reboot": "reset" }))?;
             job.qmp(domain, "system_reset", json!({}))?;
+        }
+        // An earlier agent may have died before it could put that action back.
+        if DomainXml::parse(&job.xml(domain, XmlView::Live)?)?.ends_on_reboot() {
+            job.qmp(domain, "set-action", json!({ "reboot": "shutdown" }))?;
         }
         // QEMU makes the reset before it takes another command.
         if job.qmp(domain, "query-status", json!({}))?["status"] == "prelaunch" {

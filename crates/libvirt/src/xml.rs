@@ -131,6 +131,11 @@ impl<'a> DomainXml<'a> {
         self.root().attribute("type") == Some("kvm")
     }
 
+    /// Whether libvirt has told its QEMU to shut down at a reset.
+    pub fn ends_on_reboot(&self) -> bool {
+        self.text("on_reboot").is_ok_and(|it| it == "destroy")
+    }
+
     /// The program that runs it.
     pub fn emulator(&self) -> Result<String, Error> {
         self.text("devices/emulator")
