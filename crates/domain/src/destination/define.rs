@@ -66,7 +66,7 @@ impl Definer {
         let pivoted = self.after_pivots(connection, offered)?;
         let xml = pivoted.as_ref().unwrap_or(offered);
         let is_wanted = [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?)
-            || self.belongings.old_definition.is_some() && !record.is_defined;
+            || !record.is_defined && self.had_another_than(offered)?;
         // Without that state the source must keep its definition, and so its TPM's.
         let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
             Err(why) => Some(why),
@@ -88,6 +88,13 @@ impl Definer {
         definition::sync()?;
         definition::forget_refused(domain);
         Ok(None)
+    }
+
+    /// Whether this host's older definition differs from the guest's. An edit of such a one must not stay,
+    /// since it may name images that the guest has left behind.
+    fn had_another_than(&self, offered: &str) -> Result<bool, Error> {
+        let Some(old) = &self.belongings.old_definition else { return Ok(false) };
+        Ok(!parse(old)?.is_same_machine(&parse(offered)?))
     }
 
     fn define(
