@@ -469,6 +469,6 @@ pub(crate) fn has_long_job(status: &str) -> bool {
 }
 
 /// Neither its state nor its job's statistics say which way a domain is migrating.
-fn is_incoming(domain: &Domain) -> bool {
+pub(crate) fn is_incoming(domain: &Domain) -> bool {
     read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
 }

@@ -12,6 +12,7 @@ pub(crate) mod admission;
 mod define;
 mod ending;
 mod prepare;
+mod unseen_use;
 
 use std::io;
 use std::os::unix::net::UnixStream;
@@ -173,23 +174,32 @@ impl Arrival {
                     Err(error) => return Err(error.into()),
                 }
             }
-            None => self.copy.libvirt.connect()?,
+            None => {
+                let mut connection = self.copy.libvirt.connect()?;
+                if unseen_use::is_paused_after_use(&mut connection, domain)? {
+                    self.set_may_have_run(true)?;
+                    self.copy.change(|record| Record { has_resumed: true, ..record })?;
+                }
+                connection
+            }
         };
-        match connection.state(domain)? {
-            State::Paused(PauseReason::User) => {}
-            // Root has resumed it. It must not be given back now.
+        let has_run = match connection.state(domain)? {
+            _ if self.copy.record().has_resumed => true,
+            State::Paused(PauseReason::User) => false,
             State::Running
             | State::Asleep
             | State::Halted
-            | State::Paused(PauseReason::IoError) => {
-                if self.copy.record().lacks_flash
-                    && let Err(error) = self.store_flash(&mut connection, &sent_flash)
-                {
-                    tracing::error!(vm = domain.name, %error, "it runs with old UEFI variables");
-                }
-                return Ok(connection);
-            }
+            | State::Paused(PauseReason::IoError) => true,
             _ => return Err("libvirt did not finish the migration".into()),
+        };
+        // Root has resumed it. It must not be given back now.
+        if has_run {
+            if self.copy.record().lacks_flash
+                && let Err(error) = self.store_flash(&mut connection, &sent_flash)
+            {
+                tracing::error!(vm = domain.name, %error, "it runs with old UEFI variables");
+            }
+            return Ok(connection);
         }
         tpm_placeholder::withdraw(&mut connection, domain)
             .map_err(|it| it as Box<dyn std::error::Error>)?;
@@ -393,7 +403,7 @@ impl Vmm for Arrival {
             connection
         };
         self.copy.process()?;
-        if self.copy.stays_paused {
+        if self.copy.stays_paused || self.copy.record().has_resumed {
             return Ok(());
         }
         let Err(error) = self.copy.resume(&mut connection) else {
