@@ -24,6 +24,8 @@ pub const AUDIT: &str = "audit";
 /// domain's XML may hold anything.
 const SECRETS: [&str; 6] = ["ticket", "settings", "offer", "xml", "definition", "checkpoints"];
 const MAX_CHARS: usize = 1000;
+/// A host's larger body is not parsed for the log, since that could keep the server's threads busy.
+const MAX_HOSTS_BODY_BYTES: usize = 64 << 10;
 /// Only this many of a host's or a monitor's refused requests are recorded in a period, so that it can
 /// neither fill a disk nor push operators' commands out of the events.
 const MAX_REFUSALS: u32 = 20;
@@ -98,7 +100,11 @@ async fn audit(
             format!("this caller has given {MAX_CARRIED_OUT} commands within an hour"),
         )),
     };
-    let body = admitted.as_ref().ok().and_then(|it| describe(&it.body));
+    let is_host = matches!(principal, Some(Principal::Host(_)));
+    let body = admitted.as_ref().ok().and_then(|it| match it.body.len() {
+        bytes if is_host && bytes > MAX_HOSTS_BODY_BYTES => Some(format!("({bytes} bytes)")),
+        _ => describe(&it.body),
+    });
     let log_request = || {
         let body = body.as_ref().map(tracing::field::display);
         tracing::info!(target: AUDIT, who, request = asked, body, "audit: asked");
