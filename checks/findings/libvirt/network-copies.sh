@@ -13,10 +13,12 @@ to_export() { v a dumpxml --migratable web | sed "s/'old'/'$1'/" >"$W/$1.xml"; e
 own_disk() { HOST=b disk "/var/lib/libvirt/images/$1" >/dev/null; disk "/var/lib/libvirt/images/$1" vdb; }
 export FILL="D 16"
 echo data | tee "$W/used" "$W/old" >"$W/a.raw"; truncate -s 16M "$W"/{used,old,a.raw,b.raw}
-exports 10.9.0.1 old new used both cached; start_proxy
+exports 10.9.0.1 old new used both cached taken spare one two; start_proxy
 
 boot a web "$(nbd_disk vda old)"
 refuses "holds data" web --copy-storage-all "$(to_export used)"
+define b other "$(nbd_disk vda taken)"
+refuses "uses it" web --copy-storage-all "$(to_export taken)"
 refuses "on the source would be" web "$(to_export new)"
 refuses "persistent-xml" web --copy-storage-all --persistent "$(to_export new)"
 call web --copy-storage-all "$(to_export new)"; has_its_disk b web
@@ -29,6 +31,10 @@ else
     grep -q BLOCK_JOB_READY "$W/events" || fail "no copy was seen"
     [ "$(grep -c BLOCK_JOB_READY "$W/events")" = 1 ] || bug "a shared disk was copied onto itself"
 fi
+
+boot a pair "$(nbd_disk vda one; nbd_disk vdb two)"
+v a dumpxml --migratable pair | sed -E "s/'(one|two)'/'spare'/" >"$W/pair.xml"
+refuses "its own image" pair --copy-storage-all --xml "$W/pair.xml"
 
 boot a mail "$(nbd_disk vda cached 10.9.0.1 unsafe; own_disk mail)"
 refuses "cache='unsafe'" mail --copy-storage-all --migrate-disks vdb

@@ -25,6 +25,7 @@ use crate::disks::guest_state::{GuestState, save_old_contents};
 use crate::disks::left_behind::{Original, note_arrival};
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports::Export;
+use crate::disks::network::plan::check_place_is_free;
 use crate::disks::own_files::{OwnFiles, partial_name};
 use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
@@ -140,6 +141,7 @@ impl Libvirt {
         for image @ Image { expected, .. } in images {
             if let Expected::Served(served) = expected {
                 self.verify_served(served)?;
+                check_place_is_free(connection, domain, served)?;
                 continue;
             }
             let path = locate(connection, image)?;
@@ -414,6 +416,8 @@ impl ArrivingDisks {
         // Any other image, as one that a wrapper adds, may be written.
         let (mut read, mut written) = (Vec::new(), Vec::new());
         let disks = connection.disks(&self.domain, false)?;
+        // Another move may have been prepared for the same place meanwhile.
+        self.served.iter().try_for_each(|it| check_place_is_free(connection, &self.domain, it))?;
         let may_copy = self.chooser == Chooser::Caller;
         let nodes =
             self.libvirt.account_for_network_disks((&disks, pid), &self.served, may_copy)?;

@@ -124,6 +124,7 @@ impl SetUp<'_> {
             if order.copies != Copies::None {
                 return self.mark_callers_disks(MigrationEngine::Decant);
             }
+            libvirt.check_same_places(domain, &sent.xml).map_err(refusal)?;
             let marked = libvirt.mark_disks(domain, None, Purpose::Move);
             let (disks, marks, mut images) = marked.map_err(refusal)?;
             images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);

@@ -1,10 +1,13 @@
 //! What a move does with network disks, besides proving those that the running domain shares.
 
+use decant_api::disks::{Location, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
+use decant_libvirt::{Connection, Domain};
 
-use super::servers::{has_proof, resolve};
+use super::servers::{has_proof, is_ceph, resolve};
 use crate::Libvirt;
+use crate::disks::text;
 
 /// The part of a move's plan that the running domain's XML does not tell.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +44,20 @@ impl NetworkPlan {
         Ok(())
     }
 
+    /// Fails if another of the domain's `disks` has the place of a copy too.
+    pub fn check_no_twin(&self, disks: &[Disk]) -> Result<(), String> {
+        for NetworkCopy { own, place, .. } in &self.copies {
+            let has_it = |it: &&Disk| it.target != own.target && names(it, &place.location);
+            if let Some(Disk { target, .. }) = disks.iter().find(has_it) {
+                return Err(format!(
+                    "{} would be copied to {}, which {target} has too; give each its own image",
+                    own.target, place.location
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Adds what the `defined` disks have on the network, and the `live` ones lack.
     pub fn add_defined(&mut self, live: &[Disk], defined: &[Disk]) {
         let images = || live.iter().flat_map(|it| &it.on_network);
@@ -52,6 +69,51 @@ impl NetworkPlan {
             }
         }
     }
+}
+
+/// Fails if the image is the place of a copy, and another domain of this host names it.
+pub(crate) fn check_place_is_free(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    image: &ServedImage,
+) -> Result<(), String> {
+    if image.copy.is_some() { check_no_user(libvirt, domain, &image.there) } else { Ok(()) }
+}
+
+/// Fails if another domain of this host names that place. Its disk may well be blank still.
+pub(crate) fn check_no_user(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    place: &Location,
+) -> Result<(), String> {
+    for other in libvirt.all_domains().map_err(text)?.iter().filter(|it| it.uuid != domain.uuid) {
+        for of_definition in [false, true] {
+            let disks = match libvirt.disks(other, of_definition) {
+                Err(error) if error.is_no_domain() => continue,
+                disks => disks.map_err(text)?,
+            };
+            if disks.iter().any(|it| names(it, place)) {
+                return Err(format!(
+                    "nothing may be copied to {place}: the domain `{}` uses it; name another image",
+                    other.name
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether one of a disk's images may be at that place. A configuration of Ceph's may list any monitor.
+fn names(disk: &Disk, place: &Location) -> bool {
+    let is_configured = |it: &Location| is_ceph(it) && it.servers.iter().all(|it| it.is_path());
+    let same_names = disk.on_network.iter().filter(|it| it.location.is_same_name(place));
+    same_names.map(|it| &it.location).any(|image| {
+        let addresses = resolve(image);
+        is_configured(image)
+            || is_configured(place)
+            || image.servers.iter().any(|it| place.servers.contains(it))
+            || resolve(place).iter().any(|it| addresses.contains(it))
+    })
 }
 
 /// A disk's own image, if that is on the network.
@@ -67,6 +129,25 @@ pub(crate) fn is_empty_drive(disk: &Disk) -> bool {
 }
 
 impl Libvirt {
+    /// For a disk that is not copied: fails if the XML for the destination changes what no proof looks at.
+    pub(crate) fn check_same_place(&self, own: &Disk, sent: &[Disk]) -> Result<(), String> {
+        let Some(theirs) = sent.iter().find(|it| it.target == own.target) else { return Ok(()) };
+        let is_vouched = |disk| top(disk).map(|it| self.vouches_for(&it.location));
+        let change = if own.offset != theirs.offset {
+            "another slice"
+        } else if (is_vouched(own), is_vouched(theirs)) == (Some(false), Some(true))
+            && !self.means_same_image(own, theirs)
+        {
+            "a server in `vouched_servers`, where its own is not"
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "the XML for the destination gives {} {change}; keep its source, or have it copied",
+            own.target
+        ))
+    }
+
     /// Whether the XML for the destination means the very image on the network that the disk has here.
     ///
     /// Neither answer is taken on trust. Such a disk must pass the proof, and any other place be blank.
@@ -79,6 +160,7 @@ impl Libvirt {
             !is_local && (here.servers == there.servers || overlap(resolve(here)))
         };
         here.is_same_name(there)
+            && own.offset == theirs.offset
             && (self.vouches_for(here) && self.vouches_for(there) && here.servers == there.servers
                 || has_same_server())
     }
@@ -121,6 +203,19 @@ mod tests {
             let (mut plan, disk) = (NetworkPlan::default(), disk(protocol, "a", "name='san'"));
             assert_eq!(plan.add_copy(&disk, &disk).is_ok(), copies == 1);
             assert_eq!(plan.copies.len(), copies);
+        }
+    }
+
+    #[test]
+    fn another_slice_or_a_vouched_stranger_is_not_the_same_disk() {
+        let host = Libvirt { vouched_servers: vec!["192.0.2.2".into()], ..Libvirt::default() };
+        let [own, stranger] =
+            ["name='192.0.2.1'", "name='192.0.2.2'"].map(|it| disk("nbd", "a", it));
+        let mut slice = own.clone();
+        slice.offset = 512;
+        for theirs in [slice, stranger] {
+            assert!(!host.means_same_image(&own, &theirs));
+            host.check_same_place(&own, &[theirs]).unwrap_err();
         }
     }
 

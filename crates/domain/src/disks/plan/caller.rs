@@ -13,7 +13,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined};
 use crate::Libvirt;
 use crate::disks::network::destination::renamed;
-use crate::disks::network::plan::{NetworkPlan, is_empty_drive, top};
+use crate::disks::network::plan::{NetworkPlan, check_no_user, is_empty_drive, top};
 use crate::disks::text;
 
 /// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
@@ -59,6 +59,9 @@ impl Libvirt {
         self.check_exports(&DomainXml::parse(&xml).map_err(text)?)?;
         let mut sent = Disk::all_in(destination_xml.unwrap_or(&xml)).map_err(text)?;
         let copies = &without(copies, &own, &self.shared_among(&own, &sent, copies));
+        let mut kept = own.iter().filter(|it| !is_copied(it, copies));
+        kept.try_for_each(|it| self.check_same_place(it, &sent))?;
+        let all_sent = sent.clone();
         sent.retain(|it| destination_xml.is_some() || is_copied(it, copies));
         local_servers(&own, Some(&sent), &defined, copies)
             .try_for_each(|it| self.check_server(it))?;
@@ -83,6 +86,10 @@ impl Libvirt {
             let handling = Handling::Copied { disk: disk.clone().into(), format, is_top_only };
             let (target, path) = (disk.target.clone(), path.unwrap_or_default());
             images.push(Located { target, path, there, handling });
+        }
+        network.check_no_twin(&all_sent)?;
+        for copy in network.copies.iter().filter(|it| it.theirs.local_servers.is_empty()) {
+            check_no_user(libvirt, domain, &copy.place.location)?;
         }
         let mut defined = only_defined(libvirt, &own, &defined).map_err(text)?;
         if definition != Definition::Stays
@@ -111,6 +118,13 @@ impl Libvirt {
         let shared = self.shared_among(&own, &theirs, copies);
         let rest = without(copies, &own, &shared);
         Ok((shared, rest))
+    }
+
+    /// [`Self::check_same_place`], for a call that copies no disk and sends that `xml`.
+    pub fn check_same_places(&self, domain: &Domain, xml: &str) -> Result<(), String> {
+        let own = self.connect().and_then(|mut it| it.disks(domain, false)).map_err(text)?;
+        let sent = Disk::all_in(xml).map_err(text)?;
+        own.iter().try_for_each(|it| self.check_same_place(it, &sent))
     }
 
     fn shared_among(&self, own: &[Disk], theirs: &[Disk], copies: &Copies) -> Vec<String> {
