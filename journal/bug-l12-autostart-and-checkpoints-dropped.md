@@ -42,3 +42,7 @@ Only a step at the pause ends this, as decant's own moves have. So it shrinks as
 **The proxy now follows the events too.** If the source's QEMU ends with no pause before that, it never sent the guest whole, and the proxy tells the next agent so (`left-behind.py unattended`, and `unvouched` without its wait for the destination's record).
 Giving autostart back whenever the destination lacks the domain was rejected: the guest may have moved on by libvirtd's own socket.
 **Still open** if the proxy is down as well as both agents (`left-behind.py unwitnessed`), or the guest was paused already.
+
+**Second reader, of the proxy's word.** It gave autostart back even if the domain had since been booted on the destination, so the source's next boot would start a second copy.
+Autostart now stays off if the destination shows a guest. Handing the domain over was rejected: it would call a failed move a success.
+`an_unsent_guest_that_was_booted_on_the_destination_gets_no_autostart_and_has_not_moved` failed before.

@@ -321,10 +321,11 @@ impl Passage {
     }
 
     fn for_ended_copy(&self, here: Here, there: There) -> Action {
+        let is_unsent = (self.exit, here) == (Exit::Unsent, Here::Ended) && !self.is_confirmed();
         match there {
-            _ if (self.exit, here) == (Exit::Unsent, Here::Ended) && !self.is_confirmed() => {
-                Action::Keep
-            }
+            // Someone has booted the domain there since. Autostart here would boot a second copy.
+            There::Runs | There::Waits if is_unsent => Action::Forget,
+            _ if is_unsent => Action::Keep,
             _ if self.is_confirmed() || self.is_whole(there) => Action::HandOver,
             There::Waits | There::Arriving | There::Silent if self.verdict.is_none() => {
                 Action::Wait

@@ -143,23 +143,38 @@ fn autostart_does_not_come_back_for_a_guest_that_has_left() {
         |it| {
             let is_unused = matches!(it.there, NeverRan | EndedUnused)
                 || (it.there, it.now) == (Absent, NOW)
-                || it.passage.exit == Exit::Unsent;
+                || it.passage.exit == Exit::Unsent && !matches!(it.there, Runs | Waits);
             it.here == Ended && (is_unused || it.passage.verdict == Some(Verdict::Resume))
         },
     );
 }
 
+fn is_unsent(case: &Case) -> bool {
+    (case.here, case.passage.exit) == (Ended, Exit::Unsent) && case.passage.reply != Some(true)
+}
+
 #[test]
 fn autostart_comes_back_on_the_proxys_word_that_the_guest_was_never_sent() {
-    let is_unsent = |it: &Case| it.passage.exit == Exit::Unsent && it.passage.reply != Some(true);
-    check(|it| it.here == Ended && is_unsent(it), |it| it.action == Keep);
+    check(|it| is_unsent(it) && !matches!(it.there, Runs | Waits), |it| it.action == Keep);
+}
+
+#[test]
+fn an_unsent_guest_that_was_booted_on_the_destination_gets_no_autostart_and_has_not_moved() {
+    check(
+        |it| is_unsent(it) && matches!(it.there, Runs | Waits),
+        |it| (it.action, it.answer) == (Forget, Some(Answer::AsReplied)),
+    );
 }
 
 #[test]
 fn autostart_is_given_up_only_for_a_guest_that_has_left_or_on_an_operators_word() {
     check(
         |it| (it.here, it.action, it.passage.terms.has_autostart) == (Ended, Forget, true),
-        |it| it.passage.has_left(Ended) || it.passage.verdict == Some(Verdict::Discard),
+        |it| {
+            it.passage.has_left(Ended)
+                || it.passage.verdict == Some(Verdict::Discard)
+                || it.passage.exit == Exit::Unsent && matches!(it.there, Runs | Waits)
+        },
     );
     let mut passage = Passage::recovered(BLOCKED, false);
     assert_eq!(step(&mut passage, Ended, Absent, NOW), (Wait, Some(Answer::AsReplied)));
