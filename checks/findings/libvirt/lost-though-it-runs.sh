@@ -18,5 +18,6 @@ sleep 3; v b migrate --live --p2p --persistent --undefinesource web qemu+tcp://c
 await 60 eval 'phase failed || phase completed' || fail "the move does not end"
 sleep 6; decant migration show web | tee "$W/shown" | head -n 12; decant vm list
 echo "a: $(state a web); b: $(state b web); c: $(state c web)"
-if grep -q 'the VM is dead' "$W/shown" && advances c web; then bug "the move is lost, 'the VM is dead; destroy it and start it again', while the guest runs on c without a break"; fi
+await 30 advances c web || bug "the guest is lost"
+if grep -q 'the VM is dead' "$W/shown"; then bug "the move is lost, 'the VM is dead; destroy it and start it again', while the guest runs on c without a break"; fi
 fine "the outcome is true"

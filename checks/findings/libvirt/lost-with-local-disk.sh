@@ -24,5 +24,5 @@ else
     await 60 decant vm destroy web --if-failed || fail "vm destroy"
 fi
 sleep 5; for h in a b; do echo "on $h it is: $(state $h web)"; done
-! v a start web || bug "it has started on the disk that it left"
+if runs a web || v a start web; then bug "it has started on the disk that it left"; fi
 fine "it did not start on the older disk"

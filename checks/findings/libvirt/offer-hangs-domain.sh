@@ -8,7 +8,9 @@ fleet a b; await 60 listed web || fail "web is not listed"
 echo "<domainbackup mode='pull'><server transport='unix' socket='/srv/vms/nbd'/></domainbackup>" >"$W/backup.xml"
 v a backup-begin web "$W/backup.xml" >/dev/null || fail "backup"
 [ -z "$CONTROL" ] || sleep 7
-if [ "$1" = virsh ]; then v a migrate --live --p2p web qemu+tcp://b/system; else decant vm migrate web --to b; fi &
-sleep 1; began=$SECONDS; v a domblkinfo web vda >/dev/null; took=$((SECONDS - began)); wait
-[ $took -lt 20 ] || bug "the move's offer made libvirt wait for itself, and a query on the domain took $took s"
-fine "the query took $took s"
+if [ "$1" = virsh ]; then v a migrate --live --p2p web qemu+tcp://b/system; else decant vm migrate web --to b; fi & move=$!
+sleep 1; began=$SECONDS; v a domblkinfo web vda >/dev/null
+if wait $move || ! runs a web; then bug "the move was not refused"; fi
+took=$((SECONDS - began))
+[ $took -lt 20 ] || bug "the move's offer made libvirt wait for itself, and its refusal or a query on the domain took $took s"
+fine "the refusal and the query took $took s"

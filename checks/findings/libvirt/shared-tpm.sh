@@ -69,5 +69,6 @@ await 90 eval 'names=$(v $loser list --all --name) && [ -z "$names" ]' || bug "$
 await 60 test ! -e "$W/$loser/etc/libvirt/qemu/web.xml" || bug "$loser keeps its placeholder"
 await 60 runs $winner web || bug "the guest does not run"
 [ "$2" != killed ] || grep -q 'reason=crashed' "$W/a/var/log/libvirt/qemu/web.log" || fail "it was not killed: $(tail -n 3 "$W/a/var/log/libvirt/qemu/web.log")"
+[ "$2" != killed ] || [[ $(on a qemu-img info -U "$image") = *in-use* ]] || bug "the old copy has stored its bitmap"
 [ -e "$W/shared/tpm/state" ] || bug "the state of the guest's TPM is deleted"
 fine "its TPM has its state"

@@ -6,7 +6,7 @@ CONTROL=; [[ " $* " != *" control "* ]] || CONTROL=1
 host a; host b; FILL=64 boot a web; fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
 decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
 to_postcopy web; await 20 eval 'v b domjobinfo web | grep -q Unbounded'
-v b suspend web >/dev/null || fine "the suspend was refused"
+v b suspend web >/dev/null || fail "the suspend was refused"
 act() { if [ "$1" = agent ]; then end "${AGENT[b]}"; start_agent b; else v b resume web >"$W/resume" 2>&1 && echo "it is already running" >"$W/resume" & fi; sleep 3; }
 [ -n "$CONTROL" ] || act "$1"
 throttle a 10gbit; wait $move || fail "the move failed"

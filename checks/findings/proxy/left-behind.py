@@ -6,6 +6,7 @@
 `onward`: a's proxy dies, and its agent stands still while the guest goes to b, and on to c. a must not get autostart back.
 `copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop.
 `ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too.
+In `vouched` a's proxy is down as well, so that b's word decides. In `recorded` that word must outlast a restart of b's agent.
 In `unattended` both agents are down. In `doubted` a's proxy is too, so that autostart must wait until the domain is started again. In `unwitnessed` nobody starts it."""
 from rig import *
 
@@ -54,15 +55,16 @@ def test():
         if CASE == "restarted":
             return ["the domain has lost its autostart"] * (not has_autostart)
         return ["a's next boot would start a second copy"] * has_autostart
-    if CASE in ("ended", "unvouched", "doubted", "unattended", "unwitnessed"):
+    if CASE in ("ended", "unvouched", "vouched", "recorded", "doubted", "unattended", "unwitnessed"):
         migrate(a, "--p2p --listen-address 0.0.0.0 web qemu+tcp://b/system")
         a.kill("agent")
         CASE in ("doubted", "unattended", "unwitnessed") and b.kill("agent")
-        CASE in ("doubted", "unwitnessed") and a.kill("proxy")
+        CASE in ("vouched", "recorded", "doubted", "unwitnessed") and a.kill("proxy")
         a.virsh("destroy web")
         a.slow(None)
         wait(lambda: b.state() == "undefined", 60, "b's copy to end")
-        CASE == "unvouched" and (b.kill("agent"), b.start("agent"))
+        CASE == "recorded" and wait(lambda: os.path.exists(f"{b.dir}/run/decant/state/unused-arrivals"), 60, "b's record")
+        CASE in ("unvouched", "recorded") and (b.kill("agent"), b.start("agent"))
         CASE in ("doubted", "unattended", "unwitnessed") and b.start("agent")
         a.start("agent")
         if CASE in ("unattended", "unwitnessed"):

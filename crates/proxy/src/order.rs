@@ -240,6 +240,8 @@ mod tests {
                 ask("qemu://b/system", &[], NOVA | flag).unwrap().stream,
                 Some(Stream::default())
             );
+            let copying = ask("qemu://b/system", &[], NOVA | flag | flags::NON_SHARED_DISK);
+            assert_ne!(copying.unwrap().copies, Copies::None);
         }
     }
 
