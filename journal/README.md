@@ -120,6 +120,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A refusal is final](refusals-are-final.md).
 - [Limits in one place](route-limits.md).
 - [The store keeps what an answer rests on](what-the-store-knows.md).
+- [A review of the tests that changed after f0f1ece6](changed-tests.md).
 
 ## Bugs
 
@@ -211,6 +212,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [F5](bug-f5-start-on-a-stale-disk.md). A lost VM could start on the disk that it had left.
 - [F17](bug-f17-old-copy-stores-bitmaps.md). A copy that had left could write to the guest's image.
+- [FL1](bug-fl1-json-fills-an-agent.md). A host's requests within the limits fill an agent.
+- [FL2](bug-fl2-stale-copy-resumed.md). A copy that is known to be stale can be resumed.
+- [FL3](bug-fl3-old-move-takes-new-vm.md). At a takeover an old move carries off a later VM of that name.
+- [FL4](bug-fl4-audit-after-refusals.md). After 20 refusals a host's command is carried out before it is logged.
+- [FL5](bug-fl5-back-misses-a-silent-host.md). `rebalance back` exits with 0, and the VM is on a host that fell silent in the drain.
+- [FL6](bug-fl6-back-loses-a-vm.md). `rebalance back` loses a VM, and exits with 0.
+- [FL7](bug-fl7-domain-leaves-for-a-silent-host.md). A domain that `virsh` moves to a silent host is not listed.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
 - [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.
 - [GU4](bug-gu4-socket-with-no-mode.md). A socket with no `mode` was connected to.
@@ -242,7 +250,14 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
 - [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`. *Open.*
+- [HA1](bug-ha1-ran-then-paused.md). A guest that had run on its destination was given back if it was paused.
+- [HA2](bug-ha2-place-of-another.md). A copy to the network overwrote another disk.
+- [HA3](bug-ha3-wake-up-ends-the-guest.md). The wake-up by reset ended a guest with `<on_reboot>destroy</on_reboot>`.
+- [HA4](bug-ha4-edit-after-the-resume-undone.md). An edit after the resume was undone if the destination had a definition.
 - [HA5](bug-ha5-time-zone-refused.md). A domain with `timezone='Europe/Paris'` could not move.
+- [HA6](bug-ha6-saved-then-old-disk.md). After a snapshot and a save, the domain is defined with its old disk.
+- [HA7](bug-ha7-another-slice.md). A copy to another slice of one export was skipped.
+- [HA8](bug-ha8-vouched-stranger.md). One vouched server stood for any other.
 - [HI1](bug-hi1-dead-vm-runs-again.md). A dead VM was `running` again once its removed host was added.
 - [HI2](bug-hi2-running-on-a-drained-host.md). A VM was `running` on the drained host that it had left.
 - [HI3](bug-hi3-unsent-move-in-doubt.md). A move that never began stayed `in-doubt`.

@@ -1,0 +1,46 @@
+# A review of the tests that changed after f0f1ece6
+
+Someone who wrote none of the changes read each change to a test or a listed case, up to d250f844, and compared the names of all test functions. Nothing was run. `checks/outsider` is unchanged.
+
+## Weaker
+
+| test | change | verdict, and what makes it as strict |
+| --- | --- | --- |
+| `autostart_does_not_come_back_for_a_guest_that_has_left` | The proxy's word that a guest was never sent excused autostart. | Weaker, and it hid a bug: that held even if the domain ran on the destination. Exclude that case, in the machine too. |
+| `left-behind.py ended`, `unvouched` | The proxy now vouches, and a wait was dropped. | Weaker: the destination's word and record no longer decide. List cases that kill the proxy too, with that wait. |
+| `nvram.sh`, `redirected-nvram.sh` | They take a second refusal's words. | Weaker. Take those only for `passed-on`. |
+| `barred-copy-stores-bitmaps.sh`, `fallback-qcow2-on-lun.sh refused` | The guest is now given back. | Right, but nothing looked at an image whose old copy ends under a moved guest, which can still happen. `shared-tpm.sh source killed` must find the bitmap unstored. That covers only QEMU's stream. |
+| `proxy/soak.py` | An accepted abort of Nova's own need not stop the move. | Right for PX6, but weaker once Nova has started postcopy. Judge it then. |
+| `a_call_that_copies_disks_and_allows_postcopy_…` | Deleted, since the stream serves such calls. | Weaker: it also checked that the copies are kept. Assert that in its successor. |
+
+## As strict, or rightly gone
+
+| test | change | verdict |
+| --- | --- | --- |
+| `api/tests/v1.rs`, `version_1_keeps_its_own_paths`, `a_controller_from_before_the_last_release_…`, `/v1` in `fuzz.py` and `stopped.rs` | Deleted, or moved to `/v2`. | Gone with `/v1`. Its refusal and old records have tests. |
+| `proxy/stock.py`, `lost-with-local-disk.sh virsh`, `virsh_too_moves_…` | They ran only stock libvirt. | Rightly gone. Cases that run decant have those harms. |
+| `open` to `regressions` | `lost-with-local-disk.sh`, `left-behind.py unattended`. | Stricter. |
+| `left-behind.py doubted`, `escorted.py`, `lost-finish.py postcopy`, `declined-job.py`, `shared-tpm.sh source killed`, `with_no_record_of_a_move_…` | Another set-up reaches the same path. | As strict. |
+| `prepare-fails.py`, `declined-after-prepare.py`, `the_stream_serves_no_call_…` | A refusal, or the stream, in place of passing the call on. | As strict, for the new rule. |
+| `nvram-unseen.sh proxy`, `nvram-side-by-side.sh proxy` | Refused with no agent, then tried with one. | As strict. |
+| `uncopied-disks.py` | A disk on another base is copied whole. | As strict: the data is compared. |
+| `agent-stays-down.sh`, `killed-at-the-bar.sh` | Call 29 is no longer made. | As strict: kills still fall on both sides of autostart's return. |
+| The lab's `kills/relay.rs` | A dropped message closes no connection. | As strict, and nearer to a real death. |
+| The lab's `upgrade.rs` | It starts from f0f1ece6. A refusal became two moves. | As strict. libvirtd must now be frozen within the stream's 20 s; a miss fails the test. |
+| `a_power_cut_just_after_the_resume_…` | The source must not start on its old disk. | Stricter. |
+| `a_new_leader_begins_the_timeout_afresh`, `a_move_that_its_controller_never_sent_…`, `m29_…` | They asserted A5 and HI3. | As strict, for the fix. |
+| The fleet's `script.rs` and `index_tests.rs`; the lineage's, the old store's and `verify_served`'s tests | Leaders are built from saved changes alone, each with its own seed. More is asserted. | Stricter. One seed had made two leaders draw the same IDs. |
+| `a_drain_outlives_its_token_…` | One login after the expiry, not two in all. | As strict: each move now logs in. |
+| `a_rollout_enables_every_service_…` | Its check timeout is 20 s, not 1 s. | As strict. A heartbeat takes three lists, half a second apart. The test's own deadline stands. |
+| `facts_are_read`, `l22_a_disk_whose_only_name_…` | `writable_files` is gone. | Rightly gone. `kills/owners.rs` covers the choice of files. |
+| `crowds.rs`, the audit's tallies, the proxy's rig, the stand-in cloud, the scripts' libraries | New types and cases. | As strict. |
+
+## New tests that could pass wrongly
+
+| test | as first written, it passed | edit |
+| --- | --- | --- |
+| `saved-on-arrival.sh`, `lost-though-it-runs.sh` | with a dead guest | The guest must advance. |
+| `suspend-in-postcopy.sh`, `two-sets.sh`, `domain-rules.sh renamed` | at any error of the command under test | That fails the set-up. |
+| `offer-hangs-domain.sh` | with no refusal | Demand it, and time it. |
+| `lost-with-local-disk.sh power-cut` | if autostart had booted the old disk already | The domain must not run. |
+| `boot-that-waits-for-storage.py` | if the first boot took over 0.4 s to reach its host | That fails the set-up. |
