@@ -121,6 +121,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Limits in one place](route-limits.md).
 - [The store keeps what an answer rests on](what-the-store-knows.md).
 - [A review of the tests that changed after f0f1ece6](changed-tests.md).
+- [What the fixes cost](cost-of-the-fixes.md).
+- [Leads that nobody has followed](untried-leads.md).
 
 ## Bugs
 

@@ -1,0 +1,67 @@
+# What the fixes cost
+
+**What was added.** The fixes from f0f1ece6 to 39c69329 put more calls into a libvirt domain's pause: round Finish for every domain, and more for one with a local disk, checkpoints or UEFI variables.
+They also add a few calls to a drain's end, and writes to the controller's store for each move.
+
+**The result.** A drain's end takes about 10 ms longer. A small domain's pause is probably 3 to 6 ms longer. No other cost stands out from the noise.
+**Domains with a local disk, checkpoints or UEFI variables, which gained the most calls, were not timed.**
+
+## The method
+
+Release builds of both commits ran in turn, three times each, with no warm-up. The machine was a virtual one with 32 cores of an AMD EPYC, 128 GiB and Linux 6.18. It ran nothing else, but its host had other tenants.
+
+    make build trixie
+    sudo target/release/decant-lab bench drain --mover decant --repeats 1 --scale 8 --json
+    sudo target/release/decant-lab bench drain --mover decant --repeats 1 --scale 1 --json
+    sudo target/release/decant-lab scale --hosts 1000 --speed 8 --brief --json
+
+Each drain moves twelve KVM domains at 25 Gbit/s. *Small* ones have 128 MiB to 1 GiB, and *large* ones 1 to 8 GiB.
+A pause runs from the source's `STOP` to the destination's `RESUME`. A drain's *end* is `drain_s` less the last move's `ended_s`.
+
+Two runs were flawed:
+
+- **The second run of 39c69329 was short of processor time.** The machine's cores waited 85 s in all for the host's, against 0.3 to 15 s in the other runs. It is kept, and is the top of each of that commit's ranges for drains.
+- **The first large drain of f0f1ece6 gave no figures.** The command was stopped at a limit of 60 s, set-up included. The first of 39c69329 took 59 s, and the later ones of both 29 to 33 s. So those cells have two runs, and their median is the mean.
+
+Every command that ended reported `ok`.
+
+## The figures
+
+Each cell is the median of the runs, with their range.
+
+| drain | figure | f0f1ece6 | 39c69329 | beyond the noise? |
+| --- | --- | --- | --- | --- |
+| Small | median pause, ms | 35.0 (33.3 to 35.5) | 40.9 (36.1 to 111.4) | probably |
+| | worst pause, ms | 49.0 (48.4 to 54.6) | 58.0 (48.7 to 160.0) | unclear: the ranges overlap |
+| | time, s | 2.57 (2.57 to 2.86) | 2.77 (2.65 to 4.48) | no |
+| | end, ms | 212 (211 to 214) | 224 (219 to 230) | yes |
+| Large | median pause, ms | 48.8 (46.2 to 51.5) | 48.3 (46.9 to 83.8) | no |
+| | worst pause, ms | 63.7 (61.2 to 66.1) | 56.7 (54.9 to 111.4) | no |
+| | time, s | 10.22 (10.21 to 10.23) | 10.20 (9.85 to 12.14) | no |
+| | end, ms | 215 (214 to 215) | 224 (218 to 230) | yes |
+
+The small domains' median pause was longer in every run of 39c69329 than in any of f0f1ece6, but the nearest two are only 0.6 ms apart. In the two undisturbed turns it grew by 2.8 and 5.9 ms.
+Among the large domains, the runs vary enough to hide as much.
+
+| 1,000 stand-ins | f0f1ece6 | 39c69329 |
+| --- | --- | --- |
+| From a free slot to its order: median, ms | 97 (97 to 120) | 105 (102 to 107) |
+| The same: p99, ms | 200 (167 to 225) | 195 (165 to 204) |
+| Status: p99, ms | 130 (113 to 152) | 115 (111 to 132) |
+| Takeover, s | 7.69 (7.53 to 8.07) | 8.03 (7.63 to 8.09) |
+| Controllers' cores | 0.68 (0.67 to 0.76) | 0.73 (0.72 to 0.75) |
+| Largest controller, MiB | 404 (402 to 442) | 439 (423 to 458) |
+| Moves | 1,425 (1,376 to 1,482) | 1,491 (1,463 to 1,573) |
+| Failed moves, with a rack cut off | 42 (40 to 45) | 43 (40 to 46) |
+
+Here the ranges overlap in every row.
+
+## What was not timed
+
+- **A local disk, checkpoints and UEFI variables.** Each run tried such moves, and a plain domain's, on the hosts of `checks/findings/libvirt/lib/hosts.sh`. None completed, under either commit:
+  injection could not "leave the agent's cgroup of v1's freezer: its hierarchy is not mounted". Those hosts mount a fresh `/sys` with no cgroups, and an agent needs that hierarchy if it starts below the freezer's top.
+  On a machine whose shell is at the top, f0f1ece6 moved such domains on the same hosts.
+- **The store's writes on a real disk.** `scale` keeps etcd's data on a tmpfs, so a write's flush costs nothing there.
+- A whole rollout, or more than 1,000 hosts.
+- Moves by QEMU's stream, through the proxy or under OpenStack; network disks and TPMs; real memory; other link rates.
+- Any commit after 39c69329.
