@@ -22,6 +22,7 @@ mod leases;
 mod metadata;
 mod offer;
 pub mod passthrough;
+mod qemu_conf;
 mod record;
 pub mod resume_blocker;
 mod shutdown;

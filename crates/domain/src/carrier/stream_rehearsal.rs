@@ -1,6 +1,5 @@
 //! What the survey and a dry run can tell of a move by QEMU's own stream, with no QEMU started.
 
-use std::fs;
 use std::path::Path;
 
 use decant_api::MigrationEngine;
@@ -12,6 +11,7 @@ use super::confinement::Confinement;
 use super::qemu::{check_harmless, services};
 use crate::Libvirt;
 use crate::offer::{Accepted, HANGS, check_files};
+use crate::qemu_conf::qemu_conf;
 use crate::veto::certificate_directory;
 
 const REMEDY: &str = "mend that, or have the hosts trust each other's XML with `fallback_uri`";
@@ -102,10 +102,6 @@ impl Libvirt {
         let files = ["ca-cert.pem", "server-cert.pem", "server-key.pem"];
         check_certificates(stream, &certificate_directory(&qemu_conf()), &files)
     }
-}
-
-pub(crate) fn qemu_conf() -> String {
-    fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default()
 }
 
 /// libvirt has QEMU ask for a client's certificate, unless it is told not to.

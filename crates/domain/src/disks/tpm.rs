@@ -14,8 +14,8 @@ use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Handle, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::carrier::stream_rehearsal::qemu_conf;
 use crate::disks::text;
+use crate::qemu_conf::qemu_conf;
 use crate::{Libvirt, STATUS_DIR};
 
 /// The file systems that libvirt takes for shared from its release 9.0 on.

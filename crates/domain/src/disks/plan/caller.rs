@@ -120,7 +120,7 @@ impl Libvirt {
         Ok((shared, rest))
     }
 
-    /// [`Self::check_same_place`], for a call that copies no disk and sends that `xml`.
+    /// For a call that copies no disk: fails if its `xml` gives a disk another place.
     pub fn check_same_places(&self, domain: &Domain, xml: &str) -> Result<(), String> {
         let own = self.connect().and_then(|mut it| it.disks(domain, false)).map_err(text)?;
         let sent = Disk::all_in(xml).map_err(text)?;
