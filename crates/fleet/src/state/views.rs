@@ -153,6 +153,7 @@ impl Fleet {
         let registered =
             self.index.live_entries.get(name).filter(|_| host.last_boot_id().is_none());
         let (vms, used_mib) = registered.copied().unwrap_or((host.live.0, host.used_mib()));
+        let stored_capacity = registered.map(|_| host.intent.capacity_mib.unwrap_or(used_mib));
         controller::Host {
             name: name.into(),
             address: host.intent.address,
@@ -172,7 +173,7 @@ impl Fleet {
             cordoned: host.service() != Service::Open,
             cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),
             compute_service: host.compute.as_ref().map(|it| it.view()),
-            capacity_mib: host.capacity_mib(),
+            capacity_mib: stored_capacity.unwrap_or(host.capacity_mib()),
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib,
             vms,
