@@ -194,16 +194,17 @@ fn the_proxys_caller_has_a_disk_copied_only_to_a_blank_lun_or_rbd_image() {
             };
             let said = format!("{:?}", copy_to("used"));
             ensure!(said.contains("uses it"), "{name}: {said}");
-            other.check_at_rest(rig)?;
+            let gone = boot(rig, &format!("left-{name}"), protocol, Decant)?;
+            gone.check_at_rest(rig)?;
             for command in ["destroy", "undefine"] {
-                rig.virsh("a", &format!("{command} {}", other.name))?;
+                rig.virsh("a", &format!("{command} {}", gone.name))?;
             }
-            let said = format!("{:?}", copy_to("used"));
+            let said = format!("{:?}", copy_to("left"));
             ensure!(said.contains("holds data"), "{name}: {said}");
             copy_to("blank")?;
             rig.virsh("b", &format!("autostart {}", guest.name))?;
             guest.home = "b";
-            guest.check_at_rest(rig)?;
+            guest.check_at_rest(rig).and(other.check_at_rest(rig))?;
         }
         Ok(())
     });
