@@ -43,4 +43,4 @@ Someone who wrote none of the changes read each change to a test or a listed cas
 | `suspend-in-postcopy.sh`, `two-sets.sh`, `domain-rules.sh renamed` | at any error of the command under test | That fails the set-up. |
 | `offer-hangs-domain.sh` | with no refusal | Demand it, and time it. |
 | `lost-with-local-disk.sh power-cut` | if autostart had booted the old disk already | The domain must not run. |
-| `boot-that-waits-for-storage.py` | if the first boot took over 0.4 s to reach its host | That fails the set-up. |
+| `boot-that-waits-for-storage.py` | if the first boot took over 0.4 s to reach its host | It prints `NOT TESTED`, and still passes. |

@@ -33,3 +33,4 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - `boot-that-waits-for-storage.py` says `NOT TESTED`, and passes, if its first boot is slow. `left-behind.py vouched` and `recorded` are in no list.
 - The hosts of `hosts.sh` have no cgroups mounted, so no injection works there if the script starts below the top of v1's freezer.
 - Under a load of over 100, f0f1ece6 once failed `kills::with_a_local_disk::a_domain_outlives_its_destinations_qemu_until_the_resume` with "an older copy runs on a".
+- `cli::precopy_follows_the_brownout_goal_and_a_miss_is_explained` failed once while Clippy ran beside it: its forecast was 89 ms, where it needs 200. Its guest may have lacked the processor.
