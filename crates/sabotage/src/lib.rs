@@ -40,7 +40,7 @@ pub enum Sabotage {
     /// The source remembers the tags of the guest's live page, not of the copy that it sent. The
     /// destination goes along with that too.
     TagFromLivePage,
-    /// The copies of a domain's local disks end as soon as they have caught up, while the guest runs on.
+    /// The copies of a domain's local disks end as soon as they have caught up, ten seconds before the pause.
     MirrorEndsEarly,
     /// Without `PAGEMAP_SCAN`: a whole range is protected after its scan, and not only what that found.
     ProtectedBeyondScan,

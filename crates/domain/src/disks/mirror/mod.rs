@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain};
+use decant_sabotage::Sabotage;
 use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay, Service};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -218,6 +219,7 @@ impl Running {
         let mut jobs = Jobs(&mut self.monitor, &copy.domain);
         let report = jobs.query(count).map_err(|it| failed(&explain(&it)))?;
         let gap = std::mem::replace(&mut self.asked_at, Instant::now()).elapsed().min(MAX_GAP);
+        let was_whole = self.machine.is_whole();
         if let Some(command) =
             self.machine.on_jobs(&report, gap, limits).map_err(|it| failed(&it))?
         {
@@ -233,6 +235,13 @@ impl Running {
             }
         }
         let remaining = report.iter().flatten().map(|it| it.backlog).sum();
+        if Sabotage::MirrorEndsEarly.is_on() && !was_whole {
+            // A pause that followed at once might come before the guest's next write.
+            if self.machine.is_whole() {
+                std::thread::sleep(Duration::from_secs(10));
+            }
+            return Ok(MirrorFigures { remaining, is_in_step: false });
+        }
         Ok(MirrorFigures { remaining, is_in_step: self.machine.is_in_step() })
     }
 }
