@@ -2,6 +2,7 @@
 """Host a's storage stalls for some seconds, so `vm start x` waits there. Meanwhile the controller restarts, and the command exits with 4.
 `vm list` has no x, so x is started again, on b. That must be refused, or a's boot must not go on. The guests are stock QEMUs.
 `cut`: no restart; a is cut off from the controller for 5.5 s.  `control`: the storage stalls, and nothing else happens."""
+import glob
 import json
 import signal
 import subprocess
@@ -24,10 +25,17 @@ storage = subprocess.Popen(["nsenter", "-t", str(a.init), "-m", "qemu-storage-da
 until(lambda: "/run/vms/kernel" in Path(f"/proc/{a.init}/mounts").read_text(), 10, "storage"), time.sleep(1.5)
 settings = json.dumps({"accel": "tcg", "kernel": "/run/vms/kernel", "cmdline": "console=ttyS0 rootwait root=/dev/none"})
 start = lambda host: fleet.decant("vm", "start", "x", "--memory", "128MiB", "--vmm", "qemu", "--host", host, "--settings", settings)
+
+
+def waits_for_storage():
+    places = [it for pid in a.processes() for it in glob.glob(f"/proc/{pid}/task/*/wchan")]
+    return subprocess.run(["grep", "-sq", "request_wait_answer\\|fuse", *places], check=False).returncode == 0
+
+
 storage.send_signal(signal.SIGSTOP)
 calls, began = [], now()
 first = spawn(lambda: calls.append(start("a")))
-time.sleep(0.4)
+until(waits_for_storage, 30, "the first boot to reach the storage")
 if how == "restart":
     node = faults.leader(fleet)
     with node.hands:
@@ -42,5 +50,4 @@ storage.send_signal(signal.SIGCONT), first.join(), time.sleep(6)
 running = [h.name for h in (a, b) if any(h.status(pid).get("Name", "").strip().startswith("qemu-system") for pid in h.processes())]
 rows = [(v["host"], v["state"], (v["reason"] or "")[:10]) for v in must(fleet, "vm", "list")]
 running or give_up(f"nothing booted: {calls[0].err} {second.err}")
-second.rc or "a" in running or print("NOT TESTED: nothing shows that the first boot reached a before the fault")
 verdict(len(running) > 1, f"{how}: in a stall of {stalled:.0f} s the first `vm start x` gives {calls[0].rc}, x is listed as {seen}, and the second gives {second.rc}. Then QEMU runs on {running}, and `vm list` has {rows}")

@@ -1,6 +1,6 @@
 #!/bin/bash
 # In libvirt's own migration, b's QEMU cannot describe its disks, as when one of them fails.
-# The guest must run all the same, on either host, and a move that fails must say why.
+# The guest must run all the same, on either host, and a move that fails must say why. In the end it must run on b.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = '$W/relay.sock'" host b
 touch "$W/refused"
@@ -13,4 +13,6 @@ for refused in "query-named-block-nodes blockdev-set-active" query-named-block-n
     await 30 advances $home web || bug "the guest stays paused for a question that QEMU cannot answer"
     [ $home = a ] || break
 done
+: >"$W/refused"; [ $home = b ] || migrate web b
+await 30 advances b web || bug "it does not move once QEMU answers again"
 fine "the guest runs"

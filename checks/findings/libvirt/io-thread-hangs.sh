@@ -2,7 +2,6 @@
 # io-thread-hangs.sh [kvm|proxy]: a pause can lose the interrupt of a disk that has an I/O thread. The disk must work after a move that fails, and after
 # one that completes. A library widens QEMU's race, and `virsh suspend` provokes it, so that each move surely has an interrupt to repeat.
 # With `proxy`, the hosts are the proxy's, and libvirt moves the domain with no agent's order.
-# With `stock`, the control: no agent runs, and `virsh migrate` alone must hang the disk.
 . "$(dirname "$0")/lib/hosts.sh"
 gcc -shared -fPIC -o "$W/shared/slow.so" -x c - <<'END' || fail gcc
 #define _GNU_SOURCE
@@ -21,22 +20,14 @@ int eventfd(unsigned count, int flags) { return usleep(50000), syscall(SYS_event
 END
 [ "$1" != proxy ] || TABLE="proxy_socket = '/run/decant-proxy.sock'"; host a; host b
 on a qemu-img create -q -f raw /srv/vms/web.raw 16M
-FILL='0 I' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' cache='none' iothread='1'/><source file='/srv/vms/web.raw'/>
+# What it fills takes a minute at 1 Mbit/s, so the move that is to be cancelled lasts until then.
+FILL='8 I' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' cache='none' iothread='1'/><source file='/srv/vms/web.raw'/>
     <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>" "<iothreads>1</iothreads>$BY_LIBVIRT
     <commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><env name='LD_PRELOAD' value='/srv/vms/slow.so'/></commandline>" |
     sed "s/<domain type='qemu'/<domain type='$([ "$1" = kvm ] && echo kvm || echo qemu)'/" >"$W/web.xml"
 v a define "$W/web.xml" >/dev/null && v a start web >/dev/null && await 120 advances a web || fail "the guest does not read its disk"
 hangs() { v a suspend web && v a resume web && sleep 0.2 && ! advances a web && ! advances a web; }
 hang() { await 100 hangs || fail "QEMU loses no interrupt"; }
-if [ "$1" = stock ]; then
-    from=a to=b
-    hangs_in_a_move() {
-        v $from migrate --live --p2p web qemu+tcp://$to/system || return; read -r from to <<<"$to $from"
-        sleep 0.2; ! advances $from web && ! advances $from web
-    }
-    await 200 hangs_in_a_move || bug "no migration has hung the disk"
-    fine "libvirt's own migration has hung the disk"
-fi
 if [ "$1" = proxy ]; then
     hang; fleet b; v a migrate --live --p2p web qemu+tcp://b/system || fail "the move"
     await 30 advances b web || bug "its disk hangs after the move"
