@@ -63,3 +63,15 @@ So the guess was mostly wrong: the three races that were then seen were in Rust 
 That a late scan had seen the pause is inferred from the refusal's words. An earlier "it never came" left no such evidence, and did not return in 30 runs of its test; the steps before it are the same.
 
 `pivoted-after-proof.sh late` was no race. It had passed only because [L44](bug-l44-slow-start-of-a-stream.md) failed its move, and so failed once that was fixed.
+
+## A planted bug that did no harm
+
+`a_guest_finds_the_writes_that_a_mirror_misses_…` failed in CI, with every check of the guest's passed. The planted bug ended the copies as soon as they had caught up.
+If the RAM was ready by then, the pause followed within milliseconds, and we infer that the guest wrote nothing new in between. The bug now holds the pause back for 10 s. The test is unchanged.
+
+## Two set-ups that raced
+
+| script | race | now |
+| --- | --- | --- |
+| `io-thread-hangs.sh` | Its guest was empty, so the move that it cancels was over in 0.7 s. | The guest fills 8 MiB, which takes a minute. |
+| `boot-that-waits-for-storage.py` | It gave the first boot 0.4 s to reach the storage, and passed if that had not. | It waits until a thread of the host's is blocked there. |
