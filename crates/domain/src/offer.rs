@@ -17,6 +17,7 @@ use crate::Libvirt;
 use crate::carrier::abilities::check_disk_reads;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::emulator::{major_version, probe};
+use crate::disks::inventory::{Inventory, own_log};
 use crate::disks::real_paths::Resolved;
 use decant_vmm::{Error, Process};
 
@@ -104,14 +105,12 @@ impl Accepted {
         if parsed.memory_mib().ok() != Some(memory_mib) {
             return Err(Objection::Unsafe("its memory has changed in size".into()));
         }
-        let others =
-            libvirt.connect().and_then(|mut it| it.other_domains(|it| it.name != domain.name));
-        let wanted = Wanted { taps: parsed.taps().collect(), files: [&files, &defined] };
-        for (other, is_active, xml) in others.map_err(|error| error.to_string())? {
-            // One that cannot be read must not keep every other domain away.
-            let Ok(xml) = parse(&xml) else { continue };
-            if let Some(taken) = wanted.taken_from(&other, is_active, &xml, &libvirt.directories) {
-                return Err(format!("{taken} belongs to `{}` on this host", other.name).into());
+        let list = |mut it: Connection| Inventory::of_host(&mut it, |it| it.name != domain.name);
+        let wanted = Wanted { domain, taps: parsed.taps().collect(), files: [&files, &defined] };
+        for other in libvirt.connect().and_then(list).map_err(|error| error.to_string())? {
+            if let Some(taken) = wanted.taken_from(&other, &libvirt.directories) {
+                let name = other.domain.name;
+                return Err(format!("{taken} belongs to `{name}` on this host").into());
             }
         }
         // The cookie has a lease's version, by which sanlock finds out that another host has held it since.
@@ -173,6 +172,7 @@ impl Accepted {
 
 /// What an arriving domain would use of this host's.
 struct Wanted<'a> {
+    domain: &'a Domain,
     taps: Vec<&'a str>,
     files: [&'a Resolved; 2],
 }
@@ -180,29 +180,21 @@ struct Wanted<'a> {
 impl Wanted<'_> {
     /// A tap or a file that `other` has, unless both only read it or both share it. Definitions may share a disk in
     /// the shared storage, as one for rescue does.
-    fn taken_from(
-        &self,
-        other: &Domain,
-        is_active: bool,
-        xml: &DomainXml<'_>,
-        directories: &[PathBuf],
-    ) -> Option<String> {
-        let log = Path::new(LOG_DIRECTORY).join(format!("{}.log", other.name));
-        let log = NamedFile { is_written: true, ..NamedFile::backing(log, false) };
+    fn taken_from(&self, other: &Inventory, directories: &[PathBuf]) -> Option<String> {
         let is_shared = |file: &NamedFile| {
             file.is_device || directories.iter().any(|it| file.path.starts_with(it))
         };
-        let mut theirs =
-            xml.files().into_iter().chain([log]).filter(|it| is_active || !is_shared(it));
+        let log = [(own_log(self.domain), own_log(self.domain).path)];
+        let mut theirs = other.files.iter().filter(|it| other.is_active || !is_shared(it));
         let file = theirs.find(|theirs| {
-            self.files.iter().flat_map(|it| &it.files).any(|(ours, real)| {
+            self.files.iter().flat_map(|it| &it.files).chain(&log).any(|(ours, real)| {
                 (ours.is_written || theirs.is_written)
                     && !(ours.is_shareable && theirs.is_shareable)
                     && [&ours.path, real].iter().any(|it| is_same_or_rotated(it, &theirs.path))
             })
         });
-        let tap = xml.taps().find(|it| is_active && self.taps.contains(it));
-        file.map(|it| it.path.display().to_string()).or(tap.map(String::from))
+        let tap = other.taps.iter().find(|it| other.is_active && self.taps.contains(&it.as_str()));
+        file.map(|it| it.path.display().to_string()).or(tap.cloned())
     }
 }
 
@@ -277,9 +269,11 @@ mod tests {
             let (ours, theirs) = (parse(&ours).unwrap(), parse(&theirs).unwrap());
             let host = Libvirt { directories: directories.to_vec(), ..Libvirt::default() };
             let files = Resolved::live(ours.files(), &host).unwrap();
-            let wanted = Wanted { taps: ours.taps().collect(), files: [&files; 2] };
-            let other = Domain { name: "db".into(), uuid: Uuid([0; 16]) };
-            wanted.taken_from(&other, is_active, &theirs, &directories).is_some()
+            let [web, db] = ["web", "db"].map(|it| Domain { name: it.into(), uuid: Uuid([0; 16]) });
+            let wanted = Wanted { domain: &web, taps: ours.taps().collect(), files: [&files; 2] };
+            let other =
+                Inventory::read(db, is_active, &theirs, |_| Some(directories[0].join("disk")));
+            wanted.taken_from(&other, &directories).is_some()
         };
         let written = "<disk><source file='@/disk'/></disk>";
         let read = "<disk><source file='@/disk'/><readonly/></disk>";
@@ -292,6 +286,8 @@ mod tests {
             .map(|name| format!("<log file='/var/log/libvirt/qemu/{name}'/>"));
         assert!(takes(&rotated, &serial, true) && takes(&serial, &rotated, true));
         assert!(takes(&zipped, "", false) && !takes(&another, &rotated, true));
+        assert!(takes("", "<log file='/var/log/libvirt/qemu/web.log'/>", false));
+        assert!(takes(read, "<disk><source pool='vms' volume='disk'/></disk>", true));
         let shared = "<disk><source file='@/disk'/><shareable/></disk>";
         assert!(!takes(shared, shared, true) && takes(shared, written, true));
         assert!(!takes(read, read, true) && !takes(written, written, false));

@@ -83,29 +83,6 @@ impl Connection {
         Ok(Decoder::new(&reply).array(Domain::decode)?)
     }
 
-    /// Each domain that `is_other`, whether it has a QEMU, and its XML with all that libvirt has
-    /// found out or chosen, such as backing files and taps. One that has a QEMU comes again as if it
-    /// had none, with its definition.
-    pub fn other_domains(
-        &mut self,
-        is_other: impl Fn(&Domain) -> bool,
-    ) -> Result<Vec<(Domain, bool, String)>, Error> {
-        const INACTIVE: u32 = 2;
-        let (active, mut others) = (self.active_domains()?, Vec::new());
-        for other in self.all_domains()?.into_iter().filter(is_other) {
-            let live = active.contains(&other).then_some((true, 0));
-            for (is_active, flags) in live.into_iter().chain([(false, INACTIVE)]) {
-                match self.call(GET_XML_DESC, other.encode().u32(flags)) {
-                    Err(error) if error.is_no_domain() => {}
-                    reply => {
-                        others.push((other.clone(), is_active, Decoder::new(&reply?).string()?))
-                    }
-                }
-            }
-        }
-        Ok(others)
-    }
-
     /// The security driver that labels this host's domains: `apparmor`, `selinux` or `none`.
     pub fn security_model(&mut self) -> Result<String, Error> {
         let reply = self.call(GET_SECURITY_MODEL, Encoder::default())?;

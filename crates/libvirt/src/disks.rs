@@ -162,10 +162,26 @@ impl Connection {
     ///
     /// The XML for a migration would leave out the backing files that libvirt found in headers.
     pub fn disks(&mut self, domain: &Domain, of_definition: bool) -> Result<Vec<Disk>, Error> {
+        Disk::all_in(&self.machine_xml(domain, of_definition)?)
+    }
+
+    /// A domain's XML without its owner's notes. libvirt takes and gives back notes that no strict
+    /// parser reads, such as metadata with an undeclared prefix.
+    pub fn machine_xml(&mut self, domain: &Domain, of_definition: bool) -> Result<String, Error> {
         const INACTIVE: u32 = 2;
         let flags = if of_definition { INACTIVE } else { 0 };
         let reply = self.call(GET_XML_DESC, domain.encode().u32(flags))?;
-        Disk::all_in(&Decoder::new(&reply).string()?)
+        let mut xml = Decoder::new(&reply).string()?;
+        // libvirt escapes every `<` outside the metadata, so that goes first.
+        for note in ["metadata", "description", "title"] {
+            let end_tag = format!("</{note}>");
+            if let Some(start) = xml.find(&format!("\n  <{note}"))
+                && let Some(length) = xml[start..].rfind(&end_tag)
+            {
+                xml.drain(start..start + length + end_tag.len());
+            }
+        }
+        Ok(xml)
     }
 
     /// Every domain, whether or not it has a QEMU.

@@ -10,6 +10,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 use parking_lot::Mutex;
 
 use crate::Libvirt;
+use crate::disks::inventory::Inventory;
 use crate::disks::real_paths::follow;
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
@@ -17,21 +18,12 @@ use decant_vmm::storage::{Stat, Storage};
 /// A helper keeps a descriptor for each path that it has followed.
 const PATHS_PER_HELPER: usize = 256;
 
-static RESERVED: Mutex<Vec<Weak<Owner>>> = Mutex::new(Vec::new());
-
-/// A domain, and files that no other may overwrite.
-#[derive(Clone)]
-struct Owner {
-    domain: Domain,
-    written: Vec<PathBuf>,
-    /// All that it names. These may be on any storage, so their links are not followed.
-    named: Vec<PathBuf>,
-}
+static RESERVED: Mutex<Vec<Weak<Inventory>>> = Mutex::new(Vec::new());
 
 /// Keeps an arriving domain's files for it until this is dropped: libvirt lists the domain only from
 /// Prepare on, and its definition only from Finish on.
 pub struct Reservation {
-    _owner: Arc<Owner>,
+    _owner: Arc<Inventory>,
 }
 
 impl Reservation {
@@ -41,9 +33,8 @@ impl Reservation {
     }
 
     /// Also gives the other domains that came first.
-    fn new(domain: &Domain, files: &[PathBuf]) -> (Self, Vec<Owner>) {
-        let owner =
-            Arc::new(Owner { domain: domain.clone(), written: files.into(), named: vec![] });
+    fn new(domain: &Domain, files: &[PathBuf]) -> (Self, Vec<Inventory>) {
+        let owner = Arc::new(Inventory::of_files(domain.clone(), files.into()));
         let mut all = RESERVED.lock();
         all.retain(|it| it.strong_count() > 0);
         let others =
@@ -78,15 +69,15 @@ fn targets(paths: &[&PathBuf]) -> Result<Vec<Target>, String> {
     Ok(targets)
 }
 
-fn belongs(path: &Path, owner: &Owner) -> String {
+fn belongs(path: &Path, owner: &Inventory) -> String {
     let (path, name) = (path.display(), &owner.domain.name);
     format!("{path} belongs to `{name}` on this host; give one of them another path")
 }
 
 /// Refuses `files` if one of the `owners` has one by that very path.
-fn check_paths(files: &[PathBuf], owners: &[Owner]) -> Result<(), String> {
+fn check_paths(files: &[PathBuf], owners: &[Inventory]) -> Result<(), String> {
     owners.iter().try_for_each(|owner| {
-        let taken = owner.written.iter().chain(&owner.named).find(|it| files.contains(it));
+        let taken = owner.files.iter().map(|it| &it.path).find(|it| files.contains(it));
         taken.map_or(Ok(()), |path| Err(belongs(path, owner)))
     })
 }
@@ -165,28 +156,24 @@ impl Libvirt {
         &self,
         files: &[PathBuf],
         is_other: impl Fn(&Domain) -> bool,
-    ) -> Result<Vec<Owner>, Error> {
+    ) -> Result<Vec<Inventory>, Error> {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let others = self.connect()?.other_domains(is_other)?.into_iter();
-        // One that cannot be read must not keep every other domain away.
-        let owners = others.filter_map(|(other, is_active, xml)| {
-            Some(self.owner(other, is_active, &DomainXml::parse(&xml).ok()?))
-        });
-        Ok(owners.collect())
+        let others = Inventory::of_host(&mut self.connect()?, is_other)?;
+        Ok(others.into_iter().map(|it| self.exclusive(it)).collect())
     }
 
     /// Definitions may share a file in the shared storage, as one for rescue does.
-    fn owner(&self, domain: Domain, is_active: bool, xml: &DomainXml<'_>) -> Owner {
-        let is_kept = |it: &PathBuf| is_active || !is_within(it, &self.directories);
-        let written = xml.overwritten_files().into_iter().filter(is_kept).collect();
-        let named = xml.files().into_iter().map(|it| it.path).filter(is_kept).collect();
-        Owner { domain, written, named }
+    fn exclusive(&self, mut owner: Inventory) -> Inventory {
+        let is_kept = |it: &PathBuf| owner.is_active || !is_within(it, &self.directories);
+        owner.overwritten.retain(is_kept);
+        owner.files.retain(|it| is_kept(&it.path));
+        owner
     }
 
     /// Refuses `files` if one of the `owners` has one, by any path.
-    fn check_targets(&self, files: &[PathBuf], owners: &[Owner]) -> Result<(), String> {
+    fn check_targets(&self, files: &[PathBuf], owners: &[Inventory]) -> Result<(), String> {
         check_paths(files, owners)?;
         if owners.is_empty() {
             return Ok(());
@@ -197,7 +184,7 @@ impl Libvirt {
         let is_shared = |it: &PathBuf| is_within(it, &self.directories);
         let has_shared = files.iter().chain(ours.iter().map(|it| &it.0)).any(is_shared);
         let (paths, owners): (Vec<_>, Vec<_>) = (owners.iter())
-            .flat_map(|owner| owner.written.iter().map(move |path| (path, owner)))
+            .flat_map(|owner| owner.overwritten.iter().map(move |path| (path, owner)))
             .filter(|it| has_shared || !is_shared(it.0))
             .unzip();
         for ((real, file), owner) in targets(&paths)?.iter().zip(owners) {
@@ -238,7 +225,8 @@ mod tests {
     }
 
     fn takes(ours: &str, theirs: &str, is_active: bool) -> bool {
-        let owner = host().owner(domain(1), is_active, &parse(theirs));
+        let owner =
+            host().exclusive(Inventory::read(domain(1), is_active, &parse(theirs), |_| None));
         host().check_targets(&parse(ours).overwritten_files(), &[owner]).is_err()
     }
 

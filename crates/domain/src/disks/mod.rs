@@ -18,6 +18,7 @@ pub(crate) mod file_conflicts;
 mod flattening;
 pub(crate) mod flush;
 pub(crate) mod guest_state;
+pub(crate) mod inventory;
 mod labels;
 pub(crate) mod left_behind;
 pub(crate) mod local_files;

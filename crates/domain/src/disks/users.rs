@@ -1,15 +1,18 @@
 //! Which of a host's domains use a file: by their XML, or by the header of one of their images.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use decant_api::disks::Expected;
+use decant_libvirt::files::Role;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::find_image;
 use decant_vmm::storage::{Stat, Storage};
 
+use crate::disks::inventory::Inventory;
 use crate::disks::real_paths::read_header;
 
 /// libvirt follows no longer chain of backing files.
@@ -23,40 +26,28 @@ pub(crate) fn users(
     only_writers: bool,
 ) -> io::Result<Vec<Domain>> {
     let mut users = Vec::new();
-    for domain in libvirt.all_domains().map_err(io::Error::other)? {
+    for Inventory { domain, is_active, files, .. } in
+        Inventory::of_host(libvirt, |_| true).map_err(io::Error::other)?
+    {
         // One helper would run out of descriptors on a host with many domains.
         let storage = Storage::spawn()?;
-        let is_it = |other: &Path| match (other == path, place) {
-            (false, Some(place)) => {
-                let other = storage.find(other).and_then(|it| storage.cached_stat(it));
-                Ok(unless_hung(other)?.is_some_and(|it| it.is_same(place)))
+        let mut paths = BTreeSet::new();
+        for file in files.into_iter().filter(|it| it.is_written || !only_writers) {
+            // A definition leaves its backing files to the images' headers.
+            let is_open_ended = file.is_qcow2 && file.role == Role::Image { is_open_ended: true };
+            if is_open_ended && !is_active && !only_writers {
+                paths.extend(chain_below(&storage, &file.path)?);
             }
-            (is_it, _) => io::Result::Ok(is_it),
-        };
-        for of_definition in [false, true] {
-            let disks = match libvirt.disks(&domain, of_definition) {
-                Err(error) if error.is_no_domain() => continue,
-                disks => disks.map_err(io::Error::other)?,
-            };
-            for disk in &disks {
-                let sources = disk.sources().filter(|it| !only_writers || disk.writes_to(it));
-                // A volume of a pool that is not active has no path. Its data still protects it.
-                let paths = sources.filter_map(|it| libvirt.path_of(it).ok().flatten());
-                let mut paths = Vec::from_iter(paths);
-                // A definition leaves its backing files to the images' headers.
-                while of_definition
-                    && !only_writers
-                    && disk.format == "qcow2"
-                    && let Some(last) = paths.last().filter(|_| paths.len() < MAX_CHAIN)
-                    && let Some(Some(backing)) = unless_hung(backing_of(&storage, last))?
-                {
-                    paths.push(backing);
-                }
-                for other in &paths {
-                    users.extend(is_it(other)?.then(|| domain.clone()));
-                }
+            paths.insert(file.path);
+        }
+        let mut is_user = paths.contains(path);
+        if let Some(place) = place.filter(|_| !is_user) {
+            for other in &paths {
+                let other = storage.find(other).and_then(|it| storage.cached_stat(it));
+                is_user |= unless_hung(other)?.is_some_and(|it| it.is_same(place));
             }
         }
+        users.extend(is_user.then_some(domain));
     }
     Ok(users)
 }

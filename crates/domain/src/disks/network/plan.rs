@@ -7,6 +7,7 @@ use decant_libvirt::{Connection, Domain};
 
 use super::servers::{has_proof, is_ceph, resolve};
 use crate::Libvirt;
+use crate::disks::inventory::Inventory;
 use crate::disks::text;
 
 /// The part of a move's plan that the running domain's XML does not tell.
@@ -86,21 +87,14 @@ pub(crate) fn check_no_user(
     domain: &Domain,
     place: &Location,
 ) -> Result<(), String> {
-    for other in libvirt.all_domains().map_err(text)?.iter().filter(|it| it.uuid != domain.uuid) {
-        for of_definition in [false, true] {
-            let disks = match libvirt.disks(other, of_definition) {
-                Err(error) if error.is_no_domain() => continue,
-                disks => disks.map_err(text)?,
-            };
-            if disks.iter().any(|it| names(it, place)) {
-                return Err(format!(
-                    "nothing may be copied to {place}: the domain `{}` uses it; name another image",
-                    other.name
-                ));
-            }
-        }
-    }
-    Ok(())
+    let others = Inventory::of_host(libvirt, |it| it.uuid != domain.uuid).map_err(text)?;
+    let user = others.iter().find(|other| other.disks.iter().any(|it| names(it, place)));
+    user.map_or(Ok(()), |Inventory { domain, .. }| {
+        Err(format!(
+            "nothing may be copied to {place}: the domain `{}` uses it; name another image",
+            domain.name
+        ))
+    })
 }
 
 /// Whether one of a disk's images may be at that place. A configuration of Ceph's may list any monitor.
