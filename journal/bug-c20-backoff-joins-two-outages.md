@@ -7,7 +7,7 @@ and 21.6 s after its end large packets were dropped for 30 s. The timeout was 30
 
 **Cause.** Backoff kept the last two connections silent for all but 80 ms of the gap, so no page passed in it. [C3](bug-c3-uncapped-backoff.md)'s doubled timeout allows for one outage.
 
-**Still open.** No fix was coded. The agents cannot shorten that backoff, and with no new connection they cannot tell it from the cut. A longer wait would save this seed, but no finite one closes the bug:
+**Left open then, and since fixed: see [silence pauses a postcopy](silence-pauses-a-postcopy.md).** No fix was coded. The agents cannot shorten that backoff, and with no new connection they cannot tell it from the cut. A longer wait would save this seed, but no finite one closes the bug:
 each further outage can begin in the backoff of the one before, and a guest that gets no page must be ended in a stated time. A kernel that caps its backoff, or a longer postcopy timeout, avoids this case.
 
 **Test.** `known_issue_c20_two_outages_that_backoff_joins_are_survived`, which is expected to fail.

@@ -14,7 +14,7 @@ A move that ends `in-doubt` has no stored outcome, so the leader that sees that 
 
 **Test.** `fleet/src/state/status_tests.rs`: `a_move_that_ends_while_nobody_leads_gives_one_event`, and `e10_…`.
 
-**Still open.** There is no event if no host reports that move; if it is the proxy's, and is `in-doubt` or has a silent host; or if a leader dies between storing an end and publishing it (`known_issue_e10_…`). One host could invent the proxy's move. Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
+**Left open then, and since fixed: see [events from outcomes](events-from-outcomes.md).** There is no event if no host reports that move; if it is the proxy's, and is `in-doubt` or has a silent host; or if a leader dies between storing an end and publishing it (`known_issue_e10_…`). One host could invent the proxy's move. Events are in one controller's memory, and the store's write and the event cannot be one step: either order can lose an event, or give two.
 
 **Second reader.** Read it, and saw its test fail without the fix. Found nothing new.
 

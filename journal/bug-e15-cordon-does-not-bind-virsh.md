@@ -15,7 +15,7 @@ With every controller lost, a drained host starts no domain until that file is r
 
 **Test.** `libvirt/started-on-drained.sh`, which now installs the hook, and `e15_a_host_is_drained_only_once_libvirt_refuses_starts_there`.
 
-**Still open.** Nothing is refused while the agent is down (`libvirt/unseen-guest.sh agent-down`), or after its restart until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
+**Left open then. The next section fixes the case of a dead agent.** Nothing is refused while the agent is down (`libvirt/unseen-guest.sh agent-down`), or after its restart until a controller has found the host empty again. That is on purpose: a broken decant must not keep a host's domains from starting.
 Nor is it without the hook, or before libvirtd has been reloaded. Such a start takes the host out of `drained` at once, as before.
 
 **Second reader.** A restarted agent took its lock again by itself. So a host that had been removed while its agent was down refused every start once that was back, and could not be uncordoned. Only a controller now has it taken; the script ends with that case.

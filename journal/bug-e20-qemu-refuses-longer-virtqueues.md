@@ -10,6 +10,6 @@
 
 **Test.** `lab/tests/lab/libvirt.rs`: `known_issue_e20_…`, which expects that failure while Debian has those versions, and an unharmed guest whatever it has.
 
-**Still open.** Only QEMU can fix it. The rings in the guest's memory really are that long. Telling the destination so works for a disk, but a balloon and a tap's transmit queue have no such setting. Boot the guest afresh under the newer QEMU.
+**A limit of QEMU, which [the platforms](../docs/platforms.md) state; the guest stays.** Only QEMU can fix it. The rings in the guest's memory really are that long. Telling the destination so works for a disk, but a balloon and a tap's transmit queue have no such setting. Boot the guest afresh under the newer QEMU.
 
 **Second reader.** The test's assertion that this pair does not move only makes it stricter. The versions that it looks for are in both programs, and the move was refused in three runs of three. So the assertion itself has never been reached.

@@ -41,7 +41,7 @@ Smaller bounds were tried. With a half and a quarter, the writer was still kille
 
 **Cost.** The setting is the whole host's, and lasts until a reboot or until someone sets it back. Each device that has dirty pages wakes its flusher ten times a second. Pages expire no sooner.
 
-**Still open.** The flusher does not slow the writer. So one that is never checked against a mount still fills its limit, if that mount's server hangs or is much slower than the others: `known_issue_h1_…`.
+**Left open then, and since fixed: see [limits that spare guests](limits-that-spare-guests.md).** The flusher does not slow the writer. So one that is never checked against a mount still fills its limit, if that mount's server hangs or is much slower than the others: `known_issue_h1_…`.
 Only `memory.high` would slow it, with the faults given above. A disk with `cache = "none"` has no dirty pages.
 
 **Second reader, of the timer.** Measured the margin with that test's writer and the agent's settings, in a nested machine that had priority on its cores. The writer took about 3 s for its 144 MiB, and the limit is 66 MiB.

@@ -15,7 +15,7 @@ Several agents share a kernel in every test, so another's VMM must never count, 
 
 **Test.** `life::h15_…`. The two that expect a refusal fail without the fix.
 
-**Still open.** The VM is missed if both directories are changed at the first start after an upgrade, or if the host's `name`, network namespace or loopback address changes with them. Nothing then tells it from the VM of another agent that is down:
+**Left open then, and since fixed: see [a host is its kernel](host-identity.md).** The VM is missed if both directories are changed at the first start after an upgrade, or if the host's `name`, network namespace or loopback address changes with them. Nothing then tells it from the VM of another agent that is down:
 `known_issue_h15_…`. Change the directories of an empty host only.
 
 **A tester** of the fix killed agents 468 times amid boots, moves and removals, in half of the runs with upgrades and rollbacks, and none refused to start. But the fix let a stranger hold up the start: a session leader that waits for hung storage

@@ -13,7 +13,7 @@ is replaced by the copy's first part, a `.`, and a new second part. A rollout co
 
 **Test.** `life::h17_…` and `rollout_tests::h17_…`, which fail without the fix.
 
-**Still open.** If `state_dir` is lost or changed while `memory_dir` is also changed or made anew, or in the upgrade from a release that kept no copy (`fleet/h17-lost-in-upgrade.sh`), the ID is all new: `known_issue_h17_…`.
+**Left open then, and since fixed: see [a host is its kernel](host-identity.md).** If `state_dir` is lost or changed while `memory_dir` is also changed or made anew, or in the upgrade from a release that kept no copy (`fleet/h17-lost-in-upgrade.sh`), the ID is all new: `known_issue_h17_…`.
 A controller of an earlier release compares whole IDs in a rollout too. An ID made from the kernel's own would close that, and was not built.
 The lab and most scripts fake a reboot in just this way, on one kernel, so each would first have to fake the kernel's ID, as the outsider does.
 

@@ -11,7 +11,7 @@ A copy that a new agent resumes because the record of its move is lost goes the 
 
 **A tester** of that found that it can run a second copy: if `vm resolve --resume` fails on a frozen QEMU, and the removed destination is then added again with the guest running, the source resumes all the same once it thaws, and cannot be discarded meanwhile (`host/resume-not-taken-back.sh`, 3 of 3, on storage whose locks do not reach). A copy that had been destroyed, or had moved on, was not resumed.
 
-**Still open.** A second copy is worse than this bug, so that fix is gone. The controller checks once that no other copy can run, and the agent cannot repeat that check.
+**Left open then, and since fixed: see [a resume counts once](a-resume-counts-once.md).** A second copy is worse than this bug, so that fix is gone. The controller checks once that no other copy can run, and the agent cannot repeat that check.
 Say `vm resolve --resume` again. The agent's next start also resumes such a copy, with no new check.
 
 **Test.** `known_issue_h29_…` in `agent/tests/committed`, which is expected to fail.

@@ -18,7 +18,7 @@ libvirt no longer resumes a guest in the fallback, since [earlier releases get n
 **Where the proxy leaves a move to libvirt,** the guest read zeros too (`proxy/growing-image.py`). If the destination has a written qcow2 image on FUSE, the proxy now adds `VIR_MIGRATE_PAUSED`,
 and that host's agent refreshes the sizes and resumes the guest. The pause then includes the source's exit and a run of `virsh`, and the whole of any postcopy. A caller that is not peer to peer is refused.
 
-**Still open.** Nobody asks if both hosts and the controller are all of an earlier release, where no fix is possible. If only the destination and one other are, the move is [refused](bug-l6-guest-moved-onto-another-disk.md).
+**Left open then. It needs a release that is no longer served.** Nobody asks if both hosts and the controller are all of an earlier release, where no fix is possible. If only the destination and one other are, the move is [refused](bug-l6-guest-moved-onto-another-disk.md).
 
 **Second reader.** `libvirt/growing-image.sh` makes the size stale for a domain, and the fallback's guest still read zeros: its QEMU had taken the old size by the time of the refresh. If QEMU's size is behind, its disks are now made inactive, so that it looks again as it resumes; that costs a monitor command in the downtime. With a checkpoint, Finish itself read beyond the old size and the guest lost its disk, so the fallback now refuses checkpoints on FUSE. A destination also finds `writeback_cache` with a scratch file, and refuses qcow2 there.
 

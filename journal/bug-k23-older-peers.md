@@ -14,7 +14,7 @@ On a path that passes no page the guest is killed 20 s after the postcopy timeou
 **Test.** `core/src/destination/machine/tests.rs`: the two `a_source_of_the_first_release_…` tests; `engine/tests/engine/old_peers.rs`: `an_old_source_that_sends_no_page_is_asked_for_those_that_are_missing`.
 The simulator now demands that a move with such a peer ends too.
 
-**Still open.** With an old peer a VM can be lost when only some connections fail, and no new one can be made: `known_issue_k23_…`. No fix is possible in the new agent. The old one has no failover, resends lost answers only in a new session,
+**Left open then. It needs a release that is no longer served.** With an old peer a VM can be lost when only some connections fail, and no new one can be made: `known_issue_k23_…`. No fix is possible in the new agent. The old one has no failover, resends lost answers only in a new session,
 and as a destination kills by its own timeout. Forbidding postcopy does not work either: in an upgrade the old agent is the source, and decides on postcopy by itself, so the destination could only refuse the move,
 and the old host could never be drained. Move VMs off such hosts with `--postcopy never` where the path is in doubt.
 

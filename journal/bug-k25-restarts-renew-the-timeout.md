@@ -14,7 +14,7 @@ Hearing anything clears it, and time with no agent never counts. Each agent stil
 **Test.** `core/src/destination/machine/tests.rs`: `an_agent_that_restarts_in_a_loop_ends_a_guest_whose_source_it_never_hears`, `agents_that_each_live_too_briefly_to_be_sure_end_a_guest_in_the_end`,
 `an_agent_that_is_back_at_once_goes_on_with_the_silence_but_not_with_its_own_absence`; the engine's `k25_` tests. The simulator now keeps this record too.
 
-**Still open.** After an absence of over 2 s, the timeout begins afresh, so agents that keep dying and restart slowly never end the guest: two `known_issue_k25_…`. No safe fix is possible. Take a source that is gone, and one that was cut off for less than the timeout, came back
+**Left open then, and since fixed: see [silence pauses a postcopy](silence-pauses-a-postcopy.md).** After an absence of over 2 s, the timeout begins afresh, so agents that keep dying and restart slowly never end the guest: two `known_issue_k25_…`. No safe fix is possible. Take a source that is gone, and one that was cut off for less than the timeout, came back
 while no agent ran, and is then cut off for less than the timeout again. Both agents see exactly the same in either case, so a kill that is on time in the first loses a VM in the second.
 
 **Second reader.** Found a wrong kill: the 2.2 s ran while the new agent was still recovering its other VMs, with its port not yet open. No timeout runs until then now. The engine's `k25_no_timeout_runs_until_the_new_agents_port_is_open` shows that.

@@ -10,4 +10,4 @@
 
 **Test.** `answers_to_faults_that_outrun_a_cap_leave_no_lasting_debt` holds that bound. None shows the stall itself.
 
-**Still open.** The inference may be wrong, though [one such run since the rewrite](four-thousand-agents.md) had no such stall. On one machine the lab's checker and the outsider's [would report such a stall](judging-progress.md); the soak's would not.
+**Not seen again, and not traced.** The inference may be wrong, though [one such run since the rewrite](four-thousand-agents.md) had no such stall. On one machine the lab's checker and the outsider's [would report such a stall](judging-progress.md); the soak's would not.

@@ -8,4 +8,4 @@
 
 **Test.** None, since we cannot reproduce it.
 
-**Still open.** Nothing was changed. `Testbed::boot` still asks once, on purpose: a start that got no answer may yet be carried out, so a second would be refused for its name. Asking again would also hide an agent that stalls.
+**Not traced.** Nothing was changed. `Testbed::boot` still asks once, on purpose: a start that got no answer may yet be carried out, so a second would be refused for its name. Asking again would also hide an agent that stalls.

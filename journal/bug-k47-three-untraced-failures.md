@@ -9,4 +9,4 @@ The other two came before any move, and look like [K6](bug-k6-emulated-boots-abo
 
 **Test.** None, since we cannot reproduce them. An agent now [stops in good order](bug-h6-stop-kills-postcopy.md) on `SIGTERM`.
 
-**Still open.** Nothing shows that any of them is gone.
+**Not traced.** Nothing shows that any of them is gone.

@@ -45,7 +45,7 @@ That costs five more `fsync`s once the guest runs, and an optional field in the 
 
 **A define by hand** between the agent's look at the placeholder and its own define was overwritten with the running domain's XML (`shared-tpm.sh no-fault by-hand`, which failed before). libvirt has no conditional define, and the lock would bar the agent's own.
 But such a define is written into the draft that the agent keeps a link to. So if that link has another's text after the agent's define, and the definition is still the agent's, it defines that text again. That costs one read.
-Still open: the link keeps only the first writing, so of two defines by hand in that moment the earlier stays (`by-hand twice`). And an agent that dies between its two defines puts nothing back: the next could not tell its XML from an operator's edit of it.
+Left open then. The agent now defines only the placeholder, for a copy that is about to end. Before that, the link keeps only the first writing, so of two defines by hand in that moment the earlier stays (`by-hand twice`). And an agent that dies between its two defines puts nothing back: the next could not tell its XML from an operator's edit of it.
 
 **A tester** of the fix saw `by-hand` fail without it and pass with it, and an undisturbed domain arrive transient. A define and an undefine by hand, both in that moment, leave the domain defined, as they did before.
 

@@ -35,9 +35,9 @@ But if the variables have a path of their own and `--xml` gives none, libvirt ch
 
 That is mended too: an XML with no such path passes only if the domain has libvirt's default one (`redirected-nvram.sh unnamed`, which failed before).
 
-**A tester** of the fix saw `unnamed` refused, and a domain with the default path arrive with its variables. But the default is told by its ending alone, so with variables at `/var/x/qemu/nvram/web_VARS.fd` the same move passes, and the next start has blank ones (3 of 3 runs). That is still open; by reading, it was so before.
+**A tester** of the fix saw `unnamed` refused, and a domain with the default path arrive with its variables. But the default is told by its ending alone, so with variables at `/var/x/qemu/nvram/web_VARS.fd` the same move passes, and the next start has blank ones (3 of 3 runs). By reading, it was so before.
 `redirected-nvram.sh` is as strict as it was; that was only read.
 
 The whole default path is now compared.
 
-**Still open.** A tester of that found that the extension is not compared: variables in libvirt's directory with the default name, but as `.bin`, are still left behind (`libvirt/redirected-nvram.sh lookalike`, which is expected to fail). No fix was tried.
+**Left open then, and since fixed: `redirected-nvram.sh lookalike` must now pass.** A tester of that found that the extension is not compared: variables in libvirt's directory with the default name, but as `.bin`, are still left behind (`libvirt/redirected-nvram.sh lookalike`, which is expected to fail). No fix was tried.

@@ -14,7 +14,7 @@
 
 The five `deleted-` cases of `fallback-faults.sh` need the move to go on with no agent, so they now freeze the controller meanwhile. Their assertions are unchanged.
 
-**Still open.** The guest waits for the agent if it arrives before that cancel, or if there is no controller (`libvirt/arrives-with-no-agent.sh`, which is expected to fail).
+**Left open then, and closed below.** The guest waits for the agent if it arrives before that cancel, or if there is no controller (`libvirt/arrives-with-no-agent.sh`, which is expected to fail).
 Once the source's QEMU has ended, only the destination can run the guest, and to let libvirt resume it there is L1.
 
 **A tester** of the fix let the copying finish between 9 and 11.2 s after the death, in 10 moves: each completed or was cancelled, and one copy ran once the agent was back. The expected failure showed in 9 runs of 9, at a load of about 40.

@@ -11,7 +11,7 @@ And a file that only has the same contents is refused if it is a writable disk o
 
 **Cost.** Such a domain moves only to a host that has its base. Each compared image makes the destination read every domain's XML.
 
-**Still open.** A file that is already at the copy's place keeps the backing file in its own header, which libvirt then opens. Under the proxy, a chain below a whole copy may still lead to a server of the destination's own.
+**Left open then, and since fixed: `base-of-whole-copy.sh` must now pass.** A file that is already at the copy's place keeps the backing file in its own header, which libvirt then opens. Under the proxy, a chain below a whole copy may still lead to a server of the destination's own.
 `libvirt/base-of-whole-copy.sh header` and `server` show both through the proxy, and are expected to fail: a commit overwrites the other domain's disk.
 
 **Test.** `l33_…` in `crates/vmm/src/libvirt`, and `checks/findings/libvirt/backing-of-copied-disk.sh`.

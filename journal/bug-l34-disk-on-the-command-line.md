@@ -11,7 +11,7 @@ The arguments are read, and not QEMU's block nodes, since the definition counts 
 
 **Cost.** Such a domain needs that setting even if its disk is shared.
 
-**Still open.** A disk that a wrapper in `<emulator>` adds: the guest moves onto the other file (`commandline-disk.sh wrapper`, which is expected to fail).
+**Left open then, and since fixed: `commandline-disk.sh wrapper` must now pass.** A disk that a wrapper in `<emulator>` adds: the guest moves onto the other file (`commandline-disk.sh wrapper`, which is expected to fail).
 
 **Test.** `l34_…` in `crates/vmm/src/libvirt/disks.rs`, and `checks/findings/libvirt/commandline-disk.sh`.
 

@@ -25,7 +25,7 @@ It costs this: a domain comes back to a device, or retries a copy that has writt
 **An older time.** A file that was copied in with its own time, as by `cp -p`, passed for the domain's while the claim was not sealed. A time before the claim's now ends the claim (`l7_an_older_file_…`).
 So a domain's own file is refused if the clock was set back that far meanwhile, or if the file had a time in the future.
 
-**Still open.** A file counts as the domain's for as long as libvirt has the domain. A file's times do not say who wrote, and QEMU writes until it has closed its images, so a stricter rule would refuse the retry of any failed move.
+**Left open then, and since fixed: see [copies overwrite nothing](copies-overwrite-nothing.md).** A file counts as the domain's for as long as libvirt has the domain. A file's times do not say who wrote, and QEMU writes until it has closed its images, so a stricter rule would refuse the retry of any failed move.
 Nor is a writer noticed that sets the modification time back to one at which the domain had the file. The two tests `known_issue_l7_…` show these.
 The change time was tried in place of the modification time. It notices the second case, but not the first. And it also moves with a `chown`, such as libvirt's after QEMU's end, so a domain could not come back to its own disk
 (`local-disk-written-unseen.sh down` and `l7_a_claim_outlasts_a_change_of_owner_but_no_write` failed). That was undone.

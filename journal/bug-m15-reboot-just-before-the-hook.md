@@ -17,7 +17,7 @@ Asking had a fault of its own. It waited for a report with a later clock than th
 
 **Test.** `m15_…` in `fleet/src/state/rollout_tests.rs`, and in `fleet/tests/fake_agents.rs` for the clock. The outsider's `all` and `rollouts` then held on that seed, once each, but a seed does not fix the timing.
 
-**Still open.** A reboot by something else, from that last report until the patch's own reboot, passes for the patch's (`known_issue_m15_…`). It does harm only if the hook still ends with 0, or its leader changes, or the operator says `done`, while the real reboot is yet to come.
+**Left open then, and since fixed: see [when a host returns](when-a-host-returns.md).** A reboot by something else, from that last report until the patch's own reboot, passes for the patch's (`known_issue_m15_…`). It does harm only if the hook still ends with 0, or its leader changes, or the operator says `done`, while the real reboot is yet to come.
 The controller sees just the same of a hook that reboots its host and waits for it. Demanding a reboot after the hook's end would fail every such hook, and any whose end is heard late. So that was not done.
 
 **Second reader.** An undone handover left its run's id to the next. If that run had been withdrawn meanwhile, as by another controller with the same `--hook-dir`, the late news counted for the hook that had begun, and a second was ordered.

@@ -16,5 +16,5 @@ that have delivered pages, go only when there is no such replacement; the contro
 
 **Second reader.** Read both hosts' evictions, and ran the outsider's `narrow` with up to 64 streams, which lost no VM. It showed slow searches and [a crawl](bug-f2-replacements-take-every-batch.md), both mended.
 
-**Still open.** At 95a5b6b, at a load of 37, `outsider/o1-session-full.py` lost one VM of its eight. With 16 streams, the one good connection had been silent for 10 s, and the destination had 147 connections; decant closed that one after 11.2 s.
+**Left open then, and since fixed: see [silence closes no connection](silence-closes-no-connection.md).** At 95a5b6b, at a load of 37, `outsider/o1-session-full.py` lost one VM of its eight. With 16 streams, the one good connection had been silent for 10 s, and the destination had 147 connections; decant closed that one after 11.2 s.
 It was not traced, and no fix was tried. The script shows it only by chance, so no test is expected to fail.

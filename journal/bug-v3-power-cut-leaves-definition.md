@@ -43,7 +43,7 @@ and leaves one that is newer than Finish. `libvirt/defined-on-destination.sh` fa
 
 **Second reader.** The scripts above were run three times each. The mark is an attribute of the file, so it is in no XML, and an edit ends it. By reading: a move turns autostart on only once the guest has run, so a definition that stays starts nothing at a boot.
 
-**Still open.** The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure. A frozen agent lengthens that (`defined-on-destination.sh frozen`).
+**Left open then, and since fixed: `defined-on-destination.sh frozen` must now pass.** The fallback's agent looks every 50 ms, and takes a definition for libvirt's if it comes between its last look in precopy and its first after Finish or the failure. A frozen agent lengthens that (`defined-on-destination.sh frozen`).
 Finish defines the domain before it waits for QEMU to load it, so libvirt's events and log are the same for a Finish that failed. Keeping every such definition would leave the move's in place of the host's own.
 
 **That script could fail by chance.** It stopped the agent, which leaves any definition alone if it wakes over 15 s after its last look, before the controller's cancel has come. With a delay of 16 s put in, the bug did not show.

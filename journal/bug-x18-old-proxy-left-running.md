@@ -13,7 +13,7 @@
 
 **Test.** `proxy/outdated-proxy.py` plays the old proxy, and runs the doctor. `proxy/proxy-left-running.py` runs 1d217ea's own; it now restarts the proxy before it asks that a shared disk move.
 
-**Still open.** The old proxy tells its agent nothing of a call that it does not serve: one that is not peer to peer, copies disks, or has other flags. Nor can it while the agent is down.
+**Left open then. It needs a release that is no longer served.** The old proxy tells its agent nothing of a call that it does not serve: one that is not peer to peer, copies disks, or has other flags. Nor can it while the agent is down.
 Such a move has [L6](bug-l6-guest-moved-onto-another-disk.md) and [L1](bug-l1-fallback-runs-two-copies.md) as before, like one on libvirtd's own socket. None of this release's code takes part in it.
 The package could restart the proxy, but the old one has no stand-by, so Nova would record the wrong host for a move that was open ([X6](bug-x6-restart-gives-wrong-host.md)), and it cannot be asked whether one is.
 `proxy-left-running.py BINARY untold` shows it, and is expected to fail. `make test` builds 1d217ea for that, beside the first release, which has no proxy.

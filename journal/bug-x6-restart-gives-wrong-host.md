@@ -78,7 +78,7 @@ But QEMU can only add to the log, and libvirt adds its own line once QEMU is dea
 That costs an optional field in the escort's record, `log_birth`. And a real success is reported as a failure if its reply is lost, the destination cannot confirm it, and the domain has also been started and stopped on the source since: a guest can forge just that log.
 Only the caller's answer goes by this. What decides a copy's fate still takes the first end, since doubt there could cost an honest guest. `x6_libvirts_own_line_refutes_…` and that script failed before.
 
-**Still open** if libvirt's own line never reaches the log, as when its disk is full (`known_issue_x6_…`). With `stdio_handler = "file"` QEMU has the file itself, and can bring that about.
+**No answer goes by the log any more.** It was left open if libvirt's own line never reaches the log, as when its disk is full (`known_issue_x6_…`). With `stdio_handler = "file"` QEMU has the file itself, and can bring that about.
 The log is then the very same as after a success, so no reading of it can do better.
 
 **A tester** of the fix also killed libvirtd along with the forging guest, and the caller heard of no success. Real successes with a lost reply were still reported (`forgotten`, `unreachable`). A rotation of the log was only read.

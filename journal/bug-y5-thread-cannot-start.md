@@ -22,7 +22,7 @@ The controller aborted likewise at its next write to the store, and the proxy cu
 Now each caller that is dropped for lack of a thread starts the timeout of every guest in postcopy afresh, since it may have been the source. So a source that is really lost is reported late if others call during a shortage.
 The two `y5_` tests in `core/src/destination/machine/tests.rs` and `engine/tests/engine/threads.rs` show it.
 
-**Still open.** That guest waits until there are threads, and its source's copy is `held` meanwhile: `known_issue_y5_…`. A fix needs standby threads that strangers cannot take, though a connection names its move only after its handshake.
+**Left open then, and since fixed: see [standby threads](standby-threads.md).** That guest waits until there are threads, and its source's copy is `held` meanwhile: `known_issue_y5_…`. A fix needs standby threads that strangers cannot take, though a connection names its move only after its handshake.
 The threads of the lost connections do end, which makes room unless another process takes it.
 
 **A lost source during a shortage.** Each dropped caller also counted as progress. So a move whose source was lost showed no stall and fired no alert, and stayed `postcopy-active` while its guest hung.
