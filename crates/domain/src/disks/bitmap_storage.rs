@@ -1,6 +1,8 @@
 //! Makes sure that QEMU stores a disk's persistent bitmaps in its image. If it does not, the checkpoints
 //! that rest on them stay listed, and only the next incremental backup shows the loss.
 
+pub(crate) mod spares;
+
 use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::Disk;
@@ -49,17 +51,18 @@ pub(crate) fn unstored_in(node: &Value) -> impl Iterator<Item = &Value> {
 pub(crate) struct NodesWithBitmaps(Vec<Value>);
 
 impl NodesWithBitmaps {
-    /// QEMU's stream itself carries those of the disks that are `sent`.
+    /// Finds them, and makes [`spares`] of their bitmaps. QEMU's stream itself carries the bitmaps of
+    /// the disks that are `sent`.
     pub fn query(job: &mut Connection, domain: &Domain, sent: &[Disk]) -> Result<Self, Error> {
         let mut disks = sound_bitmaps(job, domain)?;
         disks.retain(|(disk, names)| {
             !names.is_empty() && sent.iter().all(|it| it.target != disk.target)
         });
-        // Someone else's migration may have failed.
-        if !disks.is_empty() {
-            store_again(job, domain)?;
+        let nodes = Vec::from_iter(disks.iter().map(|it| node_of(&it.0)));
+        if !nodes.is_empty() {
+            spares::make(job, domain, &nodes)?;
         }
-        Ok(Self(disks.iter().map(|it| node_of(&it.0)).collect()))
+        Ok(Self(nodes))
     }
 
     /// Call it once QEMU has given up its disks. It lets go of each bitmap that it could store, and only
@@ -128,8 +131,20 @@ pub(crate) fn check_loaded(
     })
 }
 
+/// Undoes what someone else's failed migration may have done to the bitmaps, before a move begins.
+pub(crate) fn prepare_to_store(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    match libvirt.qmp(domain, "query-status", json!({}))?["status"].as_str() {
+        // The disks may be inactive. A write to them would abort QEMU, and their activation undoes it too.
+        Some("postmigrate") => Ok(()),
+        _ => store_again(libvirt, domain),
+    }
+}
+
 /// Call it after a migration by QEMU's stream has failed. QEMU never again stores a bitmap that it has
 /// begun to send, unless a transaction that would remove that bitmap is rolled back.
+///
+/// That frees the image's directory of bitmaps all the same. So no destination may have the image open:
+/// libvirt's Finish would have it read the directory from a cluster that the guest has since been given.
 pub(crate) fn store_again(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let (mut bitmaps, deadline) = (unstored(libvirt, domain)?, Instant::now() + RELEASE_TIMEOUT);
     while bitmaps.iter().any(|it| it.is_busy) && Instant::now() < deadline {

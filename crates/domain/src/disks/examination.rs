@@ -124,7 +124,7 @@ impl Libvirt {
                 flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;
             }
             check_fit_to_leave(examined.marks.pid(), Purpose::Move).map_err(text)?;
-            list_bitmaps(libvirt, domain, &mut settled).map_err(text)?;
+            list_bitmaps(libvirt, domain, &mut settled, Purpose::Move).map_err(text)?;
         }
         examined.images = settled.into_iter().map(|it| it.image).collect();
         Ok(examined)

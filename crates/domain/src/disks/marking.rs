@@ -14,7 +14,7 @@ use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
-use crate::disks::bitmap_storage::sound_bitmaps;
+use crate::disks::bitmap_storage::{prepare_to_store, sound_bitmaps};
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::network::source::check_not_own;
@@ -81,7 +81,7 @@ impl Libvirt {
             self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
         }
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
-        list_bitmaps(&mut libvirt, domain, &mut marked).map_err(text)?;
+        list_bitmaps(&mut libvirt, domain, &mut marked, purpose).map_err(text)?;
         let images = marked.into_iter().map(|it| it.image).collect();
         Ok((plan.measured(&mut libvirt, domain).map_err(text)?, marks, images))
     }
@@ -229,13 +229,18 @@ impl Libvirt {
     }
 }
 
-/// Says which bitmaps each shared image will have.
+/// Says which bitmaps each shared image will have. For a move, it also sees to it that QEMU will store them.
 pub(crate) fn list_bitmaps(
     libvirt: &mut Connection,
     domain: &Domain,
     marked: &mut [Marked],
+    purpose: Purpose,
 ) -> Result<(), decant_libvirt::Error> {
-    for (disk, names) in sound_bitmaps(libvirt, domain)? {
+    let disks = sound_bitmaps(libvirt, domain)?;
+    if purpose == Purpose::Move && disks.iter().any(|(_, names)| !names.is_empty()) {
+        prepare_to_store(libvirt, domain)?;
+    }
+    for (disk, names) in disks {
         let path = disk.image.as_ref().map(|it| libvirt.path_of(it)).transpose()?.flatten();
         let is_it = |it: &&mut Marked| match &it.image.expected {
             Expected::Served(served) => served.is_top && served.target == disk.target,
