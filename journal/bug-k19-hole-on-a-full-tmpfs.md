@@ -6,7 +6,10 @@
 
 **Cause.** Admission counts every hole, and what other files take at that moment. But a tmpfs has no reservations, so a file that comes later can take the room.
 
-**Fix.** None. Each of these was tried by hand, with a sparse file of 32 MiB and then another of 80 MiB:
+**Fix.** For the moment in which libvirt starts an arriving QEMU, the agent mounts a new tmpfs on the directory where that QEMU makes its RAM files, with the options of `memory_backing_dir`.
+It then detaches it. No path leads there, so no other file can be made on it, and the kernel frees it with the last mapping. Nothing is left for a later agent to clear up.
+
+Before that, each of these was tried by hand, with a sparse file of 32 MiB and then another of 80 MiB:
 
 | the tmpfs | result |
 | --- | --- |
@@ -17,8 +20,8 @@
 
 So only the last holds against root, by giving up sparse RAM for every guest. Refusing a tmpfs that holds other files would not stop a later one.
 
-**Cost.** None.
+**Cost.** A mount and an unmount for each arrival, before precopy. `df` on `memory_backing_dir` no longer shows domains' RAM. A domain that an earlier release brought stays on the shared tmpfs until it moves.
 
-**Test.** `known_issue_k19_…` in `agent/tests/agent.rs`, which is expected to fail.
+**Test.** `libvirt/hole-on-full-tmpfs.sh`.
 
-**Still open.** All of it. Keep other files off that tmpfs.
+**Still open.** A VM of decant's own launcher, if root fills `memory_dir`: `known_issue_k19_…` in `agent/tests/agent.rs`.

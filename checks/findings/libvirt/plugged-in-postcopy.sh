@@ -19,7 +19,7 @@ backend() {
     echo "virsh -q attach-device web $W/disk.xml --live && virsh -q \"$(config 0x10 $ports; config 4 5; out b $((ports + 18)) 3
         common 8 1; common 12 1; out w $((ports + 8)) $((0x200 + slot * 4)); out b $((ports + 18)) 7)\" >/dev/null && touch $W/plugged" >"$W/plug"
 }
-has_ram() { grep -q libvirt/qemu/ram "/proc/$BACKEND/maps"; }
+has_ram() { grep -qE 'libvirt/qemu/ram|/qemu_back_mem' "/proc/$BACKEND/maps"; }
 is_waiting() { grep -q 'until its last page has come' "$W/b/var/log/libvirt/qemu/web.log"; }
 backend vda 16
 if [ "$1" = resume ]; then

@@ -62,12 +62,18 @@ fn check_protection(userfault: &Userfault) -> Result<(), Error> {
 
 /// Checks that a directory is on a huge-page tmpfs.
 pub fn check_memory_dir(memory_dir: &Path) -> Result<(), Error> {
+    huge_tmpfs_options(memory_dir).map(drop)
+}
+
+/// The options with which a directory's huge-page tmpfs is mounted, as `mount(2)` takes them.
+pub fn huge_tmpfs_options(memory_dir: &Path) -> Result<String, Error> {
     let not_huge = || Error::NotHugeTmpfs(memory_dir.to_owned());
     let device = memory_dir.metadata().map_err(|_| not_huge())?.dev();
     let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
     let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo");
     let mounts = mounts.map_err(Error::trying("list the mounts"))?;
-    if mounts.lines().any(|mount| is_huge_tmpfs(mount, &device)) { Ok(()) } else { Err(not_huge()) }
+    let mount = mounts.lines().find(|mount| is_huge_tmpfs(mount, &device));
+    mount.and_then(|mount| mount.rsplit(' ').next()).map(String::from).ok_or_else(not_huge)
 }
 
 /// `mount` is a line of `mountinfo`: `id parent device ... - type source options`.

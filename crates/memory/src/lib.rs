@@ -63,7 +63,7 @@ use std::path::PathBuf;
 
 pub use backing::check_regions;
 pub use blocks::{BlockTracker, DirtyRun};
-pub use check::{check_host, check_kernel, check_memory_dir};
+pub use check::{check_host, check_kernel, check_memory_dir, huge_tmpfs_options};
 pub use discards::DiscardLog;
 pub use eventfd::signal_eventfd;
 pub use exit::skip_destructors_at_exit;

@@ -65,7 +65,7 @@ impl Qemus {
         daemons.chain(self.by_pid.lock().values().map(without_vcpus)).sum()
     }
 
-    /// Frees the reserve as the hosts allocate guests' RAM, be it anonymous or in libvirt's tmpfs.
+    /// Frees the reserve as the hosts allocate guests' RAM, be it anonymous or in a tmpfs.
     pub fn feed(self: Arc<Self>, reserve: Reserve) {
         let in_tmpfs = |root| {
             let tmpfs = rustix::fs::statvfs(format!("{root}{}", Libvirtd::MEMORY_BACKING));
@@ -79,6 +79,7 @@ impl Qemus {
             // The first host is the source.
             for (pid, host) in qemus.into_iter().filter(|&(_, host)| host > 0) {
                 bytes[host] += anonymous_kib(pid).unwrap_or(0) << 10;
+                bytes[host] += Libvirtd::own_tmpfs_bytes(pid).unwrap_or(0);
             }
             bytes
         });

@@ -30,6 +30,14 @@ impl Libvirtd {
     /// Its `memory_backing_dir`, which is a tmpfs with huge pages.
     pub const MEMORY_BACKING: &str = "/var/lib/libvirt/qemu/ram";
 
+    /// What is used of the tmpfs that a QEMU has to itself, if the engine has brought its guest.
+    pub fn own_tmpfs_bytes(pid: impl std::fmt::Display) -> Option<u64> {
+        let maps = fs::read_to_string(format!("/proc/{pid}/maps")).ok()?;
+        let (area, _) = maps.lines().find(|it| it.contains(" /qemu_back_mem."))?.split_once(' ')?;
+        let tmpfs = rustix::fs::statvfs(format!("/proc/{pid}/map_files/{area}")).ok()?;
+        Some((tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize)
+    }
+
     /// Where the proxy listens.
     pub const PROXY_SOCKET: &str = "/run/decant/libvirt-sock";
 

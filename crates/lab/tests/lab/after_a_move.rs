@@ -14,12 +14,13 @@ use crate::qemu::in_sandbox;
 /// An eighth of the guest's RAM, of which it uses about as much.
 const SLACK_MIB: u64 = 256;
 
-/// What a domain takes of a host's memory. Its files may have no names, so this asks the file system.
+/// What a domain takes of a host's memory. Its files may have no names, so this asks the file systems.
 fn used_mib(rig: &Rig, host: &str, name: &str) -> Result<u64> {
     let status = fs::read_to_string(format!("/proc/{}/status", rig.pid(host, name)?))?;
     let tmpfs = || Ok(rustix::fs::statvfs(Libvirtd::MEMORY_BACKING)?);
     let tmpfs = rig.testbed.host(host).enter(tmpfs)?;
-    let in_files = (tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize;
+    let in_files = (tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize
+        + Libvirtd::own_tmpfs_bytes(rig.pid(host, name)?).unwrap_or(0);
     Ok((in_files + (kib(&status, "RssAnon").unwrap_or(0) << 10)) >> 20)
 }
 
@@ -43,7 +44,7 @@ fn peak_mib(rig: &Rig, host: &str, name: &str, work: impl FnOnce() -> Result<()>
 
 fn has_files_for_ram(rig: &Rig, host: &str, name: &str) -> Result<bool> {
     let maps = fs::read_to_string(format!("/proc/{}/maps", rig.pid(host, name)?))?;
-    Ok(maps.contains(Libvirtd::MEMORY_BACKING))
+    Ok(maps.contains(Libvirtd::MEMORY_BACKING) || maps.contains("/qemu_back_mem."))
 }
 
 /// Boots a guest that uses little of its RAM on `a`, and has the engine move it to `b`.

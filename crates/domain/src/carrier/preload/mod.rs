@@ -1,12 +1,13 @@
 //! The library that is preloaded into an arriving QEMU, whose sources are beside this file.
 
+use std::ffi::CString;
 use std::fs;
 use std::io;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::Domain;
-use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, unmount};
 
 use crate::Libvirt;
 use crate::carrier::confinement::Confinement;
@@ -14,6 +15,9 @@ use crate::carrier::selinux::label_as_tmpfs;
 
 /// While it is kept, the library puts the RAM of a domain that starts here in shared files. At any
 /// other start it leaves the RAM as the XML has it.
+///
+/// The files are sparse, and a tmpfs reserves nothing. So they get a tmpfs of their own, which is detached
+/// once QEMU has them: no other file can take the room of their holes, and it goes with its QEMU.
 pub struct RamFiles {
     link: PathBuf,
     directory: PathBuf,
@@ -41,6 +45,10 @@ impl RamFiles {
         this.remove();
         let make = || {
             fs::create_dir(&this.directory)?;
+            let options = decant_memory::huge_tmpfs_options(&libvirt.memory_backing_dir);
+            let options = CString::new(options.map_err(io::Error::other)?)?;
+            let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+            mount("decant", &this.directory, "tmpfs", flags, &*options)?;
             // Only libvirt knows QEMU's user. Each file has a random name, which it loses at once.
             fs::set_permissions(&this.directory, fs::Permissions::from_mode(0o1733))?;
             match confinement.suffix(domain) {
@@ -61,6 +69,7 @@ impl RamFiles {
             _ = unmount(&self.link, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
             _ = fs::remove_dir(&self.link);
         }
+        _ = unmount(&self.directory, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
         _ = fs::remove_dir_all(&self.directory);
     }
 }
