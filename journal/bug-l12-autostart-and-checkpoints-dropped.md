@@ -46,3 +46,8 @@ Giving autostart back whenever the destination lacks the domain was rejected: th
 **Second reader, of the proxy's word.** It gave autostart back even if the domain had since been booted on the destination, so the source's next boot would start a second copy.
 Autostart now stays off if the destination shows a guest. Handing the domain over was rejected: it would call a failed move a success.
 `an_unsent_guest_that_was_booted_on_the_destination_gets_no_autostart_and_has_not_moved` failed before.
+
+**A third host.** That still gave autostart back to a domain that had since been booted on any other host, even if its operator had turned autostart off (`left-behind.py disowned`, which failed before).
+No list of hosts to ask can be complete. So the passage now goes by what libvirtd has told the operator. While that says "on", nobody was misled, and the link comes back.
+If it says "off" with no restart, someone has asked for that, and it stays off. After a restart, a domain that is shut off gets it back only once it is started on that host, or resolved.
+The cost is that a domain whose source lost power in such a move must be started by hand once. `unwitnessed` ends in the same way, and the table above says why nothing better was found.

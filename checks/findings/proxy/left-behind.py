@@ -7,7 +7,8 @@
 `copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop.
 `ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too.
 In `vouched` a's proxy is down as well, so that b's word decides. In `recorded` that word must outlast a restart of b's agent.
-In `unattended` both agents are down. In `doubted` a's proxy is too, so that autostart must wait until the domain is started again. In `unwitnessed` nobody starts it."""
+In `unattended` both agents are down. In `doubted` a's proxy is too, so that autostart must wait until the domain is started again. In `unwitnessed` nobody starts it.
+In `disowned` it is booted on c, and its autostart is turned off on a, before that agent is back."""
 from rig import *
 
 def migrate(host, words):
@@ -19,7 +20,7 @@ def migrate(host, words):
 
 def test():
     a, b = Host("a"), Host("b")
-    CASE == "onward" and Host("c")
+    CASE in ("onward", "disowned") and (c := Host("c"))
     a.allow_postcopy(), b.allow_postcopy()
     a.boot_guest(mib=64)
     a.virsh("autostart web")
@@ -55,7 +56,7 @@ def test():
         if CASE == "restarted":
             return ["the domain has lost its autostart"] * (not has_autostart)
         return ["a's next boot would start a second copy"] * has_autostart
-    if CASE in ("ended", "unvouched", "vouched", "recorded", "doubted", "unattended", "unwitnessed"):
+    if CASE in ("ended", "unvouched", "vouched", "recorded", "doubted", "unattended", "unwitnessed", "disowned"):
         migrate(a, "--p2p --listen-address 0.0.0.0 web qemu+tcp://b/system")
         a.kill("agent")
         CASE in ("doubted", "unattended", "unwitnessed") and b.kill("agent")
@@ -66,10 +67,14 @@ def test():
         CASE == "recorded" and wait(lambda: os.path.exists(f"{b.dir}/run/decant/state/unused-arrivals"), 60, "b's record")
         CASE in ("unvouched", "recorded") and (b.kill("agent"), b.start("agent"))
         CASE in ("doubted", "unattended", "unwitnessed") and b.start("agent")
+        if CASE == "disowned":
+            a.sh(f"virsh dumpxml web >{W}/web.xml"), a.virsh("autostart --disable web"), c.virsh(f"create {W}/web.xml")
         a.start("agent")
-        if CASE in ("unattended", "unwitnessed"):
+        if CASE in ("unattended", "unwitnessed", "disowned"):
             has_autostart = lambda: os.path.islink(f"{a.dir}/etc/libvirt/qemu/autostart/web.xml")
             wait(lambda: has_autostart() or "its autostart is off" in a.log("agent"), 60, "the agent's decision")
+            if CASE == "disowned":
+                return ["a's next boot would start a second copy"] * has_autostart()
             return ["it never left, and has lost its autostart"] * (not has_autostart())
         if CASE == "doubted":
             wait(lambda: "its autostart is off" in a.log("agent"), 60, "the warning")

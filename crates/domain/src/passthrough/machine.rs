@@ -68,6 +68,18 @@ pub enum There {
     Silent,
 }
 
+/// What libvirtd says of the domain's autostart. Until its restart, it does not know that a passage has
+/// taken that away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Autostart {
+    /// Whoever asks hears that the domain starts with this host.
+    On,
+    /// Someone has turned it off, or libvirtd has restarted.
+    Off,
+    /// The domain has no definition here.
+    Undefined,
+}
+
 /// What the source is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -135,6 +147,10 @@ pub struct Passage {
     /// Whether the destination has answered at every turn since the job was last seen.
     is_prompt: bool,
     is_held: bool,
+    /// Whether a restart of libvirtd, or a [`Action::Keep`] that failed midway, may have turned autostart off.
+    may_be_off_unasked: bool,
+    /// Whether libvirtd has said that the domain would not start with this host.
+    was_autostart_denied: bool,
     /// The last look, and since when the domain has had no job.
     seen: Option<Here>,
     idle_since: Option<Duration>,
@@ -156,6 +172,8 @@ impl Passage {
             may_be_queued: terms.is_peer_to_peer,
             is_prompt: true,
             is_held: false,
+            may_be_off_unasked: false,
+            was_autostart_denied: false,
             seen: None,
             idle_since: None,
             answer: None,
@@ -165,7 +183,13 @@ impl Passage {
 
     /// A passage that an earlier agent recorded.
     pub fn recovered(terms: Terms, is_held: bool) -> Self {
-        Self { exit: Exit::Unknown, is_prompt: false, is_held, ..Self::new(terms) }
+        Self {
+            exit: Exit::Unknown,
+            is_prompt: false,
+            is_held,
+            may_be_off_unasked: true,
+            ..Self::new(terms)
+        }
     }
 
     /// libvirt has replied to Perform.
@@ -200,9 +224,24 @@ impl Passage {
     /// Events may have been missed. A libvirtd that has exited has also dropped any call that was queued.
     pub fn on_gap(&mut self, has_libvirtd_exited: bool) {
         self.may_be_queued &= !has_libvirtd_exited;
+        self.may_be_off_unasked = true;
         if self.exit == Exit::Awaited {
             self.exit = Exit::Unknown;
         }
+    }
+
+    /// Notes what libvirtd says.
+    pub fn on_autostart(&mut self, autostart: Autostart) {
+        match autostart {
+            Autostart::On => {}
+            Autostart::Off if self.may_be_off_unasked => self.was_autostart_denied = true,
+            Autostart::Off | Autostart::Undefined => self.terms.has_autostart = false,
+        }
+    }
+
+    /// Whether [`Action::Keep`] is to turn autostart on.
+    pub fn owes_autostart(&self) -> bool {
+        self.terms.has_autostart
     }
 
     /// Whether an event is due that says how QEMU has ended.
@@ -247,10 +286,15 @@ impl Passage {
             Here::Intact if self.may_be_queued && idle < JOB_WAIT => return (Action::Wait, None),
             Here::Intact | Here::Interrupted => Action::Keep,
             Here::Sent => self.for_sent_copy(there, is_late),
-            Here::Ended | Here::Migrated => self.for_ended_copy(here, there),
+            Here::Ended | Here::Migrated => match self.for_ended_copy(here, there) {
+                // Whoever saw it off, or this host down, may have booted the domain on any other.
+                Action::Keep if self.was_autostart_denied => self.for_autostart_in_doubt(),
+                action => action,
+            },
             Here::Restarted if self.has_stayed(there) => Action::Keep,
             _ => Action::Forget,
         };
+        self.may_be_off_unasked |= action == Action::Keep;
         // A silent destination may yet turn a lost reply into a success.
         let is_unsure = self.reply.is_none() && !self.has_left(here);
         let may_settle =
@@ -334,11 +378,15 @@ impl Passage {
             _ if self.has_left(here) || here == Here::Migrated => Action::Forget,
             There::NeverRan | There::EndedUnused => Action::Keep,
             There::Absent if self.is_prompt => Action::Keep,
-            _ => match self.verdict {
-                Some(Verdict::Resume) => Action::Keep,
-                None if self.terms.has_autostart => Action::Wait,
-                _ => Action::Forget,
-            },
+            _ => self.for_autostart_in_doubt(),
+        }
+    }
+
+    fn for_autostart_in_doubt(&self) -> Action {
+        match self.verdict {
+            Some(Verdict::Resume) => Action::Keep,
+            None if self.terms.has_autostart => Action::Wait,
+            _ => Action::Forget,
         }
     }
 

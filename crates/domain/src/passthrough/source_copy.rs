@@ -6,7 +6,7 @@ use decant_libvirt::PauseReason::{ApiError, Migration, Other};
 use decant_libvirt::{Connection, Domain, JobStats, Lifecycle, State, flags};
 use serde_json::json;
 
-use super::{Error, Here, Record};
+use super::{Autostart, Error, Here, Record};
 use crate::definition::{self, Stamp};
 use crate::disks::bitmap_storage::store_again;
 use crate::disks::left_behind::{note_completion, note_handover};
@@ -99,6 +99,19 @@ impl SourceCopy {
         })
     }
 
+    /// What libvirtd tells whoever asks.
+    pub fn autostart(&mut self) -> Result<Autostart, Error> {
+        let Self { connection, domain, .. } = self;
+        let said =
+            connection.is_persistent(domain).and_then(|it| Ok((it, connection.autostart(domain)?)));
+        match said {
+            Ok((true, true)) => Ok(Autostart::On),
+            Ok((true, false)) => Ok(Autostart::Off),
+            Err(error) if !error.is_no_domain() => Err(error.into()),
+            _ => Ok(Autostart::Undefined),
+        }
+    }
+
     fn is_sent(&mut self) -> Result<bool, Error> {
         let mut status = |command| {
             let reply = self.connection.qmp(&self.domain, command, json!({}))?;
@@ -125,11 +138,11 @@ impl SourceCopy {
     }
 
     /// Undoes both guards, and resumes a guest that the migration has paused.
-    pub fn keep(&mut self, here: Here) -> Result<(), Error> {
+    pub fn keep(&mut self, here: Here, owes_autostart: bool) -> Result<(), Error> {
         let Self { libvirt, connection, domain, record } = self;
         libvirt.put_back_disks(domain)?;
         definition::put_back_autostart_once(domain)?;
-        if record.autostart {
+        if owes_autostart {
             definition::set_autostart(connection, domain, true)?;
         }
         if !matches!(here, Here::Intact | Here::Interrupted | Here::Sent) {

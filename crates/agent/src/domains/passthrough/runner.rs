@@ -127,13 +127,17 @@ impl Runner {
             there = self.ask_destination();
             here = self.look(copy)?;
         }
+        if open.passage().owes_autostart() {
+            let autostart = copy.autostart()?;
+            open.status.lock().passage.on_autostart(autostart);
+        }
         let decision = open.status.lock().passage.decide(here, there, self.began.elapsed());
         if there == There::Waits && matches!(decision.0, Action::Wait | Action::Hold) {
             self.warn(STALE);
         }
         match decision.0 {
             Action::Wait
-                if here == Here::Ended && matches!(there, There::Absent | There::Stopped) =>
+                if here == Here::Ended && !matches!(there, There::Waits | There::Arriving) =>
             {
                 self.warn(NO_AUTOSTART)
             }
@@ -141,7 +145,7 @@ impl Runner {
             Action::Hold => self.hold(there)?,
             Action::End => copy.end(matches!(there, There::Runs | There::Waits))?,
             Action::Keep => {
-                copy.keep(here)?;
+                copy.keep(here, open.passage().owes_autostart())?;
                 self.release_destination(here);
             }
             Action::HandOver => {

@@ -271,3 +271,24 @@ fn a_stop_waits_for_the_finish_of_a_caller_that_is_not_peer_to_peer() {
         assert_eq!(passage.needs_agent(), is_needed, "{here:?}");
     }
 }
+
+#[test]
+fn a_domain_that_is_off_and_was_seen_without_autostart_gets_that_back_only_once_it_is_started() {
+    let mut passage = Passage::recovered(BLOCKED, false);
+    passage.on_ended_unsent();
+    passage.on_autostart(Autostart::Off);
+    for there in [NeverRan, EndedUnused, Absent, Silent] {
+        assert_eq!(step(&mut passage, Ended, there, NOW).0, Wait, "{there:?}");
+    }
+    assert_eq!(step(&mut passage, Restarted, Absent, NOW).0, Keep);
+    assert!(passage.owes_autostart());
+}
+
+#[test]
+fn autostart_that_someone_has_turned_off_stays_off() {
+    let mut passage = Passage::new(BLOCKED);
+    passage.on_reply(false);
+    passage.on_autostart(Autostart::Off);
+    assert_eq!(step(&mut passage, Intact, Silent, NOW).0, Keep);
+    assert!(!passage.owes_autostart());
+}
