@@ -1,0 +1,115 @@
+#!/usr/bin/env -S python3 -B
+"""Tests the soak's judge on made-up records. It needs no host."""
+
+import unittest
+from collections import Counter
+
+from judge import (
+    Ledger,
+    Outcome,
+    Violation,
+    gaps,
+    judge_backup,
+    judge_bystanders,
+    judge_outcome,
+    judge_requests,
+)
+
+BOOT = "\nboot\nhas vda 0 0\nhas tpm 0\n"
+
+
+def ledger(console: str) -> Ledger:
+    """Reads it a byte at a time, as it may arrive."""
+    it = Ledger()
+    for byte in console + "\nboot\n":
+        it.read(byte)
+    return it
+
+
+class Writes(unittest.TestCase):
+    def test_confirmed_writes_that_are_found_again_pass(self):
+        it = ledger(BOOT + "0 vda 1 0 a4 ok\n1 tpm 0 0 b4 ok\n2 vda 0 0 c4 ok\n\nboot\nhas vda c4 a4\nhas tpm b4\n0 tpm 0 b4 d4 ok\n")
+        self.assertEqual((it.boots, it.written_since(0, "vda"), it.written_since(1, "vda")), (2, {0, 1}, {0}))
+
+    def test_a_confirmed_write_that_the_next_start_lacks_is_a_violation(self):
+        with self.assertRaisesRegex(Violation, "next start the guest found 0 in cell 0 of tpm, and not b4"):
+            ledger(BOOT + "0 tpm 0 0 b4 ok\n" + BOOT)
+
+    def test_a_lost_write_is_seen_before_it_is_overwritten(self):
+        with self.assertRaisesRegex(Violation, "as it ran the guest found 0 in cell 1 of vda"):
+            ledger(BOOT + "0 vda 1 0 a4 ok\n1 vda 1 0 b4 ok\n")
+
+    def test_a_write_that_was_not_confirmed_may_be_there_or_not_but_may_not_be_torn(self):
+        for answer in "", "o", "failed\n":
+            for found in "0", "a4":
+                self.assertEqual(ledger(f"{BOOT}0 vda 1 0 a4 {answer}\nboot\nhas vda 0 {found}\n").confirmed, [])
+            with self.assertRaisesRegex(Violation, "found 2"):
+                ledger(f"{BOOT}0 vda 1 0 a4 {answer}\nboot\nhas vda 0 2\n")
+
+    def test_a_copy_that_runs_from_an_older_state_is_a_violation(self):
+        with self.assertRaisesRegex(Violation, "second or older copy"):
+            ledger(BOOT + "0 vda 1 0 a4 ok\n1 tpm 0 0 b4 ok\n1 tpm 0 b4 b4 ok\n")
+
+    def test_only_the_end_of_a_guest_may_cut_a_line_short(self):
+        self.assertEqual(ledger(BOOT + "0 vda 1" + BOOT).boots, 2)
+        with self.assertRaisesRegex(Violation, "two copies"):
+            ledger(BOOT + "0 vd0 vda 1 0 a4 ok\n")
+
+    def test_only_a_full_disk_excuses_a_failed_request_and_only_the_tpms(self):
+        judge_requests(ledger(BOOT + "0 tpm 0 0 b4 failed\n").failed, was_disk_full=True)
+        for console, was_disk_full in ("\nboot\nhas tpm 1\n", False), (BOOT + "0 vda 1 0 a4 failed\n", True):
+            with self.assertRaisesRegex(Violation, "have failed"):
+                judge_requests(ledger(console).failed, was_disk_full)
+
+
+class Outcomes(unittest.TestCase):
+    def test_right_outcomes_are_named(self):
+        for ending, outcome in [
+            ("moved", Outcome(True, ["destination"])),
+            ("stayed", Outcome(False, ["source"], was_disturbed=True)),
+            ("died", Outcome(False, [], True, {"source"})),
+            ("died", Outcome(False, [], True, {"destination"}, was_committed=True, was_held=True)),
+        ]:
+            self.assertEqual(judge_outcome(outcome), ending)
+
+    def test_wrong_outcomes_are_violations(self):
+        for words, outcome in [
+            ("both hosts", Outcome(True, ["source", "destination"])),
+            ("has died", Outcome(False, [], True, was_committed=True)),
+            ("has died", Outcome(False, [], True, {"destination"})),
+            ("is held", Outcome(False, ["source"], True, was_held=True)),
+            ("heard of success", Outcome(True, ["source"], True)),
+            ("heard of a failure", Outcome(False, ["destination"])),
+            ("no fault has failed", Outcome(False, ["source"])),
+        ]:
+            with self.assertRaisesRegex(Violation, words):
+                judge_outcome(outcome)
+
+
+class Files(unittest.TestCase):
+    def test_a_backup_must_have_every_written_cell_even_after_a_death(self):
+        judge_backup("monday", {"vda": {1}}, {"vda": {1, 2}}, has_died=False)
+        with self.assertRaisesRegex(Violation, "leaves out 1 of the 2"):
+            judge_backup("monday", {"vda": {1, 3}}, {"vda": {1, 2}}, has_died=True)
+
+    def test_a_backup_may_be_refused_only_after_a_death(self):
+        judge_backup("monday", {"vda": {1}}, "broken bitmap", has_died=True)
+        with self.assertRaisesRegex(Violation, "broken bitmap"):
+            judge_backup("monday", {"vda": {1}}, "broken bitmap", has_died=False)
+
+    def test_a_bystanders_file_may_neither_change_nor_go(self):
+        judge_bystanders({"disk": "1"}, {"disk": "1"})
+        for after in {"disk": "2"}, {}:
+            with self.assertRaisesRegex(Violation, "disk"):
+                judge_bystanders({"disk": "1"}, after)
+
+
+class Runs(unittest.TestCase):
+    def test_a_run_must_draw_every_kind_and_complete_moves_by_every_way(self):
+        tally = {"cancel": Counter(stayed=1), "engine": Counter(moved=1, stayed=4), "stream": Counter(moved=1, stayed=5)}
+        self.assertEqual(gaps(["cancel"], ["engine"], tally), [])
+        self.assertEqual(gaps(["kill"], ["stream", "proxy"], tally), ["never drew kill", "never drew proxy", "hardly any move by stream completed"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,33 @@
+# A soak of a domain's files
+
+**The problem.** The other soaks judge a guest while it runs, and so its RAM. What was lost lay beside that: a TPM's state, UEFI variables, a checkpoint's bitmap, another domain's disk.
+A running guest shows none of it, since QEMU and swtpm answer from memory. Only its next start does.
+
+## Design
+
+`checks/findings/files/soak.py SEED MOVES` has two hosts, and repeats this:
+
+1. It makes a checkpoint, and orders a move: by the engine, by QEMU's stream, or through the proxy by either of those or passed on. Every sixth guest is paused first.
+2. It strikes with one or two faults, on either host: a cancel, a kill of an agent, libvirtd, the proxy or QEMU, a power cut, a full disk, one of ten `virsh` commands, or a bystander whose disk is at one of the guest's paths.
+   A fault is aimed at the copy, the pause, the guest's first write on the destination or the end; or a relay holds one of the calls that follow Prepare, Finish, Resume or Confirm. Every fifth move has none, and must complete.
+3. It mends the faults, and does only what the docs ask of an operator, such as resolving a held copy.
+4. It stops the guest, and starts it from its definition. The host that it has left is tried first: if that can start it, every write must be there too.
+5. It makes an incremental backup from each checkpoint, and hashes the files of a shut-off domain on each host, and the base images.
+
+**The guest** (`guest.c`) has no operating system. It writes in turn to a local disk, a shared one, a local overlay, its flash and its TPM, and prints each cell's old and new value. At boot it prints every cell.
+All its copies append to one console file, so the judge (`judge.py`) reads one history. A lost write shows at the next start or before it is overwritten, and a second copy breaks the count of writes.
+
+**The judge** lets a guest die only with its source's QEMU, or after the commit with its destination's. Even then it must start again with every confirmed write, and a backup may be refused but never be short.
+A run fails if it never drew some kind, or if under a fifth of the moves by some way completed.
+
+| choice | instead of | because |
+| --- | --- | --- |
+| The proxy's rig, in Python | The lab, or `hosts.sh` | It shares no code with decant, runs any release's program, and has a relay that can hold a call in the soak's own process. |
+| SeaBIOS over a flash device | OVMF and Linux | QEMU and libvirt treat that flash as they do UEFI variables, and the guest boots in about a second. |
+| Each host's `/etc` and `/var` on an ext4 of its own | A tmpfs | It can fill up, and `EXT4_IOC_SHUTDOWN` makes it forget what was not synced. |
+| Faults dealt from a shuffled deck | Independent draws | 63 moves then draw every kind. |
+
+**What it does not show.** Neither QEMU nor swtpm syncs a guest's writes to its flash or TPM. So before a power cut the soak syncs those two files, on a host where the guest has run; on any other, decant must have.
+Shared storage is one tmpfs, with working locks, and never fails. No link is cut: `libvirt faults` and the other soaks do that. A seed fixes what is drawn, but not the timing.
+
+## Runs
