@@ -8,4 +8,4 @@
 
 **Fix.** It is after libvirtd, `libvirt-guests` and `virt-guest-shutdown.target`, so it stops before them. It wants that target too, which is not active where `libvirt-guests` is disabled.
 
-**Test.** `a_shutdown_stops_the_agent_before_libvirt_and_its_guests`, which only reads the unit. The tester saw the move complete with this order, in containers.
+**Test.** `a_shutdown_stops_the_agent_before_libvirt_and_its_guests`, and `ops/stopped-in-postcopy.sh reboot` under systemd.

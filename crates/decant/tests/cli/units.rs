@@ -1,17 +1,30 @@
-//! The package's units for systemd.
+//! The package's units for systemd. `checks/findings/ops/stopped-in-postcopy.sh` runs them.
 
-/// systemd stops units in the reverse of their order, and libvirt puts each QEMU before that target.
+const AGENT: &str = include_str!("../../../../packaging/decant-agent.service");
+const TARGET: &str = include_str!("../../../../packaging/decant-libvirt.target");
+const LIBVIRTS: [&str; 3] = ["libvirtd.service", "virtqemud.service", "libvirt-guests.service"];
+
+fn has(unit: &str, key: &str, other: &str) -> bool {
+    unit.lines().filter_map(|it| it.strip_prefix(key)).any(|it| it.split(' ').any(|it| it == other))
+}
+
+/// systemd stops units in the reverse of their order, and libvirt puts each QEMU before its target.
 #[test]
 fn a_shutdown_stops_the_agent_before_libvirt_and_its_guests() {
-    let unit = include_str!("../../../../packaging/decant-agent.service");
-    let has = |key: &str, other: &str| {
-        unit.lines()
-            .filter_map(|it| it.strip_prefix(key))
-            .any(|it| it.split(' ').any(|it| it == other))
-    };
-    for other in ["libvirtd.service", "virtqemud.service", "libvirt-guests.service"] {
-        assert!(has("After=", other), "{other}");
+    for other in LIBVIRTS {
+        assert!(has(TARGET, "After=", other), "{other}");
     }
     // An order holds only against a unit that is active.
-    assert!(["After=", "Wants="].iter().all(|key| has(key, "virt-guest-shutdown.target")));
+    for key in ["After=", "Wants="] {
+        assert!(has(AGENT, key, "decant-libvirt.target"));
+        assert!(has(TARGET, key, "virt-guest-shutdown.target"));
+    }
+}
+
+/// systemd starts no unit while another that is ordered against it is stopping.
+#[test]
+fn libvirtd_can_restart_while_the_agent_stops() {
+    for other in LIBVIRTS {
+        assert!(!has(AGENT, "After=", other) && !has(AGENT, "Before=", other), "{other}");
+    }
 }
