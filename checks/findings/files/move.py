@@ -235,7 +235,7 @@ class Move:
             say("   ", how, "->", self.source.sh(local, check=False) if self.source.has_proxy else sh(f"{DECANT} {how}", check=False))
             time.sleep(1)
             return False
-        moves = [it for host in self.hosts.values() for it in host.report()["migrations"]]
+        moves = [it for host in self.hosts.values() for it in host.report()["migrations"] if it["vm"] == self.name]
         return all(it["phase"] in ("completed", "failed", "cancelled") for it in moves) and all(
             self.states(host) in ([["running"], ["paused"]] if host.qemu(self.name) else [[]]) for host in self.hosts.values()
         ) and not any(host.qemu(self.name) and "None" not in host.virsh(f"domjobinfo {self.name}", check=False) for host in self.hosts.values())
