@@ -166,7 +166,7 @@ impl Move<'_> {
         Ok(())
     }
 
-    /// Waits until Nova's API shows memory being sent.
+    /// Waits until Nova's API shows memory being sent, or the local disks that go before it.
     pub fn await_progress(&self) -> Result<()> {
         let path = format!("servers/{}/migrations/{}", self.server, self.id);
         let is_running = self.cloud.retry("Nova to show progress", || {
@@ -174,7 +174,8 @@ impl Move<'_> {
                 return Ok(false);
             }
             let migration = self.cloud.nova(&path)?["migration"].take();
-            ensure!(migration["memory_processed_bytes"].as_u64() > Some(0), "{migration}");
+            let has_sent = |it| migration[format!("{it}_processed_bytes")].as_u64() > Some(0);
+            ensure!(has_sent("memory") || has_sent("disk"), "{migration}");
             Ok(true)
         })?;
         ensure!(is_running, "a migration ended early: {}", self.last_words());
