@@ -2,6 +2,11 @@
 
 **Found by** the tester of the fleet. A leader that had not watched it go listed it as `unknown`.
 
-**Cause,** by reading. `deregister_shut_off` drops the entry, and does not ask whether a host in service is silent.
+**Cause.** `deregister_shut_off` drops the entry, and does not ask whether a host in service is silent.
 
-**Still open.** `libvirt/domain-leaves-for-a-silent-host.sh` is expected to fail.
+**Fix.** The entry is marked, and stays until every host has scanned its domains since (`state/vanished.rs`). It is listed, as `unknown`, only while a host in service is silent.
+To ask only whether a host is silent at that moment would miss one whose silence has yet to be noticed.
+
+**Cost.** Two writes for each domain that is shut off, where there was one. While a host in service is silent, each such domain is `unknown`.
+
+**Test.** `a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_looked`, and `libvirt/domain-leaves-for-a-silent-host.sh`.

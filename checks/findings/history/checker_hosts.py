@@ -106,7 +106,9 @@ def rollouts(r):
         if start.flag("--moves-per-host") and looks:
             planned = [g for g in r.guests if g.parent and g.ran < FAR and looks[0].t < r.ordered(g) and g.born < max([0] + [c.asked for c in looks if c.answer["ended_ms"] is None]) and not r.may_have("vm migrate", g.vm, r.ordered(g), g.born)]
             [r.judge(45, not [o for o in planned if o.parent.host == g.parent.host and o.born < g.born < o.ran], "two moves leave", g.parent.host, g.born) for g in planned]
-    [r.judge(14, not on(r, f.nodes[0], f.t - 0.7, f.t) or r.near(f.t - 40, f.t, STORE) and f.why != "drain", "a reboot that decant allowed has killed a VM", f.nodes, f.why, f.t) for f in r.near(0, FAR, ["reboot"])]
+    drained = lambda f: max(c.t for c in r.said("host drain", f.nodes[0], 0, f.t))
+    reopened = lambda f: [c for c in r.asked("host uncordon", f.nodes[0], drained(f), f.t) if c.rc not in (2, 3)]  # by the rollouts' operator, who opens failed hosts
+    [r.judge(14, not on(r, f.nodes[0], f.t - 0.7, f.t) or (reopened(f) if f.why == "drain" else r.near(f.t - 40, f.t, STORE)), "a reboot that decant allowed has killed a VM", f.nodes, f.why, f.t) for f in r.near(0, FAR, ["reboot"])]
 
 
 def mornings(r):

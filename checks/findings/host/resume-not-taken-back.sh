@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: resume-not-taken-back.sh [control|restart].  b runs the guest in postcopy, falls silent and is removed. `vm resolve --resume` on a fails, as its QEMU is frozen.
+# usage: resume-not-taken-back.sh [control|restart].  b runs the guest in postcopy, falls silent and is removed. a's agent is told to resume its copy, and fails, as its QEMU is frozen.
 # b is added again, still cut off from a, and the fleet lists the guest there. a's stale copy must not run once it thaws. With `control` nobody tries to resume it.
 # With `restart` a's agent is restarted after the thaw.
 . "$(dirname "$0")/lib.sh"
@@ -15,7 +15,10 @@ nft 'add table ip t; add chain ip t in { type filter hook input priority 0; }; a
 kill -STOP $PID_b
 within 40 decant host remove b &>/dev/null && within 40 state_is web held || setup_failed "a holds no copy: $(vm_list)"
 kill -STOP $SOURCE
-[ "$1" = control ] || ! decant vm resolve web --resume || setup_failed "it resumed"
+# The controller knows here that the guest has run. This is the command that it sends when it does not.
+ask_a() { local dir=$W/certs/controller; curl -s --noproxy '*' --cacert "$dir/ca.pem" --cert "$dir/cert.pem" --key "$dir/key.pem" --resolve a.host.decant:7401:127.0.0.2 "https://a.host.decant:7401/v2/$1" "${@:2}"; }
+EPOCH=$(ask_a report | python3 -c 'import json, sys; print(json.load(sys.stdin)["vms"][0]["epoch"])') || setup_failed "no report of a's"
+[ "$1" = control ] || ask_a vms/web/resolve -d "{\"epoch\":$EPOCH,\"resume\":true}" -w ' %{http_code}\n' | grep ' 50.$' || setup_failed "a's agent has not failed to resume it"
 kill -CONT $PID_b; within 20 decant host add b 127.0.0.3:7401 &>/dev/null
 within 20 hosts_answer && within 10 runs $DESTINATION || setup_failed "b does not run the guest: $(vm_list)"
 vm_list; kill -CONT $SOURCE

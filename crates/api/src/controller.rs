@@ -44,6 +44,9 @@ pub struct Host {
     /// Whether the host is being emptied to gather spare memory. It then opens again by itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub consolidating: bool,
+    /// The `id` of the latest consolidation that chose the host, if that emptied it and lost none of its VMs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emptied_by: Option<u64>,
     /// How it is known that a cloud places VMs on the host. The controller then puts none of its own there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
@@ -184,6 +187,9 @@ pub struct Consolidate {
 /// The plan of a consolidation, by the hosts' reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Consolidation {
+    /// Tells it from any other. Absent from a dry run, and from a controller of f0f1ece6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<u64>,
     /// The hosts to empty, by name.
     pub hosts: Vec<String>,
     /// How many moves that takes, those that only make room included.

@@ -234,6 +234,12 @@ pub struct Migration {
 }
 
 impl Migration {
+    /// Whether the guest is known to have run on the destination. A source's downtime ends as it hears that.
+    pub fn has_resumed(&self) -> bool {
+        self.stats.downtime_us.is_some()
+            || self.timeline.iter().any(|it| it.milestone == Milestone::Resumed)
+    }
+
     /// In a source's view: whether it failed so late that the destination may have defined the domain.
     pub fn has_failed_in_handover(&self) -> bool {
         let was_paused = self.timeline.iter().any(|it| it.milestone == Milestone::Paused);

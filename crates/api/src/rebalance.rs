@@ -58,6 +58,14 @@ pub struct Stranded {
 impl Stranded {
     /// How many VMs are given a cause.
     pub const MAX_BLOCKERS: usize = 100;
+
+    /// Counts one more VM, which has no name if it is not known which.
+    pub fn add(&mut self, vm: Option<&str>, reason: &str) {
+        self.count += 1;
+        if self.blockers.len() < Self::MAX_BLOCKERS {
+            self.blockers.push(Blocker { vm: vm.map(Into::into), reason: reason.into() });
+        }
+    }
 }
 
 /// A rebalance, under way or ended. Times are in milliseconds since 1970.

@@ -140,8 +140,9 @@ impl Agent {
         }
         let moving = self.engine.moves().into_iter().find(|it| Some(it.id()) == entry.attempt);
         if let Some(moving) = moving
-            && let Some(step) = self.engine.ask_destination(&moving)
-            && let Some(objection) = objection(step, resume)
+            && let Some(objection) = (self.engine.ask_destination(&moving))
+                .and_then(|step| objection(step, resume))
+                .or((resume && moving.migration().has_resumed()).then_some(HAS_RUN))
         {
             let message = format!("`{}` {objection}", moving.migration().destination);
             return Err(Problem::new(ProblemKind::Conflict, message));
@@ -168,6 +169,8 @@ impl Agent {
         }
     }
 }
+
+const HAS_RUN: &str = "has run the guest, so this copy is stale; discard it";
 
 /// What a destination at `step` has against resuming its source's held copy, or discarding it.
 fn objection(step: DestinationStep, resume: bool) -> Option<&'static str> {

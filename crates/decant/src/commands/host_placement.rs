@@ -74,7 +74,7 @@ impl Command {
     }
 }
 
-/// Waits until each host of the plan has opened again. Fails unless all of them are empty.
+/// Waits until each host of the plan has opened again. Fails unless it has emptied all of them.
 async fn follow(session: &Session, plan: &Consolidation, wait: Wait) -> Result<(), Error> {
     show::note(summary(plan));
     let planned: HashSet<_> = plan.hosts.iter().collect();
@@ -90,20 +90,24 @@ async fn follow(session: &Session, plan: &Consolidation, wait: Wait) -> Result<(
     };
     let goes_on = "it goes on by itself; `decant host uncordon HOST` ends it for a host".into();
     let hosts: Vec<Host> = wait.on(ended, goes_on).await?;
-    let is_empty = |name| hosts.iter().any(|it| it.name == name && it.reachable && it.vms == 0);
+    let is_done = |host: &Host| match plan.id {
+        Some(_) => host.emptied_by == plan.id,
+        None => host.reachable && host.vms == 0,
+    };
+    let is_empty = |name| hosts.iter().any(|it| it.name == name && is_done(it));
     let left = Vec::from_iter(plan.hosts.iter().map(String::as_str).filter(|it| !is_empty(*it)));
     let emptied = plan.hosts.len() - left.len();
     session.output.result(plan, |plan| format!("{emptied} of {} hosts emptied", plan.hosts.len()));
     match left.is_empty() {
         true => Ok(()),
         false => Err(Error::Failed(format!(
-            "VMs are left, or may be, on {}; see `decant migration list`, and run this again",
+            "VMs are left, or may be, on {}, or were lost on their way; see `decant migration list`, and run this again",
             left.join(", ")
         ))),
     }
 }
 
-fn summary(Consolidation { hosts, moves, moved_mib }: &Consolidation) -> String {
+fn summary(Consolidation { hosts, moves, moved_mib, .. }: &Consolidation) -> String {
     match hosts.len() {
         0 => "no further host can be emptied into the gaps on the others".into(),
         count => format!(

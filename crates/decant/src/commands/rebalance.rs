@@ -150,7 +150,7 @@ fn status(it: &Rebalance) -> String {
 fn stranded(Stranded { count, blockers }: &Stranded, goal: RebalanceGoal) -> String {
     let verdict = if goal == RebalanceGoal::Back { "cannot go back" } else { "did not move" };
     let line = |Blocker { vm, reason }: &Blocker| {
-        printable(&format!("{} {verdict}: {reason}", vm.as_deref().unwrap_or_default()))
+        printable(&format!("{} {verdict}: {reason}", vm.as_deref().unwrap_or("some VMs")))
     };
     let more = (*count > blockers.len()).then(|| format!("and {} more", count - blockers.len()));
     blockers.iter().map(line).chain(more).map(|line| format!("\n{line}")).collect()

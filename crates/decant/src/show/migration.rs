@@ -242,9 +242,7 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
         (VmState::Paused, _) if !vm.can_leave() => {
             format!("remove the cause, or `decant vm destroy {name}`")
         }
-        (VmState::Held, _)
-            if migration.timeline.iter().any(|it| it.milestone == Milestone::Resumed) =>
-        {
+        (VmState::Held, _) if migration.has_resumed() => {
             format!(
                 "it has run on {destination}, so never resume this copy; bring that host back, or else remove it, and \
              `decant vm resolve {name} --discard`"

@@ -128,6 +128,7 @@ pub fn consolidate(
     emptied.sort_unstable();
     let moves = table.reservations().iter().filter(|it| emptied.binary_search(&it.purpose).is_ok());
     let plan = Consolidation {
+        id: None,
         hosts: emptied.iter().map(|&host| snapshot.hosts[host].name.into()).collect(),
         moves: moves.clone().count(),
         moved_mib: moves.map(|it| it.vm.mib() as u64).sum(),

@@ -239,7 +239,8 @@ fn consolidation_empties_hosts_into_the_gaps_under_two_leaders_and_opens_them_ag
     let mut simulator = at_rest(fleet(&[(9, &[3, 3][..]); 6]));
     let plan = simulator.fleet.plan_consolidation(Consolidate::default()).unwrap();
     assert_eq!((plan.hosts.len(), plan.moves, simulator.tick(TICK_MS)), (2, 4, vec![]));
-    assert_eq!(simulator.fleet.consolidate(Consolidate::default()).as_ref(), Ok(&plan));
+    let mut started = simulator.fleet.consolidate(Consolidate::default()).unwrap();
+    assert_eq!((started.id.take().is_some(), &started), (true, &plan));
     simulator.change_leader();
     assert!(simulator.fleet.hosts().iter().all(|it| it.drain.is_none()), "none may be rebooted");
     simulator.handovers(30);

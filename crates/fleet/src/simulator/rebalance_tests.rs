@@ -44,6 +44,13 @@ impl FleetSimulator<'_> {
         orders.iter().filter(|it| matches!(it, Order::Move(_))).count()
     }
 
+    /// A modelled agent tells an end only once, so one that was not saved would be in doubt.
+    fn save_and_elect_leader(&mut self) {
+        let store = self.store.as_mut().unwrap();
+        self.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
+        self.elect_leader();
+    }
+
     fn settle(&mut self) {
         (0..20).for_each(|_| _ = self.tick_and_tell());
     }
@@ -93,12 +100,7 @@ fn after_a_drain() -> (FleetSimulator<'static>, StartRebalance) {
 #[test]
 fn a_rebalance_counts_the_moves_since_its_start_under_any_number_of_leaders() {
     let (mut simulator, request) = after_a_drain();
-    let (end, ordered) = simulator.rebalance(&request, |it| {
-        // A modelled agent tells an end only once, so one that was not saved would be in doubt.
-        let store = it.store.as_mut().unwrap();
-        it.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
-        it.elect_leader();
-    });
+    let (end, ordered) = simulator.rebalance(&request, FleetSimulator::save_and_elect_leader);
     assert_eq!((end.moves_completed, ordered), (Some(2), 2));
 }
 
@@ -308,4 +310,59 @@ fn a_host_that_the_leader_has_never_heard_is_not_listed_as_empty() {
     simulator.set_reachable("b", false);
     simulator.elect_leader();
     assert_eq!((usage(&simulator), before.0), (before, 3));
+}
+
+/// Each move spends several ticks in postcopy.
+fn with_postcopy(hosts: &[(u64, &[u64])]) -> FleetSimulator<'static> {
+    let (intent, reports) = fleet(hosts);
+    let work = |vm: &VmSpec, _| Work { postcopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    FleetSimulator::new(intent, reports, (1000 << 20) / TICK_MS, work)
+}
+
+fn named(end: &Rebalance) -> Vec<&str> {
+    end.stranded.blockers.iter().filter_map(|it| it.vm.as_deref()).collect()
+}
+
+#[test]
+fn a_vm_that_is_lost_in_a_rebalance_is_named_at_its_end_under_any_leader() {
+    for (request, is_taken_over) in
+        [(to_the_start(), false), (to_the_start(), true), (spread(), false), (spread(), true)]
+    {
+        let mut simulator = with_postcopy(&[(9, &[4]), (9, &[4])]);
+        simulator.migrate("a0", "b");
+        let (end, _) = simulator.rebalance(&request, |it| {
+            it.break_postcopies("a");
+            it.deliver_reports();
+            if is_taken_over {
+                it.save_and_elect_leader();
+            }
+        });
+        let lost = ["a0", "b0"].into_iter().filter(|vm| !simulator.places().contains_key(*vm));
+        assert_eq!((named(&end), end.stranded.count), (lost.collect(), 1), "{end:?}");
+    }
+}
+
+#[test]
+fn vms_whose_host_has_been_removed_are_named_as_not_back() {
+    let (mut simulator, _) = after_a_drain();
+    simulator.fleet.remove_host("a").unwrap();
+    assert_eq!(simulator.rebalance(&to_the_start(), |_| ()).0.stranded.count, 2);
+}
+
+#[test]
+fn a_consolidation_counts_a_host_as_emptied_only_if_its_vms_live() {
+    for loses_a_vm in [false, true] {
+        let mut simulator = with_postcopy(&[(9, &[4]), (9, &[4])]);
+        let plan = simulator.fleet.consolidate(Default::default()).unwrap();
+        for _ in 0..20 {
+            simulator.tick_and_tell();
+            if loses_a_vm {
+                simulator.break_postcopies("a");
+            }
+            simulator.save_and_elect_leader();
+        }
+        let host = simulator.fleet.host(&plan.hosts[0]).unwrap();
+        assert_eq!((host.vms, host.consolidating), (0, false));
+        assert_eq!(host.emptied_by, Some(plan.id.unwrap()).filter(|_| !loses_a_vm));
+    }
 }

@@ -3,9 +3,13 @@
 //! It is a rollout's first wave with no patch: the same hosts are chosen and emptied, and each then
 //! opens again. Nothing depends on it, so a host is given up at its first trouble.
 
+use std::collections::HashMap;
+
+use decant_api::VmOutcome;
 use decant_api::controller::{Consolidate, Consolidation};
 
-use super::{Error, Fleet};
+use super::moves::MoveRecord;
+use super::{ConsolidationPart, Error, Fleet};
 use crate::planner::{self, Reservation};
 
 impl Fleet {
@@ -13,9 +17,15 @@ impl Fleet {
     pub fn consolidate(&mut self, request: Consolidate) -> Result<Consolidation, Error> {
         let (plan, reservations) = self.consolidation(request)?;
         self.end_rebalance(true);
-        plan.hosts.iter().for_each(|name| self.amend(name, |it| it.is_consolidating = true));
+        let (id, moves_from) = (self.draw_id(), self.bookmark(self.time_of_day_ms()));
+        let part = Box::new(ConsolidationPart { id, moves_from, is_emptied: false });
+        for name in &plan.hosts {
+            self.amend(name, |it| {
+                (it.is_consolidating, it.consolidation) = (true, Some(part.clone()))
+            });
+        }
         self.plan.reservations = reservations;
-        Ok(plan)
+        Ok(Consolidation { id: Some(id), ..plan })
     }
 
     /// What [`Self::consolidate`] would do.
@@ -39,12 +49,27 @@ impl Fleet {
     /// Opens the hosts that have been emptied, and those that cannot be.
     pub(super) fn advance_consolidation(&mut self) {
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
-            if self.hosts[&name].occupants().next().is_none()
-                || self.plan.blocked.contains_key(&name)
-            {
+            let is_over = |it: &MoveRecord| it.outcome(|host| self.is_reachable(host)).0.is_over();
+            let is_empty = self.hosts[&name].occupants().next().is_none();
+            if is_empty && self.is_reachable(&name) && self.moves.open_at(&name).all(is_over) {
+                let is_emptied = !self.may_have_lost_a_vm(&name);
+                self.amend(&name, |it| {
+                    it.is_consolidating = false;
+                    it.consolidation.iter_mut().for_each(|part| part.is_emptied = is_emptied);
+                });
+            } else if self.plan.blocked.contains_key(&name) {
                 self.end_consolidation(&name);
             }
         }
+    }
+
+    /// Whether a move from a host has lost its VM in the consolidation, or left it in doubt.
+    fn may_have_lost_a_vm(&self, host: &str) -> bool {
+        let part = self.hosts[host].intent.consolidation.iter();
+        let ends =
+            part.flat_map(|it| self.ends_since(&it.moves_from)).filter(|it| it.source == host);
+        let latest = HashMap::<_, _>::from_iter(ends.map(|it| (it.vm, it.failure)));
+        latest.into_values().flatten().any(|it| it.vm_outcome != VmOutcome::Stayed)
     }
 
     pub(super) fn end_consolidation(&mut self, host: &str) {

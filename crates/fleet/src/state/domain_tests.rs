@@ -51,6 +51,37 @@ fn a_domain_that_is_shut_off_is_forgotten_and_one_that_goes_down_with_its_host_h
 }
 
 #[test]
+fn a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_looked() {
+    for (is_noticed_late, has_moved) in [(false, false), (false, true), (true, false)] {
+        let mut script = with_a_domain(Some(MigrationEngine::Decant));
+        scans(&mut script, "b");
+        script.now_ms = 10_000;
+        if !is_noticed_late {
+            script.fleet.handle_unreachable("b", "cut off");
+        }
+        script.step();
+        lists(&mut script, "a", Vec::new());
+        script.step();
+        script.fleet.handle_unreachable("b", "cut off");
+        assert_eq!(states(&script), [VmState::Unknown]);
+
+        let mut script = script.with_a_new_controller();
+        lists(&mut script, "a", Vec::new());
+        script.fleet.handle_unreachable("b", "cut off");
+        script.step();
+        assert_eq!(script.fleet.vms()[0].host, "b");
+        assert!(matches!(script.fleet.destroy_vm("web"), Err(Error::Silent { .. })));
+
+        let found = Vec::from_iter(has_moved.then(|| domain("b", "1", None, VmState::Running)));
+        lists(&mut script, "b", found.clone());
+        assert_eq!(script.fleet.vms().len(), found.len());
+        script.step();
+        let entries = script.with_a_new_controller().store.vms;
+        assert!(entries.values().map(|it| &it.host).eq(found.iter().map(|it| &it.host)));
+    }
+}
+
+#[test]
 fn a_domain_that_vanishes_in_a_move_has_not_been_shut_off() {
     let mut script = with_a_domain(Some(MigrationEngine::Decant));
     let order = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();

@@ -77,6 +77,23 @@ impl Fleet {
         Bookmark { at_ms, cursor: self.last_cursor(), pending }
     }
 
+    /// The ends since a bookmark, told or not, oldest first. Those that one host could have invented are left out.
+    pub(super) fn ends_since(&self, start: &Bookmark) -> impl Iterator<Item = MigrationSummary> {
+        let history = &self.told_ends.history;
+        let told = history.places_after(start).map(|it| &history.at(it).1);
+        let untold = self
+            .untold_ends()
+            .filter(|it| !start.pending.contains(&it.migration) && !self.is_hearsay(it.migration));
+        told.filter(|it| !it.is_hearsay).map(|it| it.summary.clone()).chain(untold)
+    }
+
+    fn is_hearsay(&self, id: MigrationId) -> bool {
+        match self.moves.get(id) {
+            Some(record) => record.is_hearsay(),
+            None => self.moves.inherited().get(&id).is_some_and(|it| it.is_hearsay),
+        }
+    }
+
     /// Notes that the history may lack any move that has ended so far.
     pub(super) fn mark_history_gap(&mut self) {
         self.told_ends.history.gap = self.next_cursor(self.time_of_day_ms());
@@ -147,10 +164,7 @@ impl Fleet {
             ended_ms,
             downtime_us: migration.and_then(|it| it.stats.downtime_us),
             previous_cursor,
-            is_hearsay: match self.moves.get(id) {
-                Some(record) => record.is_hearsay(),
-                None => self.moves.inherited().get(&id).is_some_and(|it| it.is_hearsay),
-            },
+            is_hearsay: self.is_hearsay(id),
         };
         // In this order, since a leader may die between any two changes.
         self.changes.record(Change::ToldEnd(cursor, Some(record.clone())));
@@ -188,6 +202,9 @@ impl Fleet {
 
     fn drop_old_ends(&mut self) {
         let last_outdated = self.rollout.as_ref().map_or(0, |it| it.start().cursor);
+        let rebalance = self.rebalance.as_ref().filter(|it| it.ended_ms.is_none());
+        let back_to = rebalance.and_then(|it| it.back_to.as_ref());
+        let last_outdated = back_to.map_or(last_outdated, |it| it.cursor.min(last_outdated));
         let max_bytes = BASE_BYTES + BYTES_PER_VM * self.registry.len();
         let ToldEnds { history, cursors } = &mut self.told_ends;
         for count in 0..history.len.saturating_sub(REPLAYED + self.hosts.len()).min(EXCESS_PER_END)

@@ -65,7 +65,7 @@ impl Fleet {
         index.qualified_keys.extend(self.registry.keys().filter(|it| it.contains('/')).cloned());
         for entry in self.registry.values() {
             *index.entry_counts.entry(entry.host.clone()).or_default() += 1;
-            if super::names::is_alive(entry) {
+            if super::names::is_alive(entry) && !super::vanished::has_vanished(entry) {
                 let live = index.live_entries.entry(entry.host.clone()).or_default();
                 *live = (live.0 + 1, live.1 + entry.spec.memory_mib);
             }

@@ -10,7 +10,7 @@ use decant_api::rollout::{Policy, State, Turn};
 use decant_api::rules::{Labels, VmRules};
 use decant_api::{
     Failure, FailureKind, Mark, Migration, MigrationEngine, MigrationId, Milestone, Parameters,
-    Phase, Stats, Vm, VmOutcome, VmSpec,
+    Phase, Stats, Vm, VmOutcome, VmSpec, VmState,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,9 @@ pub struct Outcome {
     /// No leader is known to have made an event of this end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_untold: bool,
+    /// The registry was brought up to date first. A leader of f0f1ece6 waits for the destination's report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_registered: bool,
     #[serde(flatten)]
     pub(super) age: Age,
 }
@@ -196,6 +199,9 @@ pub struct MoveOrder {
     /// The source's copy still had that epoch when its next move was ordered.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_overtaken: bool,
+    /// When the destination said that it had resumed the guest. It forgets that in a reboot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) resumed_us: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) testimony: Option<Box<Testimony>>,
     #[serde(flatten)]
@@ -209,7 +215,7 @@ impl MoveOrder {
         source_epoch: u64,
         summary: Summary,
     ) -> Self {
-        let (has_ended, is_overtaken, testimony, age) = Default::default();
+        let (has_ended, is_overtaken, resumed_us, testimony, age) = Default::default();
         let is_counted = Some(false);
         Self {
             hosts,
@@ -219,6 +225,7 @@ impl MoveOrder {
             has_ended,
             is_counted,
             is_overtaken,
+            resumed_us,
             testimony,
             age,
         }
@@ -242,6 +249,7 @@ impl MoveOrder {
             summary: Some(self.summary.clone()),
             is_hearsay: false,
             is_untold: true,
+            is_registered: false,
             age: self.age,
         }
     }
@@ -369,6 +377,9 @@ pub struct HostIntent {
     /// The host's VMs are leaving to gather spare memory. It then opens again, so it is never drained.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_consolidating: bool,
+    /// The latest consolidation that has chosen the host. A controller of f0f1ece6 drops it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consolidation: Option<Box<ConsolidationPart>>,
     /// The brownout goal of that drain, in place of each VM's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_brownout_ms: Option<u64>,
@@ -453,6 +464,7 @@ impl HostIntent {
             drain_id: None,
             drain_start: None,
             is_consolidating: false,
+            consolidation: None,
             max_brownout_ms: None,
             rollout_step: None,
             outdated: false,
@@ -495,6 +507,16 @@ impl HostIntent {
     pub(super) fn set_cordon(&mut self, cordoned: bool) {
         (self.cordoned, self.cordoned_by_failure) = (cordoned, false);
     }
+}
+
+/// One host's part in a consolidation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsolidationPart {
+    pub(super) id: u64,
+    /// Where the consolidation's moves begin in the history.
+    pub(super) moves_from: Bookmark,
+    /// The host has said that it is empty, and no VM was lost on its way from there.
+    pub(super) is_emptied: bool,
 }
 
 /// How far a host has come in a rollout.
@@ -628,6 +650,8 @@ pub(super) struct Changes {
     pub saved: u64,
     /// The number of the last change that recorded an order, an outcome or its event.
     pub last_outcome: u64,
+    /// The number of the last change that recorded a VM as failed.
+    pub last_death: u64,
 }
 
 impl Changes {
@@ -639,6 +663,8 @@ impl Changes {
         | Change::ToldEnd(_, Some(_)) = change
         {
             self.last_outcome = self.made;
+        } else if matches!(&change, Change::Vm(_, Some(vm)) if vm.state == VmState::Failed) {
+            self.last_death = self.made;
         }
         self.unwritten.push(change);
         self.made

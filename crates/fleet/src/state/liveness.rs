@@ -10,7 +10,7 @@ use decant_api::{LIBVIRT, Vm, VmOutcome, VmSpec, VmState, word};
 use super::names::{MAX_NAMED, either, identity, is_alive, is_same_vm};
 use super::rivals::Certainty;
 use super::views::rank;
-use super::{Fleet, HostRecord};
+use super::{Fleet, HostRecord, Outcome};
 
 /// The hosts that may hold a copy which no report shows. Finding them takes a pass over all.
 #[derive(Default)]
@@ -116,10 +116,25 @@ impl Fleet {
         copy.state == VmState::Running && self.hosts.get(&copy.host).is_some_and(is_current)
     }
 
-    /// Whether only the registry puts a VM on its host, and the store has a later order to move it.
+    /// Whether only the registry puts a VM on its host, and the store has a later move of it.
     fn may_have_left_unheard(&self, vm: &Vm) -> bool {
+        let name = &vm.spec.name;
         self.hosts.get(&vm.host).is_some_and(HostRecord::is_wordless)
-            && self.moves.orders_of_vm(&vm.spec.name).any(|it| it.summary.epoch > vm.epoch)
+            && (self.moves.orders_of_vm(name).any(|it| it.summary.epoch > vm.epoch)
+                || self.unregistered_arrivals(name).next().is_some())
+    }
+
+    /// The destinations of the completed moves that a VM's entry may have missed. Those moves may as well
+    /// be of an earlier VM of that name, so they rule no host out.
+    fn unregistered_arrivals<'a>(&'a self, vm: &'a str) -> impl Iterator<Item = &'a String> {
+        let may_be_missed = move |&(epoch, it): &(u64, &Outcome)| {
+            it.failure.is_none()
+                && !(it.is_registered || it.is_hearsay)
+                && self
+                    .entries_of(vm)
+                    .any(|(_, entry)| entry.epoch <= epoch && entry.host != it.hosts[1])
+        };
+        self.moves.outcomes_of_vm(vm).filter(may_be_missed).map(|(_, it)| &it.hosts[1])
     }
 
     /// Names the hosts that may have a VM, of which `last` is the last that is known.
@@ -226,7 +241,6 @@ impl Fleet {
         for (_, outcome) in self.moves.outcomes_of_vm(vm).filter(|(it, _)| *it >= epoch) {
             let to = &outcome.hosts[1];
             let may_have_arrived = match outcome.vm_outcome() {
-                // Any other has moved the VM's entry.
                 None => {
                     outcome.is_hearsay && !self.is_reachable(to) && !self.was_removed_since(vm, to)
                 }
@@ -235,6 +249,8 @@ impl Fleet {
             };
             traced.extend(may_have_arrived.then_some(to));
         }
+        let is_wordless = |to: &&String| silent(to).is_some_and(HostRecord::is_wordless);
+        traced.extend(self.unregistered_arrivals(vm).filter(is_wordless));
         // Each order is in the store before a host hears of it. But others move domains too.
         let has_whole_trace = !traced.is_empty() && entries().all(|it| it.spec.vmm != LIBVIRT);
         Holders {

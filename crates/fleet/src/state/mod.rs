@@ -73,12 +73,14 @@ mod silences;
 mod snapshot;
 #[cfg(test)]
 mod status_tests;
+mod stranded;
 #[cfg(test)]
 mod takeover_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;
 mod validation;
+mod vanished;
 mod views;
 mod vm_index;
 mod vm_list;
@@ -105,8 +107,8 @@ pub use hooks::{HookEnd, HookRun, Hooks};
 use host::HostRecord;
 use intent::Changes;
 pub use intent::{
-    Bookmark, Change, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent, RolloutIntent,
-    RolloutStep, Summary, ToldEnd,
+    Bookmark, Change, ConsolidationPart, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent,
+    RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
 pub use last_words::Silence;
 use move_records::MoveRecords;
@@ -134,6 +136,8 @@ pub struct Fleet {
     /// See [`Intent::vms`].
     registry: IndexMap<String, Vm>,
     index: VmIndex,
+    /// The keys of the entries that have [vanished], each with the time of the first step since.
+    vanished: BTreeMap<String, Option<u64>>,
     /// See [`Intent::boots`].
     boots: BTreeMap<String, OpenBoot>,
     /// The VMs that are being destroyed, once for each request. They neither move nor boot.
@@ -193,6 +197,9 @@ impl Fleet {
                 .map(|(name, host)| (name, HostRecord::new(host)))
                 .collect(),
             index: VmIndex::of(&intent.vms),
+            vanished: (intent.vms.iter().filter(|(_, it)| vanished::has_vanished(it)))
+                .map(|(key, _)| (key.clone(), None))
+                .collect(),
             registry: intent.vms.into_iter().collect(),
             boots: BTreeMap::new(),
             destroying: Vec::new(),
@@ -300,7 +307,7 @@ impl Fleet {
         let is_same_boot = self.hosts[&name].last_boot_id() == Some(&report.boot_id);
         self.end_silence(&name);
         if is_same_boot {
-            self.deregister_shut_off(&name, &vms_gone);
+            self.note_vanished(&name, &vms_gone);
         }
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
@@ -395,6 +402,7 @@ impl Fleet {
         self.watch_nova(now_ms);
         self.note_rivals();
         self.register_losses();
+        self.forget_vanished();
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_consolidation();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use decant_api::{Failure, FailureKind, Migration, MigrationId, Phase, VmOutcome};
 
 use super::intent::{Age, Change, Changes, MoveOrder, Outcome, Summary};
-use super::moves::{MoveRecord, lost_records};
+use super::moves::{MoveRecord, lost_records, resumed_us};
 use super::retired::Retired;
 use crate::planner::rates_differ;
 
@@ -187,7 +187,8 @@ impl MoveRecords {
         self.freeze(id, outcome, changes);
     }
 
-    fn freeze(&mut self, id: MigrationId, outcome: Outcome, changes: &mut Changes) {
+    /// Gives a move its final outcome, and queues that for the store.
+    pub fn freeze(&mut self, id: MigrationId, outcome: Outcome, changes: &mut Changes) {
         changes.record(Change::Outcome(id, Some(outcome.clone())));
         if self.orders.remove(&id).is_some() {
             changes.record(Change::Order(id, None));
@@ -345,6 +346,7 @@ impl MoveRecords {
                 refusal: None,
                 forgotten_by: None,
                 answered_us: None,
+                resumed_us: self.orders.get(&attempt.id).and_then(|it| it.resumed_us),
                 source_lost: false,
                 destination_removed: false,
                 source_removed: false,
@@ -396,12 +398,11 @@ impl MoveRecords {
         news
     }
 
-    /// Freezes an unsettled move's outcome and queues it for the store, if reports have made it final.
-    pub fn settle_reported(
+    /// An unsettled move's outcome, if reports have made it final. An end in doubt is only noted as untold.
+    pub fn reported_outcome(
         &mut self,
         id: MigrationId,
         is_reachable: impl Fn(&str) -> bool,
-        changes: &mut Changes,
     ) -> Option<Outcome> {
         let record = self.all.get(&id)?;
         let Some(failure) = record.final_outcome(&is_reachable) else {
@@ -410,17 +411,16 @@ impl MoveRecords {
             }
             return None;
         };
-        let outcome = Outcome {
+        Some(Outcome {
             hosts: record.hosts(),
             failure,
             downtime_us: record.downtime_us(),
             summary: Some(Summary::of(&record.merged(&is_reachable))),
             is_hearsay: record.is_hearsay(),
             is_untold: true,
+            is_registered: false,
             age: Age { begun: Some(record.begun), retired: self.retired.place_of(id) },
-        };
-        self.freeze(id, outcome.clone(), changes);
-        Some(outcome)
+        })
     }
 
     /// Notes that only a report of `host` can tell whether a move is still listed.
@@ -456,6 +456,9 @@ impl MoveRecords {
         }
         let (phase, rate) = (view.phase, view.stats.path_rate);
         let record = self.entry(&view, now_ms);
+        if host == record.attempt.destination {
+            record.resumed_us = record.resumed_us.or(resumed_us(&view));
+        }
         let earlier = record.side(host).replace(view);
         if record.renew_figures() {
             changes.record(Change::Outcome(record.attempt.id, record.settled.clone()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_api::{Failure, FailureKind, Migration, Milestone, Phase, Stats, VmOutcome};
+use decant_api::{Failure, FailureKind, Mark, Migration, Milestone, Phase, Stats, VmOutcome};
 use decant_core::timeout::SourceWatch;
 
 use super::downtime;
@@ -44,6 +44,8 @@ pub(super) struct MoveRecord {
     pub forgotten_by: Option<String>,
     /// The source's clock at its first report after the order had been carried out.
     pub answered_us: Option<u64>,
+    /// See [`MoveOrder::resumed_us`](super::MoveOrder::resumed_us).
+    pub resumed_us: Option<u64>,
     /// The source lost both its records and its copy during the move.
     pub source_lost: bool,
     /// An operator has vouched that the destination is off for good.
@@ -121,6 +123,9 @@ impl MoveRecord {
                     merged.timeline.push(*mark);
                 }
             }
+        }
+        if let Some(at_us) = self.resumed_us.filter(|_| resumed_us(&merged).is_none()) {
+            merged.timeline.push(Mark { milestone: Milestone::Resumed, at_us });
         }
         // A source forgets its moves when it reboots, and a destination counts no bytes.
         if let (None, Some(Outcome { summary: Some(stored), .. })) = (&self.source, &self.settled) {
@@ -256,6 +261,17 @@ impl MoveRecord {
         }
     }
 
+    /// Whether the guest is known to have run on the destination, so that the source's copy is stale.
+    pub fn has_resumed(&self) -> bool {
+        match self.trusted_outcome() {
+            Some(outcome) => outcome.vm_outcome() != Some(VmOutcome::Stayed),
+            None => {
+                self.resumed_us.is_some()
+                    || self.source.as_ref().is_some_and(Migration::has_resumed)
+            }
+        }
+    }
+
     /// The downtime: the source's measurement, unless there is none or it [is late](downtime::is_late).
     pub fn downtime_us(&self) -> Option<u64> {
         let views = self.source.as_ref().zip(self.destination.as_ref());
@@ -368,6 +384,11 @@ impl MoveRecord {
 pub(super) fn lost_records() -> Failure {
     let message = "it lost its records, as in a reboot".into();
     Failure { kind: FailureKind::PeerLost, vm_outcome: VmOutcome::InDoubt, message }
+}
+
+/// When a view says that the guest was resumed on the destination.
+pub(super) fn resumed_us(view: &Migration) -> Option<u64> {
+    view.timeline.iter().find(|it| it.milestone == Milestone::Resumed).map(|it| it.at_us)
 }
 
 fn by_host(host: &str, failure: &Failure) -> Failure {

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 
 use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
 
+use super::vanished::has_vanished;
 use super::{Error, Fleet};
 
 /// The VM that a request is about.
@@ -110,7 +111,8 @@ impl Fleet {
     }
 
     pub(super) fn is_listed(&self, name: &str) -> bool {
-        self.entries_of(name).next().is_some() || self.copies_of(name).next().is_some()
+        self.entries_of(name).any(|(_, it)| !has_vanished(it))
+            || self.copies_of(name).next().is_some()
     }
 
     /// The copies that hosts report of a VM.

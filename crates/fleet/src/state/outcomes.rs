@@ -37,8 +37,13 @@ impl Fleet {
             self.moves.amend_order(id, &mut self.changes, |it| it.is_counted = Some(true));
         }
         let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
-        match self.moves.settle_reported(id, is_reachable, &mut self.changes) {
-            Some(outcome) => self.register_outcome(&outcome),
+        match self.moves.reported_outcome(id, is_reachable) {
+            Some(mut outcome) => {
+                // In this order, since a leader may die between any two changes.
+                self.register_outcome(&outcome);
+                outcome.is_registered = !outcome.is_hearsay;
+                self.moves.freeze(id, outcome, &mut self.changes);
+            }
             None => self.store_testimony(id),
         }
     }
@@ -127,9 +132,14 @@ impl Fleet {
             hosts.map(|host| host.is_some_and(|it| it.reachable)),
             hosts.map(|host| host.is_some_and(|it| it.listed.contains(&id))),
         );
-        if self.moves.order_of(id).is_some_and(|it| it.testimony.as_deref() != testimony.as_ref()) {
-            self.moves
-                .amend_order(id, &mut self.changes, |it| it.testimony = testimony.map(Box::new));
+        let resumed_us = record.resumed_us;
+        let is_stored = |it: &MoveOrder| {
+            (it.testimony.as_deref(), it.resumed_us) == (testimony.as_ref(), resumed_us)
+        };
+        if !self.moves.order_of(id).is_none_or(is_stored) {
+            self.moves.amend_order(id, &mut self.changes, |it| {
+                (it.testimony, it.resumed_us) = (testimony.map(Box::new), resumed_us);
+            });
         }
     }
 
@@ -139,12 +149,6 @@ impl Fleet {
             self.hosts.get_mut(name).map(|host| host.listed.insert(id));
         }
         self.infer_counted_doubts();
-        // An earlier release stores an outcome with no change to the registry, and a leader may die
-        // between the two.
-        let completed = self.moves.inherited().values().filter(|it| it.failure.is_none());
-        let mut completed = Vec::from_iter(completed.cloned());
-        completed.sort_by_key(|it| it.summary.as_ref().map(|it| it.epoch));
-        completed.iter().for_each(|outcome| self.register_outcome(outcome));
         self.moves.ids().into_iter().for_each(|id| self.retire_if_unlisted(id, false));
     }
 

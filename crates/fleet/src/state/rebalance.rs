@@ -2,15 +2,15 @@
 //!
 //! The store has only the goal. A leader plans the whole way there, and works through that plan.
 //! Once nothing moves and nothing can start, it plans again; a plan with no move is the end.
+//! What is left undone then is [counted](super::stranded).
 
-use decant_api::controller::Blocker;
+use decant_api::VmOutcome;
 use decant_api::rebalance::{
     Rebalance, RebalanceGoal, RebalancePlan, RebalanceState, StartRebalance, Stranded,
 };
-use decant_api::{Vm, VmOutcome};
 
 use super::intent::RebalanceIntent;
-use super::names::is_alive;
+use super::stranded::Route;
 use super::{Change, Error, Fleet, Order};
 use crate::planner::{self, Goal, MoveQueue, Origins, Refusals, Snapshot};
 
@@ -28,8 +28,8 @@ pub(super) struct Progress {
     plans: usize,
     /// An operator has asked this leader, and not an earlier one.
     is_requested: bool,
-    /// The VM, source and destination of each move that the plan waits for.
-    moving: Vec<[String; 3]>,
+    /// The moves that the plan waits for.
+    moving: Vec<Route>,
     /// When a plan was last made, or something last moved.
     active_ms: u64,
     /// When the first plan was made.
@@ -55,34 +55,30 @@ impl Fleet {
         request: &StartRebalance,
         refusals: &Refusals,
     ) -> Result<RebalancePlan, Error> {
-        let goal = self.goal_of(&self.rebalance_intent(request)?);
         let snapshot = Snapshot { refusals, ..self.snapshot(self.now_ms) };
-        Ok(self.plan_rebalance(&snapshot, &goal, true).0)
+        let mut progress = Progress { is_requested: true, ..Progress::default() };
+        Ok(self.plan_rebalance(&snapshot, &self.rebalance_intent(request)?, &mut progress))
     }
 
-    /// The planner knows no VMs of a host that this leader has never heard, so the registry adds those.
+    /// Makes a plan, and gives `progress` its moves and those that it counts on.
     fn plan_rebalance(
         &self,
         snapshot: &Snapshot,
-        goal: &Goal,
-        is_requested: bool,
-    ) -> (RebalancePlan, MoveQueue) {
+        intent: &RebalanceIntent,
+        progress: &mut Progress,
+    ) -> RebalancePlan {
+        let (goal, is_requested) =
+            (self.goal_of(intent), std::mem::take(&mut progress.is_requested));
         let (mut plan, queue) =
-            planner::rebalance(snapshot, &self.plan.reservations, goal, is_requested);
-        if let Goal::Back(origins) = goal {
-            let is_unheard =
-                |it: &&Vm| self.hosts.get(&it.host).is_some_and(|it| it.last_boot_id().is_none());
-            let unheard = self.registry.values().filter(is_unheard).filter(|it| is_alive(it));
-            for Vm { spec, host, .. } in
-                unheard.filter(|it| origins.is_displaced(&it.spec, &it.host))
-            {
-                let reason = format!("its host `{host}` does not answer");
-                plan.stranded.blockers.push(Blocker { vm: Some(spec.name.clone()), reason });
-                plan.stranded.count += 1;
+            planner::rebalance(snapshot, &self.plan.reservations, &goal, is_requested);
+        (progress.queue, progress.moving) = (queue, self.moving_and_cut_off().0);
+        if let (Goal::Back(origins), Some(start)) = (&goal, &intent.back_to) {
+            progress.moving.extend(self.add_not_back(origins, &mut plan.stranded));
+            if self.told_ends.history.dropped_until_ms(start).is_some() {
+                plan.stranded.add(None, "the store no longer has every move since then");
             }
-            plan.stranded.blockers.truncate(Stranded::MAX_BLOCKERS);
         }
-        (plan, queue)
+        plan
     }
 
     /// Starts no further move. Those under way finish.
@@ -158,7 +154,7 @@ impl Fleet {
             history.places_after(start).map(|it| &history.at(it).1).filter(|it| !it.is_hearsay)
         {
             let it = &end.summary;
-            if it.failure.as_ref().is_none_or(|it| it.vm_outcome == VmOutcome::InDoubt) {
+            if it.failure.as_ref().is_none_or(|it| it.vm_outcome != VmOutcome::Stayed) {
                 match &end.uuid {
                     Some(uuid) => origins.follow_domain(&it.vm, uuid, &it.source),
                     None => {
@@ -198,14 +194,6 @@ impl Fleet {
         }
     }
 
-    fn is_moving(&self, [vm, source, destination]: &[String; 3]) -> bool {
-        self.is_reachable(source)
-            && self.is_reachable(destination)
-            && (self.hosts[source].departing.contains(vm)
-                || self.moves.open_at(source).any(|it| it.attempt.vm == *vm && !it.is_hearsay())
-                || self.is_settling(vm))
-    }
-
     fn needs_plan(&self, Progress { queue, plans, moving, active_ms, .. }: &Progress) -> bool {
         let is_spent = || queue.count() == 0 || self.now_ms >= active_ms + STALL_TIMEOUT_MS;
         let mut backoffs = self.backoff.by_vm.values().flatten();
@@ -219,57 +207,20 @@ impl Fleet {
     /// Returns whether the rebalance goes on.
     fn plan_again(&mut self, progress: &mut Progress) -> bool {
         let intent = self.rebalance.clone().expect("it is under way");
-        let (snapshot, goal) = (self.snapshot(self.now_ms), self.goal_of(&intent));
-        let is_requested = std::mem::take(&mut progress.is_requested);
-        let (mut plan, mut queue) = self.plan_rebalance(&snapshot, &goal, is_requested);
+        let mut plan = self.plan_rebalance(&self.snapshot(self.now_ms), &intent, progress);
         let began_ms = *progress.began_ms.get_or_insert(self.now_ms);
-        if let Goal::Spread = goal {
-            plan.stranded = self.failed_since(began_ms);
+        if intent.back_to.is_none() {
+            plan.stranded = self.not_spread(intent.moves_from.as_ref(), began_ms);
             // While VMs come and go, there is always a little more to even out.
             if progress.plans == MAX_PLANS {
-                queue = MoveQueue::default();
+                (progress.queue, progress.moving) = Default::default();
             }
         }
-        // The plan counts on the moves that are under way, whoever has ordered them.
-        let under_way = snapshot.transfers.iter().map(|it| [it.vm, it.source, it.destination]);
-        let (moving, cut_off): (_, Vec<_>) =
-            under_way.map(|it| it.map(String::from)).partition(|it| self.is_moving(it));
-        (progress.queue, progress.moving) = (queue, moving);
-        for [vm, source, destination] in cut_off.into_iter().filter(|it| self.bears_on(&goal, it)) {
-            let silent = if self.is_reachable(&source) { destination } else { source };
-            let reason = format!("host `{silent}` fell silent during its move");
-            plan.stranded.blockers.push(Blocker { vm: Some(vm), reason });
-            plan.stranded.count += 1;
-        }
-        plan.stranded.blockers.truncate(Stranded::MAX_BLOCKERS);
         (progress.plans, progress.active_ms) = (progress.plans + 1, self.now_ms);
         if plan.stranded != intent.stranded {
             self.set_rebalance(RebalanceIntent { stranded: plan.stranded, ..intent });
         }
         plan.move_count + progress.moving.len() > 0 && progress.plans <= MAX_PLANS
-    }
-
-    /// Whether a move that a silent host has left open may end short of the goal.
-    fn bears_on(&self, goal: &Goal, [vm, source, destination]: &[String; 3]) -> bool {
-        let hosts = [source, destination];
-        let may_miss = match goal {
-            Goal::Spread => true,
-            Goal::Back(origins) => (self.entries_of(vm))
-                .any(|(_, it)| hosts.iter().any(|host| origins.is_displaced(&it.spec, host))),
-        };
-        may_miss && !hosts.iter().all(|host| self.is_reachable(host))
-    }
-
-    /// The VMs whose latest moves have failed since then.
-    fn failed_since(&self, since_ms: u64) -> Stranded {
-        let mut blockers = Vec::from_iter(self.backoff.by_vm.iter().filter_map(|(vm, failed)| {
-            let last = failed.last().filter(|it| it.until_ms > since_ms)?;
-            Some(Blocker { vm: Some(vm.clone()), reason: last.reason.clone() })
-        }));
-        let count = blockers.len();
-        blockers.sort_by(|one, other| one.vm.cmp(&other.vm));
-        blockers.truncate(Stranded::MAX_BLOCKERS);
-        Stranded { count, blockers }
     }
 
     fn start_moves(&mut self, progress: &mut Progress, limit: usize, orders: &mut Vec<Order>) {
@@ -287,7 +238,8 @@ impl Fleet {
     /// `None` if none is under way.
     pub(super) fn end_rebalance(&mut self, is_aborted: bool) -> Option<()> {
         let intent = self.rebalance.clone().filter(|it| it.ended_ms.is_none())?;
-        let moves_left = std::mem::take(&mut self.rebalancing).queue.count();
+        let Progress { queue, moving, .. } = std::mem::take(&mut self.rebalancing);
+        let moves_left = queue.count() + if is_aborted { 0 } else { moving.len() };
         let ended_ms = Some(self.time_of_day_ms());
         let history = &self.told_ends.history;
         let moves_completed = intent.moves_from.as_ref().map(|start| {

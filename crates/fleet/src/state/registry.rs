@@ -11,6 +11,7 @@ use decant_api::{LIBVIRT, MigrationId, Vm, VmOutcome, VmSpec, VmState, WarningKi
 
 use super::names::{Target, is_alive, is_same_vm};
 use super::validation::MAX_VMS;
+use super::vanished::has_vanished;
 use super::views::rank;
 use super::{Change, Fleet, HostRecord, Outcome};
 
@@ -27,15 +28,20 @@ impl Fleet {
         if !at_rest {
             return;
         }
+        let is_full = |it: &Self| it.index.entry_counts.get(&copy.host) >= Some(&MAX_VMS);
+        if is_full(self) {
+            self.forget_first_vanished(&copy.host);
+        }
         let (entry, uuid) = (as_entry(copy), copy.spec.uuid());
         let supersedes = |last: &Vm| match last.host == entry.host {
             true => *last != entry,
+            false if has_vanished(last) => is_alive(&entry),
             // The entry may be of an earlier VM of this name, whose epoch came from a faster clock.
             false => {
                 rank(&entry) > rank(last) || entry.state == VmState::Running && self.is_gone(last)
             }
         };
-        let has_room = || self.index.entry_counts.get(&copy.host).is_none_or(|&it| it < MAX_VMS);
+        let has_room = || !is_full(self);
         // A host has one VM of a name, so an earlier one there is gone.
         let earlier = || self.entries_of(name).find(|(_, vm)| vm.host == copy.host);
         let key = match self.entry_of(&copy.spec).or_else(earlier) {
@@ -49,9 +55,10 @@ impl Fleet {
         self.put_entry(key, entry);
     }
 
-    fn put_entry(&mut self, key: String, entry: Vm) {
+    pub(super) fn put_entry(&mut self, key: String, entry: Vm) {
         self.registry.get(&key).inspect(|earlier| self.index.count_out(&key, earlier));
         self.index.count_in(&key, &entry);
+        self.vanished.remove(&key);
         if let Some(earlier) = self.registry.insert(key.clone(), entry.clone()) {
             self.note_replaced(&earlier);
         }
@@ -106,12 +113,15 @@ impl Fleet {
     /// Records the VMs that their hosts no longer have. Otherwise a later leader that cannot hear
     /// such a host would list them as running.
     pub(super) fn register_losses(&mut self) {
-        let is_lost = |entry: &Vm| is_alive(entry) && self.is_gone(entry);
+        // A host that is busy counts too, since the list shows its word at once.
+        let is_lost =
+            |entry: &Vm| is_alive(entry) && !has_vanished(entry) && self.is_unreported(entry);
         let mut names = Vec::from_iter(self.restless_names());
         names.retain(|name| self.entries_of(name).any(|(_, entry)| is_lost(entry)));
         for vm in self.missing(&names) {
-            let is_news =
-                |(_, it): &(_, &Vm)| it.spec == vm.spec && it.state != vm.state && self.is_gone(it);
+            let is_news = |(_, it): &(_, &Vm)| {
+                it.spec == vm.spec && it.state != vm.state && self.is_unreported(it)
+            };
             let key = self.entries_of(&vm.spec.name).find(is_news).map(|(key, _)| key.clone());
             if let Some(key) = key {
                 self.charge(
@@ -128,13 +138,16 @@ impl Fleet {
         }
     }
 
-    /// Whether an entry's host has been removed, or vouches that it has no such copy.
+    /// Whether an entry's host has been removed, or answers and lists no such copy.
+    fn is_unreported(&self, entry: &Vm) -> bool {
+        let host = self.hosts.get(&entry.host);
+        host.is_none_or(|it| it.reachable && it.copy(&entry.spec.name).is_none())
+    }
+
+    /// The same, and the host vouches for its list.
     fn is_gone(&self, entry: &Vm) -> bool {
-        self.hosts.get(&entry.host).is_none_or(|host| {
-            host.reachable
-                && host.report.as_ref().is_some_and(|it| it.watermark.busy == 0)
-                && host.copy(&entry.spec.name).is_none()
-        })
+        let report = self.hosts.get(&entry.host).and_then(|it| it.report.as_ref());
+        self.is_unreported(entry) && report.is_none_or(|it| it.watermark.busy == 0)
     }
 
     /// The entry of this name that is on `host`.
@@ -154,24 +167,6 @@ impl Fleet {
 
     pub(super) fn entry_of<'a>(&'a self, spec: &'a VmSpec) -> Option<(&'a String, &'a Vm)> {
         self.entries_of(&spec.name).find(|(_, vm)| is_entry_of(vm, spec))
-    }
-
-    /// Forgets the domains that were at rest on a host, and are `gone` from its report in the same boot.
-    /// Others may shut a domain off or move it, and that is no loss. A reboot of its host is.
-    pub(super) fn deregister_shut_off(&mut self, name: &str, gone: &[String]) {
-        let host = &self.hosts[name];
-        let is_shut_off = |Vm { spec, state, .. }: &&Vm| {
-            spec.vmm == LIBVIRT
-                && matches!(state, VmState::Running | VmState::Paused)
-                && !host.departing.contains(&spec.name)
-        };
-        let copies = gone.iter().filter_map(|vm| host.copy(vm));
-        let entries = copies.filter(is_shut_off).filter_map(|copy| self.entry_of(&copy.spec));
-        let entries = entries.filter(|(_, vm)| vm.host == name);
-        for key in entries.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.charge(name, 1, &[&key]);
-            self.remove_entry(key);
-        }
     }
 
     /// Forgets a domain whose guest has shut down in that move, which is no loss either. One that has
@@ -203,9 +198,10 @@ impl Fleet {
         left.iter().for_each(|copy| self.register(copy));
     }
 
-    fn remove_entry(&mut self, key: String) {
+    pub(super) fn remove_entry(&mut self, key: String) {
         if let Some(entry) = self.registry.swap_remove(&key) {
             self.index.count_out(&key, &entry);
+            self.vanished.remove(&key);
             self.note_replaced(&entry);
             self.changes.record(Change::Vm(key, None));
         }
@@ -222,9 +218,7 @@ impl Fleet {
         });
         let is_missing = |vm: &&Vm| {
             let name = &vm.spec.name;
-            let is_outdated = |copy: &Vm| {
-                copy.host != vm.host && !self.is_reachable(&copy.host) && rank(copy) < rank(vm)
-            };
+            let is_outdated = |copy: &Vm| !self.is_reachable(&copy.host) && rank(copy) < rank(vm);
             !(self.copies_of(name).any(|copy| is_entry_of(vm, &copy.spec) && !is_outdated(copy))
                 || self.is_being_destroyed(&vm.spec, &vm.host)
                 || expected.get(name).into_iter().flatten().any(|it| is_entry_of(vm, it)))
@@ -233,7 +227,8 @@ impl Fleet {
             LazyCell::new(|| self.hosts.values().any(HostRecord::is_silent_in_service));
         let entries = names.iter().flat_map(|name| self.entries_of(name)).map(|(_, vm)| vm);
         let presume = |vm: &Vm| self.presume_state(vm.clone(), || *may_hide_a_domain);
-        entries.filter(is_missing).map(presume).collect()
+        let is_shut_off = |vm: &&Vm| has_vanished(vm) && !*may_hide_a_domain;
+        entries.filter(|vm| is_missing(vm) && !is_shut_off(vm)).map(presume).collect()
     }
 
     /// A missing VM has failed, unless its host has yet to report. But others may have moved a domain

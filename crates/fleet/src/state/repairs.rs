@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use decant_api::agent::{Resolve, SourceLoss, Tidy};
-use decant_api::{MigrationId, Milestone, Phase, Vm, VmOutcome, VmState};
+use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::names::identity;
-use super::{Fleet, Order};
+use super::{Fleet, Order, Outcome};
 
 /// The most repairs under way at one host. Each costs a task until the host answers.
 const MAX_REPAIRS: usize = 32;
@@ -170,22 +170,20 @@ impl Fleet {
         if self.copies_of(&held.spec.name).any(is_dead_successor) {
             return Some(false);
         }
-        let Some(view) = &handover?.destination else {
-            // The destination may have told an earlier controller, and rebooted since.
-            return match handover?.trusted_outcome()?.failure.as_ref().map(|it| it.vm_outcome) {
-                Some(VmOutcome::Stayed) => self.check_resolvable(held, true).ok().map(|()| true),
-                None | Some(VmOutcome::Lost) => Some(false),
-                Some(VmOutcome::InDoubt) => None,
-            };
-        };
-        match (view.phase, view.failure.as_ref().map(|failure| failure.vm_outcome)) {
-            (Phase::Completed, _) | (_, Some(VmOutcome::Lost)) => Some(false),
-            (_, Some(VmOutcome::Stayed)) => Some(true),
+        let handover = handover?;
+        // `Some(None)` if the move has completed.
+        let told = handover.destination.as_ref().filter(|view| view.phase.is_over());
+        let told = told.map(|view| view.failure.as_ref().map(|it| it.vm_outcome));
+        // The destination may have told an earlier controller, and rebooted since.
+        let stored = handover.trusted_outcome().filter(|_| handover.destination.is_none());
+        let if_alone = |resume| self.check_resolvable(held, true).ok().map(|()| resume);
+        match told.or(stored.map(Outcome::vm_outcome)) {
+            Some(None | Some(VmOutcome::Lost)) => Some(false),
+            Some(Some(VmOutcome::Stayed)) if told.is_some() => Some(true),
+            Some(Some(VmOutcome::Stayed)) => if_alone(true),
             // The guest has run there, and that host is back without it, as after a power cut.
-            _ if view.timeline.iter().any(|it| it.milestone == Milestone::Resumed)
-                && self.is_reachable(&handover?.attempt.destination) =>
-            {
-                self.check_resolvable(held, true).ok().map(|()| false)
+            _ if handover.has_resumed() && self.is_reachable(&handover.attempt.destination) => {
+                if_alone(false)
             }
             _ => None,
         }
@@ -211,7 +209,7 @@ impl Fleet {
     }
 
     /// The move that left a copy held, unless its record was lost.
-    fn handover_of(&self, held: &Vm) -> Option<&MoveRecord> {
+    pub(super) fn handover_of(&self, held: &Vm) -> Option<&MoveRecord> {
         let candidates = (self.moves.of_vm(&held.spec.name))
             .filter(|it| it.attempt.epoch == held.epoch && it.attempt.source == held.host);
         // Controllers may have given two attempts one epoch. Only one can have reached the source.

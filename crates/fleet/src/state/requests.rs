@@ -63,6 +63,11 @@ pub enum Error {
         "VM `{vm}` also has a copy on host `{host}`, and two must never run; stop or discard one"
     )]
     SecondCopy { vm: String, host: String },
+    #[error(
+        "VM `{vm}` has run on host `{host}` since, so its held copy is stale, and would corrupt \
+         its disks; say `decant vm resolve {vm} --discard`, and boot it afresh"
+    )]
+    Stale { vm: String, host: String },
     #[error("no rollout is under way; see `decant rollout start`")]
     NoRollout,
     #[error("no rebalance is under way; see `decant rebalance --help`")]
@@ -413,6 +418,9 @@ impl Fleet {
     pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(Vm, Resolve), Error> {
         let held = self.select_held(vm)?;
         self.check_resolvable(held, request.resume)?;
+        if let Some(it) = self.handover_of(held).filter(|it| request.resume && it.has_resumed()) {
+            return Err(Error::Stale { vm: vm.into(), host: it.attempt.destination.clone() });
+        }
         Ok((
             held.clone(),
             Resolve { epoch: held.epoch, resume: request.resume, is_elsewhere: false },

@@ -293,6 +293,111 @@ fn a_held_copy_is_discarded_once_a_destination_that_ran_the_guest_is_back_withou
 }
 
 #[test]
+fn a_held_copy_is_never_resumed_once_either_host_has_told_any_leader_that_the_guest_ran() {
+    for (teller, is_removed) in [("a", false), ("a", true), ("b", false), ("b", true)] {
+        let (mut script, attempt) = Script::draining();
+        let (mut arrival, mut end) =
+            (going(&attempt, Phase::PostcopyActive), failed(&attempt, VmOutcome::InDoubt).unwrap());
+        match teller {
+            "a" => end.stats.downtime_us = Some(1),
+            _ => arrival.timeline.push(Mark { milestone: Milestone::Resumed, at_us: 1 }),
+        }
+        script.says("b", Some((Postcopy, 2)), Some(arrival.clone()));
+        let mut script = script.with_a_new_controller();
+        script.says("a", Some((Held, 2)), Some(end));
+        match is_removed {
+            true => script.fleet.remove_host("b").unwrap(),
+            false => script.reboots("b"),
+        }
+        let refusal = script.fleet.resolve_vm("vm", ResolveVm { resume: true }).unwrap_err();
+        assert!(refusal.to_string().contains("is stale"), "{refusal}");
+        assert_eq!(script.fleet.migration(attempt.id).unwrap().timeline, arrival.timeline);
+        script.fleet.resolve_vm("vm", ResolveVm { resume: false }).unwrap();
+        assert_eq!(script.step(), release(false)[..usize::from(!is_removed)]);
+    }
+}
+
+/// The VM has moved to `b`, which has yet to report it at rest.
+fn moved() -> Script {
+    let (mut script, attempt) = Script::draining();
+    let mut end = going(&attempt, Phase::Completed);
+    end.stats.downtime_us = Some(1);
+    script.says("a", None, Some(end));
+    script
+}
+
+fn listed_by_a_deaf_leader(script: Script) -> Vm {
+    let mut fleet = script.with_a_new_controller().fleet;
+    ["a", "b"].into_iter().for_each(|host| fleet.handle_unreachable(host, "cut off"));
+    fleet.vms().remove(0)
+}
+
+#[test]
+fn a_vm_is_shown_as_failed_only_once_the_next_leader_would_agree() {
+    for busy in [0, 1] {
+        let mut script = Script::new();
+        let mut report = Report { boot_id: "second".into(), ..script.report("a", None, None) };
+        report.watermark.busy = busy;
+        script.fleet.handle_report(report);
+        let (shown, count) = script.fleet.vm_snapshot_to_save();
+        assert!(shown.iter().map(|it| it.state).eq([Failed]));
+        let saved = script.fleet.take_changes().0.into_iter().take(count as usize);
+        saved.for_each(|change| script.store.apply(change));
+        assert_ne!(listed_by_a_deaf_leader(script).state, Running);
+    }
+}
+
+#[test]
+fn an_old_move_does_not_carry_off_a_later_vm_of_that_name_whatever_its_epoch() {
+    let mut script = moved();
+    script.says("b", Some((Running, 2)), None);
+    let target = script.fleet.destroy_vm("vm").unwrap();
+    script.says("b", None, None);
+    script.fleet.confirm_destroyed(&target).unwrap();
+    script.says("a", Some((Running, 1)), None);
+    let vm = listed_by_a_deaf_leader(script);
+    assert_eq!((&*vm.host, vm.state), ("a", Running));
+}
+
+#[test]
+fn a_vm_may_be_on_either_host_of_a_move_that_was_stored_with_no_change_to_the_registry() {
+    let before = Script::new().with_a_new_controller().store.vms;
+    let mut script = moved().with_a_new_controller();
+    script.store.vms = before;
+    for outcome in script.store.outcomes.values_mut() {
+        let mut stored = serde_json::to_value(&outcome).unwrap();
+        stored.as_object_mut().unwrap().remove("is_registered");
+        *outcome = serde_json::from_value(stored).unwrap();
+    }
+    let vm = listed_by_a_deaf_leader(script);
+    assert_eq!(vm.state, VmState::Unknown);
+    assert!(vm.reason.as_ref().unwrap().contains("host `a` or `b`"), "{vm:?}");
+}
+
+#[test]
+fn a_vm_whose_move_to_a_silent_host_has_completed_is_not_listed_as_incoming() {
+    let mut script = moved();
+    script.fleet.handle_unreachable("b", "cut off");
+    assert_eq!(script.fleet.vm_states(), [VmState::Unknown]);
+    assert_eq!(listed_by_a_deaf_leader(script).host, "b");
+}
+
+#[test]
+fn a_vm_whose_move_to_a_silent_host_has_completed_is_named_as_not_back() {
+    use decant_api::rebalance::{RebalanceGoal, StartRebalance};
+    let mut script = moved();
+    script.fleet.handle_unreachable("b", "cut off");
+    script.fleet.uncordon("a").unwrap();
+    script.step();
+    script.fleet.tell(EventRecorder::default().poll(&script.fleet), 1);
+    let (goal, host) = (RebalanceGoal::Back, Some("a".into()));
+    let request = StartRebalance { goal, host, ago_ms: None, max_concurrent: None };
+    script.fleet.start_rebalance(&request).unwrap();
+    script.step();
+    assert_eq!(script.fleet.rebalance().unwrap().stranded.count, 1);
+}
+
+#[test]
 fn a_guest_that_its_vmm_has_stopped_is_as_alive_as_one_that_runs() {
     let (mut script, _) = in_doubt();
     script.says("b", Some((VmState::Paused, 2)), None);

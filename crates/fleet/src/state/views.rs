@@ -153,7 +153,8 @@ impl Fleet {
         let registered =
             self.index.live_entries.get(name).filter(|_| host.last_boot_id().is_none());
         let (vms, used_mib) = registered.copied().unwrap_or((host.live.0, host.used_mib()));
-        let stored_capacity = registered.map(|_| host.intent.capacity_mib.unwrap_or(used_mib));
+        let stored_capacity =
+            host.report.is_none().then(|| host.intent.capacity_mib.unwrap_or(used_mib));
         controller::Host {
             name: name.into(),
             address: host.intent.address,
@@ -166,6 +167,12 @@ impl Fleet {
                 .and_then(|it| it.qemu_version)
                 .map(|it| it.map(|part| part.to_string()).join(".")),
             consolidating: host.intent.is_consolidating,
+            emptied_by: host
+                .intent
+                .consolidation
+                .as_ref()
+                .filter(|it| it.is_emptied)
+                .map(|it| it.id),
             reachable: host.reachable,
             version: (host.report.as_ref())
                 .map(|report| report.version.clone().unwrap_or_else(|| "0.1.0".into())),

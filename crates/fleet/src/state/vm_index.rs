@@ -7,6 +7,7 @@ use indexmap::IndexSet;
 
 use super::names::is_alive;
 use super::registry::is_entry_of;
+use super::vanished::has_vanished;
 use super::{Fleet, HostRecord};
 
 /// Follows from the hosts' copies and the registry. Whatever changes those keeps it up to date.
@@ -40,7 +41,7 @@ impl VmIndex {
     pub fn count_in(&mut self, key: &str, entry: &Vm) {
         self.qualified_keys.extend(key.contains('/').then(|| key.into()));
         *self.entry_counts.entry(entry.host.clone()).or_default() += 1;
-        if is_alive(entry) {
+        if takes_room(entry) {
             let (count, mib) = self.live_entries.entry(entry.host.clone()).or_default();
             (*count, *mib) = (*count + 1, *mib + entry.spec.memory_mib);
         }
@@ -52,12 +53,16 @@ impl VmIndex {
             1 => drop(self.entry_counts.remove(&entry.host)),
             count => *count -= 1,
         }
-        match self.live_entries.get_mut(&entry.host).filter(|_| is_alive(entry)) {
+        match self.live_entries.get_mut(&entry.host).filter(|_| takes_room(entry)) {
             Some((1, _)) => drop(self.live_entries.remove(&entry.host)),
             Some((count, mib)) => (*count, *mib) = (*count - 1, *mib - entry.spec.memory_mib),
             None => {}
         }
     }
+}
+
+fn takes_room(entry: &Vm) -> bool {
+    is_alive(entry) && !has_vanished(entry)
 }
 
 impl Fleet {

@@ -61,6 +61,13 @@ impl Fleet {
         }
     }
 
+    /// A [snapshot](Self::vm_snapshot), and how many changes must be saved before it is shown, so that no
+    /// later leader lists a failed VM as running.
+    pub fn vm_snapshot_to_save(&mut self) -> (VmSnapshot, u64) {
+        self.register_losses();
+        (self.vm_snapshot(), self.changes.last_death)
+    }
+
     /// The whole of a [snapshot](Self::vm_snapshot), sorted by name.
     pub fn vms(&self) -> Vec<Vm> {
         let list = self.vm_snapshot().select(|_| true);

@@ -33,7 +33,8 @@ async fn hosts(Leading(leader): Leading, Query(query): Query<HostQuery>) -> Answ
 
 async fn vms(Leading(leader): Leading, Query(query): Query<VmQuery>) -> Answer {
     let snapshot = async {
-        let (all, query) = (leader.read(|fleet| fleet.vm_snapshot()), query.clone());
+        let ((all, changes), query) = (leader.update(|it| it.vm_snapshot_to_save()), query.clone());
+        leader.saved_up_to(|_| changes).await?;
         work_on(all.count_at_most(), move || all.select(|vm| query.matches(vm))).await
     };
     page(&leader, "vms", query.clone(), snapshot).await

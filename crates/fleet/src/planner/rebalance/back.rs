@@ -37,10 +37,9 @@ impl Origins {
         self.0.entry((vm, uuid)).or_insert(origin);
     }
 
-    /// Whether a VM that is on `host` was on another at first.
-    pub fn is_displaced(&self, spec: &VmSpec, host: &str) -> bool {
-        let host = Key::of(host);
-        self.of(Key::of(&spec.name), spec.uuid().map(Key::of), host).is_some_and(|it| it != host)
+    /// The origin of a VM that is on `host`, if it has moved.
+    pub fn of_spec(&self, spec: &VmSpec, host: &str) -> Option<Key> {
+        self.of(Key::of(&spec.name), spec.uuid().map(Key::of), Key::of(host))
     }
 
     fn of(&self, vm: Key, uuid: Option<Key>, host: Key) -> Option<Key> {
@@ -72,13 +71,18 @@ struct Return<'t, 'a> {
 }
 
 impl<'a> CapacityTable<'a> {
+    /// Plans for the VMs that are at rest on hosts that answer, and names those of them that must stay.
     pub(super) fn send_back(&mut self, origins: &Origins, is_requested: bool) -> Stranded {
-        let (hosts, mut vms) = (&self.snapshot.hosts, Vec::new());
-        for (source, host) in hosts.iter().enumerate() {
-            let is_at_rest = |it| !matches!(it, Mobility::Arriving | Mobility::Leaving);
-            for vm in host.vms().iter().filter(|vm| is_at_rest(vm.mobility)) {
-                let origin = origins.of(vm.key, vm.uuid, host.key).and_then(|key| self.find(key));
-                let Some(origin) = origin.filter(|&origin| origin != source) else { continue };
+        let (hosts, mut vms, mut homeless) = (&self.snapshot.hosts, Vec::new(), Vec::new());
+        for (source, host) in hosts.iter().enumerate().filter(|(_, host)| host.reachable) {
+            let runs = |it| !matches!(it, Mobility::Arriving | Mobility::Leaving | Mobility::Held);
+            for vm in host.vms().iter().filter(|vm| runs(vm.mobility)) {
+                let origin = origins.of(vm.key, vm.uuid, host.key).filter(|&it| it != host.key);
+                let Some(origin) = origin else { continue };
+                let Some(origin) = self.find(origin) else {
+                    homeless.push(vm);
+                    continue;
+                };
                 let subject = VmToPlace { is_requested, ..VmToPlace::on(source, vm) };
                 vms.push(Displaced { subject, origin });
             }
@@ -97,7 +101,10 @@ impl<'a> CapacityTable<'a> {
         left.retain(|it| it.subject.source() != it.origin);
         let blockers =
             left.iter().take(Stranded::MAX_BLOCKERS).map(|it| self.why_stranded(it)).collect();
-        Stranded { count: left.len(), blockers }
+        let mut stranded = Stranded { count: left.len(), blockers };
+        let reason = "the host that it was on has been removed";
+        homeless.iter().for_each(|vm| stranded.add(Some(&vm.name), reason));
+        stranded
     }
 
     fn can_leave(&self, subject: VmToPlace) -> bool {
