@@ -47,8 +47,6 @@ class Domain:
             host.sh(f"qemu-io -f {self.formats[disk]} -c 'write -P 0x7c 15M 2M' {self.disks[disk]}")
         Path(SHARED, f"{name}.xml").write_text(self.xml(rng, by_stream))
         host.virsh(f"define {SHARED}/{name}.xml")
-        if rng.random() < 0.5:
-            host.virsh(f"autostart {name}")
         if refusal := self.start(host):
             raise RuntimeError(refusal)
         stores = {store for store, _ in self.ledger.confirmed}

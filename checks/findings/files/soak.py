@@ -84,6 +84,7 @@ def soak(seed: int, moves: int) -> list[str]:
                 host.serve(has_proxy="proxy" in way, trusts_peers=way == "QEMU's stream")
         # The proxy passes on no domain that has a TPM or UEFI variables.
         domain = domain or Domain(f"web{index}", rng.choice(hosts), rng, by_stream="stream" in plan.way, has_state="passed on" not in plan.way)
+        domain.host.virsh(f"autostart {domain.name} {rng.choice(['', '--disable'])}")
         domain.add_checkpoint(f"before-{index}")
         say(f"{index}: {domain.name} from {domain.host.name}: {plan}")
         move = Move(domain, hosts[domain.host is hosts[0]], plan, rng)
