@@ -14,10 +14,13 @@ For a device or a link it sets the definition aside. It puts all back on the wor
 | Rename the files themselves before the commit | QEMU opens their paths again to resume, so a rename back that fails would cost a guest that could have stayed. |
 | Refuse the start in libvirt's hook | A host need not have the hook. |
 | Always remove the definition | A cloud writes it anew. |
+| Make the definition a link into `/run` | It bars a start after a reboot, but not `virsh destroy` and `start`. |
 
-**Still open.** Between a source's boot and its agent's start, only the lack of autostart keeps the guest from its old disk (`power-cut unattended`).
+That left the time until the agent looks: after a power cut, or a `virsh destroy` just after the commit. A tester also found that `libvirt-guests` starts a held copy's domain at a boot, whatever its disks (UP2).
+So before its pause every source raises a *start blocker*, a directory in the place of the domain's managed save image.
+libvirt can neither restore nor remove it, so every start of the definition fails. The hook looks for it too, which bars `virsh create` and `restore`.
 A tester of the fix found that such a guest's disk was then renamed at its next stop. The record now names its QEMU, and does not outlast another's start.
 
-**Cost.** One sync of a directory in the pause of a move that copies disks.
+**Cost.** One sync of a directory in the pause of a move that copies disks, and one in that of QEMU's stream.
 
-**Test.** `libvirt/lost-with-local-disk.sh`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.
+**Test.** `libvirt/lost-with-local-disk.sh`, also with `power-cut unattended` and `restarted`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.

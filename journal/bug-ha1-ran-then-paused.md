@@ -6,9 +6,7 @@
 
 **Cause.** An agent that had missed libvirt's events took a paused guest for one that had never run.
 
-**Fix.** That agent asks QEMU for its disks' counts of requests, which no migration carries. If there are any, or the guest is being migrated on, the move completes, and the guest is left paused.
+**Fix.** [Finish is the handover](finish-is-the-handover.md): the guest arrives with a seal that any resume breaks. If it is broken, the move completes, and the guest is left paused.
+A first fix asked QEMU for its disks' counts of requests, and so missed a guest that had made none.
 
-**Still open.** A suspended guest that has used no disk leaves no such trace, and is given back if it fails the checks of a new arrival.
-Never giving one back would cost every guest that has not run and rightly fails those.
-
-**Test.** `checks/findings/libvirt/ran-then-paused.sh`. With `diskless` it is expected to fail.
+**Test.** `checks/findings/libvirt/ran-then-paused.sh`, also with `diskless`.

@@ -6,8 +6,7 @@
 
 **Cause.** [An older definition was replaced](bug-re2-old-definition-wins.md) even if it had been edited since the resume.
 
-**Fix.** An edit stays if the definition that it started from was the same as the guest's.
+**Fix.** [Finish is the handover](finish-is-the-handover.md), and replaces the older definition. So every edit starts from the guest's own, and decant writes none later.
+A first fix kept an edit only if the two definitions had been the same.
 
-**Still open.** An early edit of a definition that differed is set aside, since that may name images that the guest has left. Keeping both would take a merge.
-
-**Test.** `checks/findings/libvirt/edit-replaced.sh`. With `differs` it is expected to fail.
+**Test.** `checks/findings/libvirt/edit-replaced.sh`, also with `differs`.

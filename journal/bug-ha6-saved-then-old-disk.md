@@ -4,8 +4,8 @@
 
 **Found by** the tester of the handover.
 
-**Cause.** Once the move's QEMU has ended, `Definer::after_pivots` takes it that no disk has changed.
+**Cause.** The definition was written last, with the images that the move's QEMU had by then. Once that had ended, no disk seemed to have changed.
 
-**Fix.** None yet.
+**Fix.** [Finish is the handover](finish-is-the-handover.md), and writes the definition. libvirt itself then gives it the snapshot's image.
 
-**Test.** `checks/findings/libvirt/saved-then-old-disk.sh`, which is expected to fail.
+**Test.** `checks/findings/libvirt/saved-then-old-disk.sh`.

@@ -1,5 +1,7 @@
 # A domain is defined only after it has run
 
+Finish now writes the definition, [in a way that needs no stamp](finish-is-the-handover.md). It is still put on the disk only after the last page.
+
 **Problem.** The destination wrote the definition between Finish and the resume, as libvirt's own migration does, before anyone knew how the move would end. So a move that failed had to undo it, and to tell its own writing from an operator's.
 That took a stamp of the file, a mark in an extended attribute, the replaced text, and a record that outlived a power cut. Each of them left a narrower case ([V3](bug-v3-power-cut-leaves-definition.md)).
 A guest that shut down in postcopy was left defined on both hosts, and started with neither.

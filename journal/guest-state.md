@@ -29,6 +29,8 @@ Only the options in bold were built. The others were judged by reading.
 
 ## Calls that get in before the definition
 
+This choice left a narrower case, and [was replaced](finish-is-the-handover.md).
+
 | option | verdict |
 | --- | --- |
 | Define before Finish | Brings back [the undo](define-after-the-resume.md), and its stray definition after a power cut. |

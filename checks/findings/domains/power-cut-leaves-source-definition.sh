@@ -15,7 +15,9 @@ decant vm migrate web --to b --no-wait >/dev/null 2>&1
 await 120 test ! -s "$W/steps" && { [ $CASE = pause ] || await 60 runs b web; } || fail "it did not move"
 power_off a
 if [ $CASE = new-controller ]; then end $CONTROLLER; decant controller --config "$W/controller.toml" >>"$W/controller.log" 2>&1 & fi
-power_on a; [ $CASE != busy ] || v a start --paused web >/dev/null || fail start
+# As `libvirt-guests` does at a boot, before the agent is up.
+power_on a; ! v a start web || bug "a second copy has started"
+[ $CASE != busy ] || { rmdir "$W/a/var/lib/libvirt/qemu/save/web.save" && v a start --paused web >/dev/null; } || fail start
 start_agent a; ip neigh flush all; on b ip neigh flush all
 if [ $CASE = busy ]; then await 120 grep -aq 'answered.*/tidy' "$W/a-agent.log" || bug "a is not told"; sleep 1; v a destroy web >/dev/null; fi
 if [ $CASE = pause ]; then

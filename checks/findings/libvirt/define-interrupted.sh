@@ -1,8 +1,8 @@
 #!/bin/bash
-# define-interrupted.sh none|own: b's libvirtd defines the domain, and its answer is lost. b had no definition, or one of its own.
+# define-interrupted.sh none|own: b's libvirtd defines the domain in Finish, and its answer is lost. b had no definition, or one of its own.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
-python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" drop 11 "$W/struck" &
+python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" drop 306 "$W/struck" &
 device=$(disk /srv/vms/web.qcow2); boot a web "$device"
 [ "$1" = none ] || define b web "$device" "<title>b's own</title>"
 before=$(v a dumpxml --inactive --migratable web)

@@ -1,7 +1,8 @@
 #!/bin/bash
-# lost-with-local-disk.sh [link|power-cut [unattended]]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
+# lost-with-local-disk.sh [link|restarted|power-cut [unattended]]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
 # It must not be possible to start it on the disk that lacks those writes.
 #   link       the disk's path is a link, which cannot be set aside
+#   restarted  the source's agent is down, and the old copy is destroyed and started
 #   power-cut  the source loses power first. With `unattended`, the start comes before its agent is back.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
@@ -14,10 +15,13 @@ decant vm migrate web --to b --no-wait >/dev/null 2>&1; to_postcopy web
 throttle a 10mbit
 await 60 advances b web || fail "it does not run on b"
 [[ $(state a web) = paused* ]] || fail "the postcopy has ended too soon"
+[ "$1" != restarted ] || end "${AGENT[a]}"
 [ "$1" != power-cut ] || power_off a
 end "$(qemu_pid b web)"
 if [ "$1" = power-cut ]; then
     power_on a; [ "$2" = unattended ] || { start_agent a; await 60 test ! -e "$W/a$file"; }
+elif [ "$1" = restarted ]; then
+    v a destroy web || fail "destroy"
 else
     await 60 listed web failed || fail "it is not listed as failed"
     decant migration show web | grep 'what to do'

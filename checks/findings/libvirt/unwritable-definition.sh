@@ -23,8 +23,7 @@ boot a web "$(disk /srv/vms/web.qcow2)"
 fleet a b; migrate web b
 runs a web || runs b web || bug "libvirt has forgotten the guest"
 grep -q 'Read-only file system' "$W/outcome" || bug "the cause is not named"
-if [ "$1" = early ]; then home=a; else home=b; fi
-await 60 advances $home web || bug "the guest does not run on $home"
+await 60 advances a web || bug "the guest does not run on a"
 v a list --all --persistent --name | grep -qx web || bug "a has lost the definition"
-! v b list --all --name | grep decant || bug "a probe is left"
-fine "it runs on $home, and a has its definition"
+await 60 eval '! v b list --all --name | grep .' || bug "a probe or a definition is left on b"
+fine "it runs on a, and a has its definition"

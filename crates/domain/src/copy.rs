@@ -151,8 +151,8 @@ impl DomainCopy {
         self.shutdown.start(&self.libvirt, &self.domain);
     }
 
-    /// Whether those events show that anyone has resumed the guest.
-    pub fn was_resumed(&self) -> bool {
+    /// Whether those events show that anyone has resumed the guest. `None` if some may be lost.
+    pub fn was_resumed(&self) -> Option<bool> {
         self.shutdown.has_seen_resume(&self.domain)
     }
 

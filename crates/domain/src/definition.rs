@@ -19,7 +19,7 @@ pub(crate) const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 /// Has a link to the definition of each domain that starts when the host boots.
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
-const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+pub(crate) const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
 const REFUSED_CHECKPOINT_DIR: &str = "/var/lib/libvirt/decant/refused-checkpoints";
 
@@ -157,6 +157,14 @@ pub fn unlock_all(is_moving: impl Fn(&str) -> bool) {
     }
 }
 
+pub(crate) fn file_of(domain: &Domain) -> PathBuf {
+    xml_file(DEFINITION_DIR, domain)
+}
+
+pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
+    Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
+}
+
 pub(crate) fn draft_of(domain: &Domain) -> PathBuf {
     xml_file(DEFINITION_DIR, domain).with_added_extension("new")
 }
@@ -287,7 +295,7 @@ fn undefine_locked(
             tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
             return Ok(false);
         }
-        match connection.undefine(domain) {
+        match crate::start_blocker::undefine(connection, domain) {
             Err(error) if error.is_invalid() => {
                 tracing::warn!(vm = domain.name, %error, "keeping a definition that libvirt will not remove");
                 return Ok(false);
@@ -357,8 +365,8 @@ pub fn restore_checkpoints(
 
 /// Refuses a destination at which the domain's next start would restore memory from an earlier stay.
 pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
-    let image = Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name));
-    match image.exists() {
+    let image = managed_save_of(domain);
+    match image.is_file() {
         true => Err(format!(
             "this host has an old managed save image of `{}`, which its next start would restore; \
              remove {}, with `virsh managedsave-remove` if the domain is defined",

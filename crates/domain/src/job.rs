@@ -15,7 +15,7 @@ use rustix::net::{SocketAddrUnix, bind};
 use serde_json::json;
 
 use crate::workarounds::tpm_placeholder;
-use crate::{DiskOwner, Libvirt, definition, find_qemu, resume_blocker};
+use crate::{DiskOwner, Libvirt, definition, find_qemu, resume_blocker, start_blocker};
 
 /// The flags with which a job is opened and ended.
 pub const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
@@ -101,7 +101,7 @@ impl Job {
             Err(error) if error.is_invalid() => {
                 // Before the kill, or a `virsh start` could boot the domain again.
                 if flags & flags::UNDEFINE_SOURCE != 0 && self.connection.is_persistent(domain)? {
-                    self.connection.undefine(domain)?;
+                    start_blocker::undefine(&mut self.connection, domain)?;
                     definition::unlock(domain).map_err(failed)?;
                 }
                 kill_copy(&mut self.connection, domain)

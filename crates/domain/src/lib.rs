@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! source       Begin ─ precopy ─ bar, Suspend, save devices ─ commit ─ postcopy ─ Confirm, undefine
-//! destination     Prepare ──────────────────────────── load ───── Finish (paused), define, Resume
+//! destination     Prepare ──────────────────────────── load ───── Finish (paused, defined), Resume
 //! ```
 //!
 //! A domain at rest is libvirt's alone, and [`Survey`] only looks at it. For each move a
@@ -27,6 +27,7 @@ mod record;
 pub mod resume_blocker;
 mod shutdown;
 mod source;
+mod start_blocker;
 mod steps;
 mod survey;
 pub mod suspended;

@@ -21,8 +21,6 @@ pub struct Belongings {
     pub checkpoints: Vec<String>,
     /// The running domain as Prepare has made it, before any other call could change it.
     pub prepared_xml: Option<String>,
-    /// The definition that this host had then.
-    pub old_definition: Option<String>,
 }
 
 impl Belongings {

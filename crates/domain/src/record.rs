@@ -4,7 +4,7 @@
 //! changes atomically, and cannot be put back to an older one with `state_dir`.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
@@ -46,7 +46,7 @@ pub struct Record {
     /// Whether a destination has given libvirt the definition, its autostart and its checkpoints.
     #[serde(default)]
     pub is_settled: bool,
-    /// Whether a destination has written the definition. It may do so before it is settled.
+    /// Whether a destination has given libvirt the definition, which it does with Finish.
     #[serde(default)]
     pub is_defined: bool,
     /// Whether a destination has seen the guest run. Any pause since is someone else's.
@@ -59,9 +59,12 @@ pub struct Record {
     /// The domain's own downtime limit, which a source's stream replaces.
     #[serde(default)]
     pub max_downtime_ms: Option<u64>,
-    /// Whether the source has sent UEFI variables that are only in the memory of a destination's agent.
+    /// Whether a destination's QEMU has a seal that only someone else's resume can have broken.
     #[serde(default)]
-    pub lacks_flash: bool,
+    pub is_sealed: bool,
+    /// Where a destination has set aside its own definition, which Finish replaces.
+    #[serde(default)]
+    pub replaced_definition: Option<PathBuf>,
     /// What a destination's QEMU may have open. decant 0.1 recorded none.
     #[serde(default)]
     pub proven: Option<ProvenFiles>,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::Libvirt;
 
 /// For calls that libvirt answers without QEMU.
-const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Follows a moving domain's events, since libvirt forgets a transient domain as soon as it stops.
 #[derive(Default)]
@@ -28,12 +28,15 @@ impl ShutdownWatch {
         *self.0.lock() = subscribed.ok();
     }
 
-    pub fn has_seen_resume(&self, domain: &Domain) -> bool {
-        self.0.lock().as_mut().is_some_and(|events| {
-            // libvirt sends the events that it has before this reply.
-            _ = events.state(domain);
-            events.history().contains(&Lifecycle::Resumed)
-        })
+    /// `None` if the subscription has ended before the domain did.
+    pub fn has_seen_resume(&self, domain: &Domain) -> Option<bool> {
+        let mut events = self.0.lock();
+        let events = events.as_mut()?;
+        // libvirtd's main loop sends the events that it has before it reads the second call.
+        (0..2).for_each(|_| _ = events.state(domain));
+        let [has_seen, has_ended] =
+            [Lifecycle::Resumed, Lifecycle::Ended].map(|it| events.history().contains(&it));
+        (has_seen || has_ended || !events.is_closed()).then_some(has_seen)
     }
 
     /// While QEMU `is_alive`, this waits for nothing.

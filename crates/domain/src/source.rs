@@ -28,7 +28,7 @@ use crate::carrier::saver::{Saver, private_directory};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
-use crate::disks::bitmap_storage::store_again;
+use crate::disks::bitmap_storage::{spares, store_again};
 use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
@@ -38,11 +38,11 @@ use crate::disks::owners::DiskOwner;
 use crate::disks::unlocked::has_reloaded_bitmaps;
 use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
-use crate::resume_blocker;
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::survey::has_long_job;
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
+use crate::{resume_blocker, start_blocker};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
@@ -199,7 +199,8 @@ impl Departure {
             has_resumed: false,
             log_at_finish: None,
             max_downtime_ms: max_downtime_ms.transpose().map_err(|it| failed(&it))?,
-            lacks_flash: false,
+            is_sealed: false,
+            replaced_definition: None,
             proven: None,
             stays_paused: offer.is_paused(),
             side: Side::Source(Pause::None),
@@ -397,6 +398,9 @@ impl Departure {
             Step::RemoveAutostart => definition::put_aside_autostart_once(domain).and_then(|()| {
                 if self.copy.autostart { definition::remove_autostart_link(domain) } else { Ok(()) }
             }),
+            Step::BlockStart => {
+                start_blocker::raise_synced(domain).map_err(|it| self.copy.blame(action, it))
+            }
             Step::RaiseBar => resume_blocker::raise(job, domain)
                 .and_then(|()| match self.copy.is_streamed() {
                     true => Ok(()),
@@ -475,6 +479,7 @@ impl Departure {
             job.qmp(domain, "migrate-set-parameters", json!({ "downtime-limit": limit }))?;
         }
         interrupts::repeat(job, domain)?;
+        spares::use_up(job, domain)?;
         match self.copy.is_streamed() {
             true => qemu::reset_throttling(job, domain).and_then(|()| store_again(job, domain)),
             false => Ok(()),

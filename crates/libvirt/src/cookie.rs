@@ -2,7 +2,7 @@
 
 use crate::writer::{Edits, escaped};
 use crate::xml::{child, is_named, parse_document};
-use crate::{Error, JobStats, Parameter};
+use crate::{Domain, Error, JobStats, Parameter};
 
 /// What Begin writes for a live migration. libvirt names in `<feature>` whatever else it insists on.
 const NOTES: [&str; 9] = [
@@ -35,10 +35,32 @@ pub fn with_copied_disks<'a>(
     cookie: &str,
     disks: impl Iterator<Item = (&'a str, u64)>,
 ) -> Result<String, Error> {
+    let note = |(target, bytes)| format!("<disk target='{}' capacity='{bytes}'/>", escaped(target));
+    with_note(cookie, "nbd", &format!("<nbd>{}</nbd>", String::from_iter(disks.map(note))))
+}
+
+/// Adds the note that gives Prepare the guest's lock state, under the lock manager of that name.
+pub fn with_lock_state(cookie: &str, manager: &str, state: &str) -> Result<String, Error> {
+    let (manager, state) = (escaped(manager), escaped(state));
+    let note = format!("<lockstate driver='{manager}'><leases>{state}</leases></lockstate>");
+    with_note(cookie, "lockstate", &note)
+}
+
+/// Adds the definition that Finish is to write. Perform's `cookie` may be empty.
+pub fn with_definition(cookie: &str, domain: &Domain, definition: &str) -> Result<String, Error> {
+    let note = Edits::default().write(parse_document(definition, "domain")?.root_element());
+    match cookie.trim_end_matches('\0') {
+        "" => Ok(cookie_of(&domain.name, &domain.uuid.to_string(), &note)),
+        cookie => with_note(cookie, "domain", &note),
+    }
+}
+
+/// Puts `note` in the place of any element of that name.
+fn with_note(cookie: &str, name: &str, note: &str) -> Result<String, Error> {
     let document = parse_document(cookie.trim_end_matches('\0'), "qemu-migration")?;
     let (root, mut edits) = (document.root_element(), Edits::default());
-    let note = |(target, bytes)| format!("<disk target='{}' capacity='{bytes}'/>", escaped(target));
-    edits.append(root, &format!("<nbd>{}</nbd>", String::from_iter(disks.map(note))));
+    edits.remove(root.children().filter(|it| is_named(*it, name)));
+    edits.append(root, note);
     Ok(edits.write(root) + "\0")
 }
 
@@ -63,11 +85,14 @@ pub fn perform_cookie(name: &str, uuid: &str, definition: Option<&str>) -> Strin
     // libvirt has refused a definition that does not parse.
     let definition = definition.and_then(|it| parse_document(it, "domain").ok());
     let definition = definition.map(|it| Edits::default().write(it.root_element()));
+    cookie_of(name, uuid, &format!("{}<nbd/>", definition.unwrap_or_default()))
+}
+
+fn cookie_of(name: &str, uuid: &str, notes: &str) -> String {
     // The destination only checks that the host is not itself.
     format!(
         "<qemu-migration><name>{}</name><uuid>{uuid}</uuid><hostname>decant</hostname>\
-         <hostuuid>{uuid}</hostuuid>{}<nbd/></qemu-migration>\0",
+         <hostuuid>{uuid}</hostuuid>{notes}</qemu-migration>\0",
         escaped(name),
-        definition.unwrap_or_default()
     )
 }

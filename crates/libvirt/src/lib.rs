@@ -20,7 +20,6 @@ mod labels;
 pub mod message;
 pub mod network_disks;
 mod networks;
-mod pivots;
 mod secrets;
 mod stream;
 mod types;
@@ -35,7 +34,8 @@ use std::path::PathBuf;
 
 pub use crate::calls::{Begun, XmlView};
 pub use crate::connection::Connection;
-pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie, with_copied_disks};
+pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie};
+pub use crate::cookie::{with_copied_disks, with_definition, with_lock_state};
 pub use crate::guest_state::Flash;
 pub use crate::stream::Prepared;
 pub use crate::types::{Domain, JobStats, Lifecycle, Parameter, PauseReason, State, Uuid, flags};

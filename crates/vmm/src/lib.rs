@@ -196,6 +196,11 @@ pub trait Vmm: Send + Sync {
         false
     }
 
+    /// Whether the process has ended before [`Self::resume`] let the guest run, and someone else may have.
+    fn is_untraced(&self) -> bool {
+        false
+    }
+
     /// Whether someone has paused the guest in precopy, to force its move through. It never blocks.
     fn is_suspended(&self) -> bool {
         false

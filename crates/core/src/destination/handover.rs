@@ -34,6 +34,8 @@ pub enum Input {
         /// Whether the VMM can prove that it never ran the guest.
         never_ran: bool,
     },
+    /// In place of `Killed`: the VMM has not resumed the guest, and cannot tell whether anyone else has.
+    Untraced,
     /// [`Action::DefineGuest`] is done, or was refused for good for this reason.
     Defined(Option<String>),
     /// In place of `Killed`: the guest has run here, and shut itself down. The rest is as `Defined`.
@@ -153,7 +155,10 @@ impl Handover {
                 self.is_committed = found != Found::Waiting;
                 self.take_step(Event::Restarted(found));
             }
-            Input::Killed { never_ran } => self.on_killed(never_ran),
+            Input::Killed { never_ran } => {
+                self.on_killed(if never_ran { Event::NeverRan } else { Event::Failed })
+            }
+            Input::Untraced => self.on_killed(Event::Untraced),
             Input::ShutDown(refusal) => self.complete(Vmm::Absent, refusal),
             Input::Restored => self.vmm = Vmm::Done,
             // Until the VMM has answered, this host cannot promise that the guest never ran.
@@ -236,10 +241,10 @@ impl Handover {
     }
 
     /// libvirt destroys a waiting QEMU when libvirtd or the agent dies, even after the commit.
-    fn on_killed(&mut self, never_ran: bool) {
+    fn on_killed(&mut self, event: Event) {
         self.vmm = Vmm::Absent;
         if self.step == Step::Running {
-            self.take_step(if never_ran { Event::NeverRan } else { Event::Failed });
+            self.take_step(event);
         }
     }
 

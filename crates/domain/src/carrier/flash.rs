@@ -3,8 +3,8 @@
 //! QEMU migrates the flash as a block of RAM, and falls short in two ways. Its dirty log does not see the
 //! guest's writes there, so its own stream delivers the block as it was in the first pass. And the
 //! destination writes the file only once the guest runs, and ignores an error. So a source whose flash has
-//! changed under QEMU's stream adds it to the handover's state, and every destination has QEMU write the
-//! file before the guest may run. See `journal/guest-state.md`.
+//! changed under QEMU's stream adds it to the handover's state, which the destination loads before the
+//! commit. And every destination has QEMU write the file before it resumes the guest. See `journal/guest-state.md`.
 
 use std::fs::{self, File};
 use std::io;
@@ -16,6 +16,7 @@ use decant_vmm::Region;
 use decant_vmm::storage::Storage;
 use serde_json::json;
 
+use super::block_search;
 use super::layout::{check_small, find_small_block};
 use crate::copy::DomainCopy;
 use crate::disks::activation::activate_node;
@@ -83,7 +84,7 @@ impl FlashWatch {
                 .into());
         }
         for (chip, _) in &self.chips {
-            contents.extend(Memory::open(job, copy, chip, false)?.read()?);
+            contents.extend(Memory::open(job, copy, chip)?.read()?);
         }
         Ok(contents)
     }
@@ -99,29 +100,49 @@ pub fn split_state(state: &[u8]) -> (&[u8], &[u8]) {
     state.split_at(state.iter().position(|it| *it == 0).map_or(state.len(), |end| end + 1))
 }
 
-/// On a destination, between Finish and the resume: gives QEMU the contents that the source has `sent`,
-/// if any, and has it write each chip to its file. It may be repeated.
+/// On a destination, before the commit: gives the QEMU `pid` the contents that its source has `sent`, if
+/// any. They are then right whoever resumes the guest. That QEMU has loaded all of the stream, since the
+/// source's waits for its word, but libvirt keeps the monitor to itself until Finish.
+pub fn load(pid: i32, chips: &[Flash], mut sent: &[u8]) -> io::Result<()> {
+    if sent.is_empty() {
+        return Ok(());
+    }
+    let memory = open_memory(pid, true)?;
+    let blocks = block_search::find_by_name(pid, chips.iter().map(|it| it.name))?;
+    if blocks.iter().map(|it| u128::from(it.bytes)).sum::<u128>() != sent.len() as u128 {
+        return Err(io::Error::other(
+            "the UEFI variables that its source has sent do not fit its flash",
+        ));
+    }
+    blocks.iter().try_for_each(|block| {
+        let contents = sent.split_off(..block.bytes as usize).unwrap_or_default();
+        memory.write_all_at(contents, block.address)
+    })
+}
+
+/// On a destination, between Finish and the resume: has QEMU write each chip to its file. It may be repeated.
 pub fn store(
     connection: &mut Connection,
     copy: &DomainCopy,
     chips: &[Flash],
-    mut sent: &[u8],
 ) -> Result<(), Trouble> {
-    const MISFIT: &str = "the UEFI variables that its source has sent do not fit its flash";
-    let is_sent = !sent.is_empty();
     for chip in chips {
-        let memory = match Memory::open(connection, copy, chip, is_sent) {
+        let memory = match Memory::open(connection, copy, chip) {
             // The host's policy hides QEMU's memory. The resume that follows writes the file.
-            Err(error) if is_forbidden(&*error) && !is_sent && !copy.stays_paused => continue,
+            Err(error) if is_forbidden(&*error) && !copy.stays_paused => continue,
             memory => memory?,
         };
-        if is_sent {
-            let contents = sent.split_off(..memory.bytes()).ok_or(MISFIT)?;
-            memory.file.write_all_at(contents, memory.block.address)?;
-        }
         write_file(connection, &copy.domain, chip, &memory.read()?)?;
     }
-    if sent.is_empty() { Ok(()) } else { Err(MISFIT.into()) }
+    Ok(())
+}
+
+fn open_memory(pid: i32, is_written: bool) -> io::Result<File> {
+    let path = format!("/proc/{pid}/mem");
+    File::options().read(true).write(is_written).open(&path).map_err(|error| {
+        let why = format!("its UEFI variables are in {path}, which cannot be opened: {error}");
+        io::Error::new(error.kind(), why)
+    })
 }
 
 fn is_forbidden(error: &(dyn std::error::Error + 'static)) -> bool {
@@ -136,17 +157,8 @@ struct Memory {
 }
 
 impl Memory {
-    fn open(
-        connection: &mut Connection,
-        copy: &DomainCopy,
-        chip: &Flash,
-        is_written: bool,
-    ) -> Result<Self, Trouble> {
-        let path = format!("/proc/{}/mem", copy.process()?.pid());
-        let file = File::options().read(true).write(is_written).open(&path).map_err(|error| {
-            let why = format!("its UEFI variables are in {path}, which cannot be opened: {error}");
-            io::Error::new(error.kind(), why)
-        })?;
+    fn open(connection: &mut Connection, copy: &DomainCopy, chip: &Flash) -> Result<Self, Trouble> {
+        let file = open_memory(copy.process()?.pid(), false)?;
         let block = find_small_block(connection, &copy.domain, chip.name)?;
         check_small(std::slice::from_ref(&block))?;
         Ok(Self { file, block })

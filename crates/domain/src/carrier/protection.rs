@@ -55,17 +55,14 @@ pub struct Protection {
 
 impl Protection {
     /// Opens the job once the guest runs. That is on a thread, since Begin asks QEMU, which may be
-    /// waiting for a page. That thread calls `after_gap` whenever it has found the guest with no job.
-    pub fn start(
-        copy: &Arc<DomainCopy>,
-        after_gap: impl Fn() + Send + 'static,
-    ) -> std::io::Result<Arc<Mutex<Self>>> {
+    /// waiting for a page.
+    pub fn start(copy: &Arc<DomainCopy>) -> std::io::Result<Arc<Mutex<Self>>> {
         let this = Self { is_inherited: may_have_run(copy), ..Self::default() };
         let this = Arc::new(Mutex::new(this));
         let (kept, copy) = (Arc::downgrade(&this), Arc::downgrade(copy));
         let thread = std::thread::Builder::new().name("protect-domain".into());
         thread.spawn(move || {
-            while let Some(interval) = Self::keep(&kept, &copy, &after_gap) {
+            while let Some(interval) = Self::keep(&kept, &copy) {
                 std::thread::sleep(interval);
             }
         })?;
@@ -100,11 +97,7 @@ impl Protection {
     }
 
     /// Says when to look again, if ever.
-    fn keep(
-        this: &Weak<Mutex<Self>>,
-        copy: &Weak<DomainCopy>,
-        after_gap: impl Fn(),
-    ) -> Option<Duration> {
+    fn keep(this: &Weak<Mutex<Self>>, copy: &Weak<DomainCopy>) -> Option<Duration> {
         let (this, copy) = (this.upgrade()?, copy.upgrade().filter(|copy| copy.is_alive())?);
         let mut this = Some(this.lock()).filter(|this| !this.is_over)?;
         if !may_have_run(&copy) || this.job.as_ref().is_some_and(|job| !job.is_closed()) {
@@ -117,9 +110,9 @@ impl Protection {
             let has_arrived = |state| state == State::Running || copy.is_paused_as_before(state);
             Ok(!has_job && has_arrived(it.state(&copy.domain)?))
         });
-        // Begin may wait for a page, and a change to the definition waits for no job.
+        // Its events were lost with the agent or libvirtd that had the job.
         if matches!(is_wanted, Ok(true)) || is_inherited {
-            after_gap();
+            copy.follow_events();
         }
         let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
@@ -129,12 +122,7 @@ impl Protection {
             });
             (this.keeper, this.is_inherited) = (keeper.ok(), false);
         }
-        let interval = if this.job.is_some() { INTERVAL } else { RETRY_INTERVAL };
-        drop(this);
-        if matches!(is_wanted, Ok(true)) {
-            after_gap();
-        }
-        Some(interval)
+        Some(if this.job.is_some() { INTERVAL } else { RETRY_INTERVAL })
     }
 
     /// Closes the earlier agent's connection. Unlike a cancel, that cannot end someone else's job.

@@ -1,19 +1,20 @@
-//! Gives libvirt the definition of a domain that has run on its destination.
+//! Gives libvirt the definition of a domain that arrives.
 //!
-//! Until then the domain is transient, and calls get in whenever no job keeps them out: round the resume,
-//! and after a restart of libvirtd. Those that give a disk other images would have changed the definition
-//! too. So it is written with the images that the guest has by then, and as soon as those have changed.
-//! An older definition on this host is replaced as soon as the guest runs, since any edit would start from it.
+//! Finish writes it, within the job that keeps every other call out. So whatever anyone then does to the
+//! domain, libvirt itself keeps the definition up to date, with or without an agent. Until the move's end
+//! it is only [fleeting](super::fleeting), unless it has replaced one that this host had.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use decant_libvirt::{Connection, DomainXml, XmlView};
+use decant_libvirt::{Connection, DomainXml};
 use decant_vmm::Error;
 use parking_lot::Mutex;
-use serde_json::json;
 
+use super::fleeting::{self, Claim};
 use crate::copy::DomainCopy;
-use crate::definition::{self, Stamp};
+use crate::definition::{self, Stamp, draft_of};
 use crate::disks::own_files::OwnFiles;
 use crate::metadata::Belongings;
 use crate::record::Record;
@@ -22,164 +23,143 @@ use crate::workarounds::definition_probe;
 pub(super) struct Definer {
     copy: Arc<DomainCopy>,
     pub belongings: Belongings,
-    /// Held while the definition is written.
-    writing: Mutex<()>,
+    /// `None` once the move is concluded.
+    claim: Mutex<Option<Claim>>,
 }
 
 impl Definer {
     pub fn new(copy: Arc<DomainCopy>, belongings: Belongings) -> Self {
-        Self { copy, belongings, writing: ().into() }
+        Self { claim: Some(Claim::new(&copy.domain)).into(), copy, belongings }
     }
 
-    /// Defines the domain before its last page if this host has an older definition, or if a disk has
-    /// other images by now. What fails here is tried again at the move's end.
-    pub fn write_early(&self) {
-        let Some(xml) = &self.belongings.definition else { return };
-        let write = || {
-            let mut connection = self.copy.connect(ACTION)?;
-            let is_due = self.belongings.old_definition.is_some()
-                || self.after_pivots(&mut connection, xml)?.is_some();
-            is_due.then(|| self.write(&mut connection)).transpose()
-        };
-        if !self.copy.record().is_defined
-            && let Err(error) = write()
-        {
-            tracing::debug!(vm = self.copy.domain.name, %error, "cannot define it yet");
+    /// Makes way for the definition that Finish is to write, and gives that, if the domain has one.
+    pub fn before_finish(&self, connection: &mut Connection) -> Result<Option<&str>, Error> {
+        let Some(offered) = &self.belongings.definition else { return Ok(None) };
+        let mut replaced_definition = None;
+        if Stamp::of(&self.copy.domain)? == Stamp::Absent {
+            fleeting::expect(&self.copy.domain, offered).map_err(|why| {
+                failed(format!("cannot write {}: {why}", draft_of(&self.copy.domain).display()))
+            })?;
+        } else {
+            replaced_definition = self.set_aside_any_other(connection)?;
         }
+        self.copy.change(|record| Record { is_defined: true, replaced_definition, ..record })?;
+        Ok(Some(offered))
     }
 
-    /// Writes the definition, unless someone else has written one since the resume. Says why, if libvirt
-    /// refuses it. It needs no job, and may be repeated.
-    pub fn write(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
-        let _writing = self.writing.lock();
+    /// Puts the definition on the disk, as libvirt has it by now. Says why, if that cannot be done.
+    /// It needs no job, and may be repeated.
+    pub fn keep(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
         let (domain, record) = (&self.copy.domain, self.copy.record());
-        let (Some(offered), Some(to_replace)) =
-            (&self.belongings.definition, record.stamp_to_replace)
-        else {
-            return Ok(None);
-        };
-        let was_alive = self.copy.is_alive();
-        // libvirt refuses to define a transient domain that it is removing.
-        if !was_alive {
-            self.copy.await_cleanup()?;
-        }
-        let pivoted = self.after_pivots(connection, offered)?;
-        let xml = pivoted.as_ref().unwrap_or(offered);
-        let is_wanted = [to_replace, Stamp::Absent].contains(&Stamp::of(domain)?)
-            || !record.is_defined && self.had_another_than(offered)?;
+        let Some(offered) = &self.belongings.definition else { return Ok(None) };
         // Without that state the source must keep its definition, and so its TPM's.
         let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
             Err(why) => Some(why),
-            Ok(()) if is_wanted => self.define(connection, xml, was_alive)?,
-            Ok(()) if record.is_defined => None,
-            // The source is about to remove its own.
-            Ok(()) => self.set_aside(xml).err(),
+            Ok(()) if record.is_defined => {
+                fleeting::make_lasting(domain).err().map(|it| it.to_string())
+            }
+            Ok(()) => self.define_late(connection, offered)?,
         };
         if let Some(refusal) = refusal {
-            let path = definition::keep_refused(domain, xml).map_err(failed)?;
+            let path = definition::keep_refused(domain, offered).map_err(failed)?;
+            fleeting::withdraw(connection, domain).map_err(failed)?;
+            self.copy.change(|record| Record { is_defined: false, ..record })?;
             return Ok(Some(format!(
                 "the destination could not define it ({refusal}); mend that, and run \
                  `virsh define {}` there",
                 path.display()
             )));
         }
-        self.copy.change(|record| Record { is_defined: true, ..record })?;
-        self.catch_up(connection)?;
+        // Someone has undefined it, and the source is about to remove its own.
+        if Stamp::of(domain)? == Stamp::Absent {
+            self.set_aside(offered)?;
+        }
         definition::sync()?;
         definition::forget_refused(domain);
         Ok(None)
     }
 
-    /// Whether this host's older definition differs from the guest's. An edit of such a one must not stay,
-    /// since it may name images that the guest has left behind.
-    fn had_another_than(&self, offered: &str) -> Result<bool, Error> {
-        let Some(old) = &self.belongings.old_definition else { return Ok(false) };
-        Ok(!parse(old)?.is_same_machine(&parse(offered)?))
-    }
-
-    fn define(
-        &self,
-        connection: &mut Connection,
-        xml: &str,
-        was_alive: bool,
-    ) -> Result<Option<String>, Error> {
-        let unwritable = definition_probe::why_unwritable(connection, &self.copy.domain, xml);
-        if let Some(why) = unwritable.map_err(failed)? {
-            return Ok(Some(why));
+    /// Takes the definition back, once the move's QEMU has ended. One that someone has changed, or has
+    /// started the domain from, stays.
+    pub fn withdraw(&self, connection: &mut Connection) -> Result<(), Error> {
+        let (domain, record) = (&self.copy.domain, self.copy.record());
+        if record.is_defined && connection.is_active(domain).map_err(failed)? {
+            return match crate::find_qemu(domain).map_err(failed)? {
+                Some(_) => fleeting::make_lasting(domain).map_err(failed),
+                None => Err(failed("libvirt has yet to clear up after its QEMU")),
+            };
         }
-        let replaced = connection.definition(&self.copy.domain).map_err(failed)?;
-        if let Some(old) = replaced
-            && parse(&old)?.rewritten() != xml
-            && let Err(why) = self.set_aside(&old)
-        {
-            return Ok(Some(why));
+        if fleeting::is_fleeting(domain) {
+            self.set_aside_any_other(connection)?;
         }
-        match connection.define(xml) {
-            Ok(()) => Ok(None),
-            Err(refusal @ decant_libvirt::Error::Refused { .. })
-                if was_alive == self.copy.is_alive() =>
-            {
-                Ok(Some(refusal.to_string()))
+        fleeting::withdraw(connection, domain).map_err(failed)?;
+        if let Some(path) = record.replaced_definition.filter(|it| it.exists()) {
+            let old = fs::read_to_string(&path).map_err(failed)?;
+            let now = connection.definition(domain).map_err(failed)?;
+            if now.is_some_and(|now| now == old || self.is_offered(&now)) {
+                connection.define(&old).map_err(failed)?;
+                definition::sync()?;
+                fs::remove_file(path).map_err(failed)?;
             }
-            Err(error) => Err(failed(error)),
         }
-    }
-
-    /// Takes in a call that was under way as the domain was defined, and so has missed the definition.
-    /// libvirt itself sees to every later one.
-    fn catch_up(&self, connection: &mut Connection) -> Result<(), Error> {
-        // A command for the monitor waits for that call's job.
-        let waited = || connection.qmp(&self.copy.domain, "query-status", json!({}));
-        if self.while_alive(waited)?.is_none() {
-            return Ok(());
-        }
-        let Some(xml) = connection.definition(&self.copy.domain).map_err(failed)? else {
-            return Ok(());
-        };
-        let pivoted = self.after_pivots(connection, &xml)?;
-        pivoted.map_or(Ok(()), |xml| connection.define(&xml).map_err(failed))
-    }
-
-    /// Keeps a definition that is to be on no host.
-    fn set_aside(&self, xml: &str) -> Result<(), String> {
-        let name = format!("{}.xml", self.copy.domain.name);
-        let saved = OwnFiles::of_host().save_contents(name.as_ref(), xml.as_bytes());
-        let path =
-            saved.map_err(|error| format!("its other definition cannot be saved: {error}"))?;
-        tracing::warn!(?path, "the domain had two definitions; the one that it loses is set aside");
         Ok(())
     }
 
-    fn after_pivots(
-        &self,
-        connection: &mut Connection,
-        xml: &str,
-    ) -> Result<Option<String>, Error> {
-        let now = self.while_alive(|| connection.xml(&self.copy.domain, XmlView::Live))?;
-        let (Some(before), Some(now)) = (&self.belongings.prepared_xml, &now) else {
-            return Ok(None);
-        };
-        Ok(parse(xml)?.after_pivots(&parse(before)?, &parse(now)?))
+    /// The move has seen to the definition.
+    pub fn release(&self) {
+        self.claim.lock().take();
     }
 
-    /// `None` if the move's QEMU has ended, since the domain's handle may mean a later one.
-    fn while_alive<T>(
-        &self,
-        call: impl FnOnce() -> Result<T, decant_libvirt::Error>,
-    ) -> Result<Option<T>, Error> {
-        match self.copy.is_alive().then(call).transpose() {
-            Err(_) if !self.copy.is_alive() => Ok(None),
-            outcome => outcome.map_err(failed),
+    /// For a domain that Finish has not defined, as in a move that an earlier release began. A definition
+    /// that someone has written since the resume stays.
+    fn define_late(&self, connection: &mut Connection, xml: &str) -> Result<Option<String>, Error> {
+        let (domain, was_alive) = (&self.copy.domain, self.copy.is_alive());
+        // libvirt refuses to define a transient domain that it is removing.
+        if !was_alive {
+            self.copy.await_cleanup()?;
         }
+        let stamp = Stamp::of(domain)?;
+        if stamp != Stamp::Absent && Some(stamp) != self.copy.record().stamp_to_replace {
+            return self.set_aside(xml).map(|_| None);
+        }
+        let unwritable = definition_probe::why_unwritable(connection, domain, xml);
+        if let Some(why) = unwritable.map_err(failed)? {
+            return Ok(Some(why));
+        }
+        self.set_aside_any_other(connection)?;
+        match connection.define(xml) {
+            Err(refusal @ decant_libvirt::Error::Refused { .. })
+                if was_alive == self.copy.is_alive() =>
+            {
+                return Ok(Some(refusal.to_string()));
+            }
+            defined => defined.map_err(failed)?,
+        }
+        self.copy.change(|record| Record { is_defined: true, ..record }).map(|()| None)
     }
-}
 
-const ACTION: &str = "be defined";
+    fn is_offered(&self, xml: &str) -> bool {
+        let rewritten = |xml: &str| DomainXml::parse(xml).map(|it| it.rewritten()).ok();
+        self.belongings.definition.as_deref().is_some_and(|it| rewritten(it) == rewritten(xml))
+    }
 
-fn parse(xml: &str) -> Result<DomainXml<'_>, Error> {
-    DomainXml::parse(xml).map_err(failed)
+    /// Keeps the definition that libvirt has, unless that is the offered one. Says where.
+    fn set_aside_any_other(&self, connection: &mut Connection) -> Result<Option<PathBuf>, Error> {
+        let present = connection.definition(&self.copy.domain).map_err(failed)?;
+        present.filter(|it| !self.is_offered(it)).map(|it| self.set_aside(&it)).transpose()
+    }
+
+    /// Keeps a definition that is to be on no host.
+    fn set_aside(&self, xml: &str) -> Result<PathBuf, Error> {
+        let name = format!("{}.xml", self.copy.domain.name);
+        let saved = OwnFiles::of_host().save_contents(name.as_ref(), xml.as_bytes());
+        let path =
+            saved.map_err(|why| failed(format!("its other definition cannot be saved: {why}")))?;
+        tracing::warn!(?path, "the domain had two definitions; the one that it loses is set aside");
+        Ok(path)
+    }
 }
 
 fn failed(error: impl ToString) -> Error {
-    Error::failed(ACTION, error)
+    Error::failed("be defined", error)
 }

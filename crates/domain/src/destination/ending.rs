@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use decant_libvirt::Domain;
 use decant_libvirt::files::LOG_DIRECTORY;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Ending {
     /// libvirt has given up the incoming migration, so Finish never took effect.
     Aborted,
@@ -36,16 +36,20 @@ pub(super) fn since(domain: &Domain, offset: u64) -> Ending {
 }
 
 fn first_in(log: impl BufRead) -> Ending {
-    let mut lines = log.split(b'\n').map_while(Result::ok);
+    let lines = log.split(b'\n').map_while(Result::ok);
+    let mut lines = lines.map(|it| String::from_utf8_lossy(&it).into_owned());
     let ending = lines.find_map(|line| {
-        Some(match String::from_utf8_lossy(&line).split_once(": shutting down, reason=")?.1 {
+        Some(match line.split_once(": shutting down, reason=")?.1 {
             "failed" | "daemon" => Ending::Aborted,
             "saved" => Ending::Saved,
             "migrated" => Ending::Migrated,
             _ => Ending::Other,
         })
     });
-    ending.unwrap_or(Ending::Other)
+    // Someone may have started the domain since, from the definition that Finish wrote before it failed.
+    let is_last = !lines.any(|it| it.contains(": starting up "));
+    let ending = ending.unwrap_or(Ending::Other);
+    if ending != Ending::Aborted || is_last { ending } else { Ending::Other }
 }
 
 fn log_of(domain: &Domain) -> PathBuf {
@@ -62,6 +66,8 @@ mod tests {
             |reason| format!("2027-01-09 09:00:00.000+0000: shutting down, reason={reason}\n");
         assert_eq!(first_in(line("daemon").as_bytes()), Ending::Aborted);
         assert_eq!(first_in((line("destroyed") + &line("failed")).as_bytes()), Ending::Other);
+        let started = line("failed") + "2027-01-09 09:00:01.000+0000: starting up libvirt\n";
+        assert_eq!(first_in(started.as_bytes()), Ending::Other);
         assert_eq!(first_in(&b"\xff\n"[..]), Ending::Other);
     }
 }

@@ -10,7 +10,7 @@ use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Invitation, Process, Region, Service};
 
 use super::admission::{Admitted, admit, cannot_carry, failed};
-use super::{Arrival, Carrier, Waiting, with_last_words};
+use super::{Arrival, Carrier, Waiting, seal, with_last_words};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
@@ -78,14 +78,17 @@ impl Arrival {
         OwnersBeforePrepare::note(&mut job, domain, &xml).map_err(failed)?;
         let timeout = prepare_timeout(memory_mib);
         let sockets;
-        let invitation = match &offer.stream {
+        let (invitation, is_sealed) = match &offer.stream {
             Some(stream) => {
                 let confinement = Confinement::of_host(&mut job).map_err(failed)?;
                 sockets =
                     Sockets::choose(qemu::services(stream), domain, confinement).map_err(failed)?;
-                let prepared = qemu::prepare(&mut job, &offer, (stream, &sockets), timeout);
-                let Invitation { cookie, port } = prepared.map_err(failed)?;
-                Some(Invitation { cookie: flash::welcome(&cookie), port })
+                let prepared = seal::apply(libvirt, &offer.cookie, |cookie| {
+                    let offer = Offer { cookie, ..offer.clone() };
+                    qemu::prepare(&mut job, &offer, (stream, &sockets), timeout)
+                });
+                let (Invitation { cookie, port }, is_sealed) = prepared.map_err(failed)?;
+                (Some(Invitation { cookie: flash::welcome(&cookie), port }), is_sealed)
             }
             None => {
                 // Vetting has found it among `emulators`.
@@ -93,12 +96,14 @@ impl Arrival {
                 let _ram_files =
                     RamFiles::request(libvirt, domain, confinement).map_err(cannot_carry)?;
                 confinement.make_room_for(&socket).map_err(cannot_carry)?;
-                let begun = Begun { xml: offer.xml.clone(), cookie: offer.cookie.clone() };
                 let copied = disks.exports(&mut job, &xml).map_err(failed)?;
                 let services = if copied.is_empty() { &[][..] } else { &[Service::Nbd] };
                 sockets = Sockets::choose(services, domain, confinement).map_err(failed)?;
-                exports::prepare(&mut job, (domain, &begun), (&socket, &sockets), &copied, timeout)
-                    .map_err(cannot_carry)?
+                seal::apply(libvirt, &offer.cookie, |cookie| {
+                    let begun = (domain, &Begun { xml: offer.xml.clone(), cookie });
+                    exports::prepare(&mut job, begun, (&socket, &sockets), &copied, timeout)
+                })
+                .map_err(cannot_carry)?
             }
         };
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
@@ -114,17 +119,13 @@ impl Arrival {
         let proven = disks.after_prepare(job, process.pid());
         prepared.proven = Some(proven.map_err(failed)?);
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;
-        let old_definition = job.definition(domain).map_err(failed)?;
         let taps =
             DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();
 
         let (carrier, regions) = match &offer.stream {
             Some(stream) => {
                 let (flags, connections) = (qemu::flags(stream), qemu::connections(stream));
-                (
-                    Carrier::Stream { flags, connections, cookie: None, flash: Vec::new() },
-                    Vec::new(),
-                )
+                (Carrier::Stream { flags, connections, cookie: None }, Vec::new())
             }
             None => {
                 let head = device_stream::head(xml.machine().map_err(failed)?, &offer.small_blocks);
@@ -150,14 +151,14 @@ impl Arrival {
             has_resumed: false,
             log_at_finish: None,
             max_downtime_ms: None,
-            lacks_flash: false,
+            is_sealed,
+            replaced_definition: None,
             proven: prepared.proven.clone(),
             stays_paused: offer.is_paused(),
             side: Side::Destination { may_have_run: false },
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
-        let belongings =
-            Belongings { definition, checkpoints, prepared_xml: Some(live), old_definition };
+        let belongings = Belongings { definition, checkpoints, prepared_xml: Some(live) };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
         OwnersBeforePrepare::forget(domain);

@@ -2,8 +2,9 @@
 //!
 //! From the handover on, the guest may write to other files than the source's. So once its QEMU there has
 //! ended, those get names of decant's own: it cannot start on them, and it can come back to new ones. If
-//! one cannot be renamed, the definition is set aside instead. All is put back if the guest turns out
-//! never to have run elsewhere. The record outlasts a reboot.
+//! one cannot be renamed, the definition is set aside instead. Until then a [blocker](crate::start_blocker)
+//! bars its start. All is put back if the guest turns out never to have run elsewhere. The record outlasts
+//! a reboot.
 //!
 //! A destination that loses power as the guest arrives has a whole copy that no domain names. That may
 //! hold the guest's newest writes, so it keeps its name until the same domain needs the place again.
@@ -21,10 +22,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::{Stamp, undefine_inactive};
+use crate::destination::fleeting::is_claimed;
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
-use crate::{Libvirt, find_qemu};
+use crate::{Libvirt, find_qemu, start_blocker};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
 /// set aside, and then `UUID.aside`. A destination has `UUID.arriving` until its move is concluded.
@@ -102,8 +104,13 @@ pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Res
 /// Records whether the guest may run elsewhere. Call it before it may, and before it runs here again.
 pub(crate) fn note_handover(domain: &Domain, may_run_elsewhere: bool) -> io::Result<()> {
     let (from, to) = if may_run_elsewhere { (LEAVING, GONE) } else { (GONE, LEAVING) };
-    let Some(path) = find(domain.uuid, from) else { return Ok(()) };
-    fs::rename(&path, path.with_extension(to)).and_then(|()| sync_directory(&path))
+    if !may_run_elsewhere {
+        start_blocker::lower(domain);
+    }
+    if let Some(path) = find(domain.uuid, from) {
+        fs::rename(&path, path.with_extension(to)).and_then(|()| sync_directory(&path))?;
+    }
+    if may_run_elsewhere { start_blocker::raise_synced(domain) } else { Ok(()) }
 }
 
 /// The move has completed. Call it before the source's QEMU is ended.
@@ -112,6 +119,7 @@ pub(crate) fn note_completion(domain: &Domain) {
         && read::<Original>(&path).is_ok_and(|all| all.iter().any(|it| it.is_callers))
     {
         _ = fs::remove_file(path);
+        start_blocker::lower(domain);
     }
 }
 
@@ -172,6 +180,9 @@ impl Libvirt {
         let own = OwnFiles::of_host();
         let tidied = (own.remove_partial_copies(Booking::is_written))
             .and(self.finish_departures(&own))
+            .and(start_blocker::lower_all(self, |it| {
+                is_claimed(it) || find(it.uuid, GONE).is_some()
+            }))
             .and(self.convert_old_claims(&own));
         if let Err(error) = tidied {
             tracing::warn!(%error, "cannot clear up after copies of disks; trying again");

@@ -189,6 +189,8 @@ impl SourceCopy {
             let stamp = if is_spare { latest } else { record.stamp };
             definition::undefine_inactive(connection, domain, Some(stamp))?;
         }
+        // The start blocker would keep the caller from undefining the domain.
+        self.libvirt.tidy_disks();
         Ok(())
     }
 

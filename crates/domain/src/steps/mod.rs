@@ -14,6 +14,8 @@ pub enum Step {
     Record(Pause),
     /// Or a reboot of this host would start a second copy.
     RemoveAutostart,
+    /// Raises the [start blocker](crate::start_blocker). Any record but `Saved` lowers it.
+    BlockStart,
     RaiseBar,
     /// Adds the bar as a node that is inactive from the start.
     RaiseLateBar,
@@ -31,8 +33,13 @@ pub enum Step {
 }
 
 /// The guest runs until the last, so the others add nothing to its pause.
-pub const STOP: [Step; 4] =
-    [Step::Record(Pause::Asked), Step::RemoveAutostart, Step::RaiseBar, Step::Suspend];
+pub const STOP: [Step; 5] = [
+    Step::Record(Pause::Asked),
+    Step::RemoveAutostart,
+    Step::BlockStart,
+    Step::RaiseBar,
+    Step::Suspend,
+];
 
 /// What comes before and after QEMU's own stream, which pauses the guest whenever it sees fit.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +59,7 @@ pub const SEND_WITH_LATE_BAR: AroundStream = AroundStream {
 };
 
 /// Takes the place of [`STOP`] after that stream. A source that loses power before it keeps autostart.
-pub const SENT: [Step; 1] = [Step::RemoveAutostart];
+pub const SENT: [Step; 2] = [Step::RemoveAutostart, Step::BlockStart];
 
 /// Undoes any part of those, or of itself.
 pub const RUN_AGAIN: [Step; 7] = [

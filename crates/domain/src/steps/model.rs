@@ -44,6 +44,7 @@ struct Source {
     is_running: bool,
     is_stuck: bool,
     autostarts: bool,
+    can_start: bool,
     has_job: bool,
     /// What the agent has yet to do.
     to_do: Vec<Step>,
@@ -67,9 +68,11 @@ impl Source {
         match step {
             Step::Record(pause) => {
                 next.record = pause;
+                next.can_start |= pause != Pause::Saved;
                 next.has_disks &= pause != Pause::Saved || self.is_running;
             }
             Step::RemoveAutostart => next.autostarts = false,
+            Step::BlockStart => next.can_start = false,
             Step::RestoreAutostart => next.autostarts = true,
             Step::RaiseBar => (next.nodes, next.is_anchored) = ((self.nodes + 1).min(2), true),
             Step::RaiseLateBar => (next.nodes, next.is_anchored) = (2, true),
@@ -138,6 +141,8 @@ impl Source {
         [
             (has_left && self.is_running, "a second copy runs"),
             (has_left && self.autostarts, "a reboot would start a second copy"),
+            (has_left && self.can_start, "anyone could start a second copy"),
+            (has_stayed && !self.can_start, "the domain cannot be started"),
             (has_stayed && !self.is_running, "the guest is left paused"),
             (has_stayed && (self.nodes > 0 || self.is_anchored), "the bar is left up"),
             (!self.has_disks && !self.is_anchored, "a migration would abort an old QEMU"),
@@ -159,6 +164,7 @@ fn check(plan: Plan<'_>) -> HashSet<&'static str> {
         is_running: true,
         is_stuck: false,
         autostarts: true,
+        can_start: true,
         has_job: true,
         to_do: plan.send.map(|it| it.before).unwrap_or_default().to_vec(),
     }];
@@ -208,9 +214,10 @@ fn the_model_catches_a_newer_qemus_bar_that_is_early_missing_or_unchecked() {
 
 #[test]
 fn the_model_catches_a_step_that_is_missing_or_out_of_order() {
-    let [record, autostart, bar, suspend] = STOP;
+    let [record, autostart, _, bar, suspend] = STOP;
     let [asked, _, lower, resume, anchor, restore, done] = RUN_AGAIN;
-    let faulty: [(&[Step], &[Step], _); 7] = [
+    let faulty: [(&[Step], &[Step], _); 8] = [
+        (&[record, autostart, bar, suspend], &RUN_AGAIN, "anyone could start a second copy"),
         (
             &STOP,
             &[asked, lower, anchor, resume, restore, done],

@@ -193,6 +193,9 @@ impl Runner {
                 let this = self.this.clone();
                 self.call_vmm("kill", move |guest| {
                     guest.vmm.kill();
+                    if guest.vmm.is_untraced() {
+                        return Ok(Input::Untraced);
+                    }
                     if !guest.vmm.never_ran() && guest.vmm.has_shut_down() {
                         this.note_shutdown();
                         return this.define(guest, || true).map(Input::ShutDown);

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{FailureKind, Migration, MigrationEngine, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Postcopy, VmOutcome, WarningKind};
-use decant_domain::{Libvirt, definition, resume_blocker, resume_old_copy};
+use decant_domain::{Libvirt, resume_blocker, resume_old_copy};
 use decant_lab::libvirt::strikes::{Action, Side};
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults};
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
@@ -252,7 +252,7 @@ fn a_full_disk_for_definitions_fails_the_move_before_its_precopy() {
 }
 
 #[test]
-fn a_source_keeps_a_definition_that_the_destination_refuses() {
+fn a_guest_stays_if_its_definition_is_refused_in_the_handover() {
     in_sandbox(|options| {
         let rig = Rig::start(2, 10.0, options)?;
         // Once a move has begun, libvirt can no longer write the draft of the domain's definition.
@@ -265,18 +265,12 @@ fn a_source_keeps_a_definition_that_the_destination_refuses() {
             let name = &format!("web{}", carrier as u8);
             start_bare(&rig, name, carrier, "")?;
             let draft = format!("/etc/libvirt/qemu/{name}.xml.new");
-            let warning = move_to_b(&rig, name, carrier)?.warning.expect("it has a warning");
-            assert_eq!((warning.kind, rig.settle(name)?), (WarningKind::NotDefined, Some("b")));
-            assert_eq!(hosts_with(&rig, "--persistent", name)?, ["a"]);
-            assert_eq!(hosts_with(&rig, "--autostart", name)?, [""; 0]);
-
-            let kept = format!("/var/lib/libvirt/decant/refused/{name}.xml");
-            assert!(warning.message.contains(&kept), "{}", warning.message);
-            let count = || rig.testbed.host("b").enter(|| Ok(definition::count_refused()));
-            assert_eq!(count()?, 1);
-            rig.run("b", &format!("rm -r {draft}"))?;
-            virsh(&rig, "b", &["define", &kept])?;
-            assert_eq!(count()?, 0);
+            let parameters = Parameters { postcopy: Postcopy::Never, ..Parameters::default() };
+            let ended = rig.await_end(send(&rig, name, carrier, parameters)?)?;
+            let failure = ended.failure.expect("it has moved without its definition");
+            assert!(failure.message.contains(&draft), "{failure:?}");
+            assert_eq!(rig.settle(name)?, Some("a"));
+            expect_defined_on(&rig, "a", name)?;
         }
         Ok(())
     });

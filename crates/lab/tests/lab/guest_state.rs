@@ -34,7 +34,12 @@ fn counting_firmware() -> Vec<u8> {
 }
 
 /// Starts that firmware on `a`, and gives the file of its flash.
-fn start_counting(rig: &Rig, name: &str, carrier: MigrationEngine, format: &str) -> Result<String> {
+pub fn start_counting(
+    rig: &Rig,
+    name: &str,
+    carrier: MigrationEngine,
+    format: &str,
+) -> Result<String> {
     let ([raw, code, template], file) = (
         ["raw", "code", "template"].map(|it| shared(&format!("{name}.{it}"))),
         format!("{NVRAM}/{name}"),
@@ -62,7 +67,7 @@ fn stored_count(rig: &Rig, host: &str, file: &str) -> Result<String> {
     )
 }
 
-fn expect_counting(rig: &Rig, host: &str, file: &str) -> Result<()> {
+pub fn expect_counting(rig: &Rig, host: &str, file: &str) -> Result<()> {
     let digest = || rig.run(host, &format!("md5sum {file}"));
     // A guest that is moved in the middle of a write makes that one before it looks.
     (0..3).try_for_each(|_| {

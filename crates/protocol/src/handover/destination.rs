@@ -48,6 +48,8 @@ pub enum Event {
     Failed,
     /// The guest's process has ended, and there is proof that it never ran the guest.
     NeverRan,
+    /// The guest's process has ended before this host resumed it, and nothing tells whether anyone else did.
+    Untraced,
     /// A new agent has read the record.
     Restarted(Found),
 }
@@ -86,6 +88,7 @@ impl Step {
             (Receiving | Loaded, Event::Restarted(_)) => (Unknown, Some(Kill)),
 
             (Running, Event::NeverRan) => (Renounced, None),
+            (Running, Event::Untraced) => (Unknown, None),
             (Running, Event::Whole) => (Completed, None),
             // A source in doubt still has the pages, and serves them.
             (Running, Event::Heard(Peer::InDoubt)) => (self, None),

@@ -9,6 +9,7 @@ mod network_disks;
 mod owners;
 mod paused;
 mod relay;
+mod variables;
 mod versions;
 
 use std::fs;
@@ -28,8 +29,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::qemu::in_sandbox;
 
-const DEFINE: Call = Call::DefineGuest;
 const RESUME: Call = Remote(28);
+const SET_AUTOSTART: Call = Remote(29);
 const SUSPEND: Call = Remote(34);
 const BEGIN: Call = Remote(302);
 const PREPARE: Call = Remote(303);
@@ -64,7 +65,7 @@ fn steps(carrier: MigrationEngine) -> [Step; 10] {
         (Destination, Before(FINISH), Committed),
         (Destination, After(FINISH), Committed),
         (Destination, After(RESUME), Resumed),
-        (Destination, After(DEFINE), Resumed),
+        (Destination, After(SET_AUTOSTART), Resumed),
         (Source, Before(CONFIRM), Resumed),
     ]
 }

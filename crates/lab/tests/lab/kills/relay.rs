@@ -22,8 +22,6 @@ const LIBVIRTD: &str = "/run/libvirt/libvirt-sock";
 pub enum Call {
     Remote(u32),
     Qmp(&'static str),
-    /// A define, but not of the unstartable domain with which the agent tries libvirtd's disk.
-    DefineGuest,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -111,10 +109,6 @@ impl Call {
     fn is(self, message: &Message) -> bool {
         let is_named = match self {
             Self::Remote(number) => message.procedure == Procedure::remote(number),
-            Self::DefineGuest => {
-                message.procedure == Procedure::remote(11)
-                    && !String::from_utf8_lossy(&message.body).contains("/dev/null/placeholder")
-            }
             Self::Qmp(name) => {
                 String::from_utf8_lossy(&message.body).contains(&format!("\"{name}\""))
             }

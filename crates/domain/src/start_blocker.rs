@@ -1,0 +1,65 @@
+//! Keeps libvirt from starting a domain whose guest may run elsewhere, or whose files lack what it has written.
+//!
+//! The blocker is a directory in the place of the domain's managed save image. libvirt can neither restore
+//! nor remove that, so every start fails, `libvirt-guests`' at a boot too. It outlasts a power
+//! cut, and needs neither the agent nor a hook. See `journal/bug-f5-start-on-a-stale-disk.md`.
+
+use std::{fs, io};
+
+use decant_libvirt::{Connection, Domain, Error};
+
+use crate::definition::{MANAGED_SAVE_DIR, managed_save_of};
+use crate::disks::own_files::sync_directory;
+
+/// Raises the blocker, unless it is up. It is not synced.
+pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
+    use io::ErrorKind::{AlreadyExists, InvalidFilename, StorageFull};
+    match fs::create_dir_all(managed_save_of(domain)) {
+        // A host whose disk is full, or that has an image there, must still be drained.
+        Err(error) if matches!(error.kind(), AlreadyExists | InvalidFilename | StorageFull) => {
+            tracing::warn!(vm = domain.name, %error, "cannot keep libvirt from starting it");
+            Ok(())
+        }
+        made => made,
+    }
+}
+
+/// As [`raise`], for a blocker that must outlast a power cut.
+pub(crate) fn raise_synced(domain: &Domain) -> io::Result<()> {
+    let path = managed_save_of(domain);
+    if path.is_dir() { Ok(()) } else { raise(domain).and_then(|()| sync_directory(&path)) }
+}
+
+/// Says whether the blocker was up.
+pub(crate) fn lower(domain: &Domain) -> bool {
+    fs::remove_dir(managed_save_of(domain)).is_ok()
+}
+
+/// Removes the domain's definition, which libvirt refuses while the blocker is up.
+pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let was_up = lower(domain);
+    connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))
+}
+
+/// Lowers each blocker unless it `is_needed`, or its domain's QEMU is paused or leaving.
+/// With none up, it asks nothing of libvirt.
+pub(crate) fn lower_all(
+    libvirt: &crate::Libvirt,
+    is_needed: impl Fn(&Domain) -> bool,
+) -> io::Result<()> {
+    let is_needed = |domain: &Domain| {
+        let is_held = |it: String| {
+            it.contains("<domstatus state='paused'") || it.contains(" async='migration out'")
+        };
+        is_needed(domain) || crate::read_status(domain).is_ok_and(is_held)
+    };
+    let images = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten().map(|it| it.path());
+    for path in images.filter(|it| it.extension() == Some("save".as_ref()) && it.is_dir()) {
+        let domains = libvirt.connect().and_then(|mut it| it.all_domains());
+        let domains = domains.map_err(io::Error::other)?;
+        if !domains.iter().any(|it| managed_save_of(it) == path && is_needed(it)) {
+            _ = fs::remove_dir(path);
+        }
+    }
+    Ok(())
+}
