@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
@@ -111,18 +111,31 @@ async fn serve_unless_evicted(
     server: Arc<Server>,
     socket: TcpStream,
     from: IpAddr,
-    evicted: oneshot::Receiver<()>,
+    mut evicted: oneshot::Receiver<()>,
 ) {
+    // Each request that is being served holds a clone.
+    let requests = Arc::new(());
     let is_established = Arc::new(AtomicBool::new(false));
     let timed_out_or_evicted = async {
-        let _ = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, evicted).await;
+        // A host's request may wait for libvirt's Prepare, or for a whole disk to be read. Its answer
+        // then gets one more period in which to go out.
+        let mut was_serving = false;
+        while tokio::time::timeout(FIRST_REQUEST_TIMEOUT, &mut evicted).await.is_err()
+            && !is_established.load(Ordering::Relaxed)
+        {
+            let is_serving = Arc::strong_count(&requests) > 1;
+            if !is_serving && !was_serving {
+                break;
+            }
+            was_serving = is_serving;
+        }
         if is_established.load(Ordering::Relaxed) {
             std::future::pending().await
         }
     };
     tokio::select! {
         () = timed_out_or_evicted => {}
-        outcome = serve_connection(&server, socket, from, is_established.clone()) => {
+        outcome = serve_connection(&server, socket, from, is_established.clone(), Arc::downgrade(&requests)) => {
             if let Err(error) = outcome {
                 tracing::debug!(%error, "a connection failed");
             }
@@ -135,6 +148,7 @@ async fn serve_connection(
     socket: TcpStream,
     from: IpAddr,
     is_established: Arc<AtomicBool>,
+    requests: Weak<()>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     socket.set_nodelay(true)?;
     let revoked = Arc::new(Notify::new());
@@ -150,7 +164,7 @@ async fn serve_connection(
         }
     };
     let (may_establish, _permit) = match &caller {
-        // A host has one short request to make, so its connections stay pending, and can be evicted.
+        // A host has one request to make, so its connections stay pending, and can be evicted.
         Caller::Verified(Principal::Host(_)) => (false, None),
         Caller::Verified(Principal::Monitor(_)) => {
             let permit = server.monitors.try_acquire().ok();
@@ -168,8 +182,11 @@ async fn serve_connection(
         if let Some(peer) = &peer {
             request.extensions_mut().insert(peer.clone());
         }
-        let handler = router.clone().oneshot(request);
-        tokio::spawn(async { handler.await.unwrap_or_else(|never| match never {}) })
+        let (handler, is_served) = (router.clone().oneshot(request), requests.upgrade());
+        tokio::spawn(async move {
+            let _is_served = is_served;
+            handler.await.unwrap_or_else(|never| match never {})
+        })
     });
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1().timer(TokioTimer::new());

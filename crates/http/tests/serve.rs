@@ -140,6 +140,19 @@ async fn only_a_host_is_crowded_out_after_it_has_asked() {
 }
 
 #[tokio::test]
+async fn a_host_gets_an_answer_that_takes_longer_than_it_may_idle() {
+    let (ca, listener) = (tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap();
+    // The answer waits until the server has given up on a later connection, which says nothing.
+    let slow = async move || _ = TcpStream::connect(address).await.unwrap().read(&mut [0]).await;
+    let router = Router::new().route("/v2/vms/{name}", delete(slow));
+    let own = identity(&ca, Principal::controller());
+    tokio::spawn(async { serve(listener, Some(own), router).await });
+    let host = identity(&ca, Principal::Host("a".into()));
+    ControllerClient::new(address, Some(&host)).destroy_vm("vm").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_server_that_vanishes_is_explained_without_a_link_to_a_library() {
     let ca = tempdir().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
