@@ -12,7 +12,13 @@ A bitmap of the same name in the old copy's memory would make the load fail, but
 
 **Cost.** Three monitor commands in the pause, for a domain with bitmaps on a shared disk.
 
-**Still open** in a call that the proxy passes on, where libvirt resumes the guest by itself; for a bitmap that is made between the proof and Begin; and under a controller or a destination of the last release.
+**The other ways.** In a call that the proxy passes on, libvirt resumes the guest by itself. Such a call is now refused if an image with bitmaps has no lock that both hosts see; decant's own move takes that domain.
+A bitmap that was made after the proof was not on the source's list, and a source or controller of 0.2.0 sends none. So on such storage the destination now gives the guest back for *any* bitmap that is marked as in use, unless the source has said that it was so already.
+That costs the same three commands for every domain with a writable qcow2 image there.
+
+Keeping the refused resume from the disks would end it all. But QEMU activates the devices' nodes before any that the monitor owns, so the blocker would have to be a child of the guest's own node, under libvirt's feet.
+
+**Still open** with a destination of 0.2.0, which checks nothing (`barred-copy-stores-bitmaps.sh released`). The source does not learn whether a file's locks reach it, so it could only refuse every domain with a checkpoint.
 There the agent still kills such a copy as soon as it is back (`libvirt/shared-tpm.sh source killed`).
 
-**Test.** `libvirt/barred-copy-stores-bitmaps.sh`.
+**Test.** `libvirt/barred-copy-stores-bitmaps.sh`, alone and with `late` and `passed-on`.

@@ -9,8 +9,15 @@
 **Fix.** One rule, whoever chose the place (`disks/copy_targets.rs`). A file with data is set aside, and the new one gets its owner and, for a caller, its backing file. What cannot be made anew must be blank.
 An encrypted image shows that without its key: by an empty L1 table, or by zeros after its LUKS header.
 
-A device that was chosen, and still reads as zeros after 90 s, is taken for blank. To refuse it would leave no way to copy into a large device. Saving a device's contents first would take as much space again, and longer than a controller waits.
+A place that was chosen, and still read as zeros after 90 s, was taken for blank, though its data might lie further in. Now only a whole read counts. So that a large device can still take a copy, the agent reads on after refusing,
+and a later attempt takes the outcome if the kernel has counted no write to it since (`disks/long_reads.rs`). A network image has no such counter, so it must be read in time, as a thin one is.
+Saving a device's contents first would take as much space again, and longer than a controller waits.
+
+The same rule keeps the definition of a lost VM from letting a later move overwrite its encrypted disk. A volume command during a copy finds the file under another name, or fails the move (`libvirt/volume-commands-in-a-copy.sh`).
+
+**Still open.** A blank network image that only a third host's domain names (`libvirt/copy-places.sh third-host`). Only the proxy's caller can name such a place, and agents under the proxy know no third host.
+The server cannot tell either: NBD and iSCSI do not list their clients, RBD's watchers need Ceph's tools, and a domain that is shut off has no connection.
 
 **Cost.** A device that holds an old copy must be zeroed before the domain comes back to it.
 
-**Test.** `libvirt/copy-over-data.sh`, and `an_image_that_no_agent_can_make_…` in `lab/tests/lab/disks/kept.rs`.
+**Test.** `libvirt/copy-over-data.sh`, `libvirt/copy-places.sh slow-export`, `an_unfinished_read_proves_nothing_…`, and `an_image_that_no_agent_can_make_…` in `lab/tests/lab/disks/kept.rs`.

@@ -19,7 +19,7 @@ A caller of the proxy that makes the next definition from the running XML, as No
 
 **Test.** `l4_what_libvirt_would_read_otherwise_is_refused` in `crates/libvirt/tests/xml.rs`, the tests in `resolved.rs`, `hostile-source.sh` and `swapped-link.sh`.
 
-**Still open.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
+**That left two ways.** On storage that follows links, one that is swapped in after the check makes libvirt change the owner of any file, or write a log to it (`swapped-link.sh link`).
 Descriptors and `relabel='no'` cover only disks, and not the kernel, NVRAM or logs, which libvirt opens by name. A `nosymfollow` mount for the time of Prepare would not do either: libvirt opens a log again when it rotates it, and changes owners at every start and stop of any domain. Only a lasting mount closes it, and that is the operator's: one that the agent made would break every domain that uses a link.
 Nor is a definition's chain pinned, so a header that is changed later is followed at the domain's next start, on any mount (`header-at-next-start.sh`).
 
@@ -37,3 +37,17 @@ q35 and i440FX domains in the manner of `virt-install`, with relative backing fi
 - *The checked file, mounted on its own name.* The kernel dropped that mount as soon as the name was replaced from another namespace.
 
 So only a lasting mount for the whole host closes it, as the doctor asks.
+
+## Closing both
+
+A warning from the doctor protected nobody by default. A destination that does not trust its source now refuses a domain, in a dry run too, unless (`disks/peer_writes.rs`):
+
+- every shared directory on the way to its files is mounted `nosymfollow,nodev`. The agent could set those flags itself, but would break any other user of links on that storage, unasked, and they would not outlast a reboot.
+- libvirt has the hook `decant-chains`, if the domain has a shared qcow2 image. libvirt calls it at `start` with the chains that it has just read, before it labels or opens a file, and tells QEMU those chains. So nothing races with the hook.
+  Below a shared image it allows only the shared storage, the images that were vetted at the arrival, and those that the definition lists. An honest overlay is still followed, which a pinned chain would not do.
+
+The hook judges only domains that decant has brought. A rule for the whole host would keep domains from starting after an upgrade, such as one with a shared overlay on a base in `/opt`.
+
+**Cost.** A fleet without `fallback_uri` must remount its storage before its next move, and a domain whose path there is a link must name the file. Each start of such a domain runs `decant` once.
+
+**Test.** `swapped-link.sh link` and `header-at-next-start.sh`, which both failed before, and `a_shared_header_names_nothing_…`.

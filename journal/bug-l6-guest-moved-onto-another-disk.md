@@ -107,4 +107,13 @@ The list has the last 256 and does not outlive a reboot, so the gap remains if a
 
 **A tester** of the fix for forgotten proofs ran `host/l6-proof-forgotten.sh` with no restart, with a late one, and on two crowded cores. The copy was refused each time.
 
-**A call that is passed on** goes through [the one admission](refusals-are-final.md), and the destination ends a waiting QEMU whose files or paths have changed (`proxy/admission.py mount`). **Still open:** a mount between its last look and Finish (`admission.py late`).
+**A call that is passed on** goes through [the one admission](refusals-are-final.md), and the destination ends a waiting QEMU whose files or paths have changed (`proxy/admission.py mount`). That missed a mount between its last look and Finish, and any while the agent was down. No look from outside can close that:
+
+| option | verdict |
+| --- | --- |
+| Have the guest arrive paused, and check after Finish | libvirt has ended the source's copy by then, and without `--p2p` the caller chooses Finish's flags. |
+| A watcher that outlives the agent, woken by `mountinfo` | It still races with Finish. |
+| A private mount over the path, in QEMU's namespace | Its descriptors would be on a detached mount afterwards, which AppArmor denies. Not built. |
+| **QEMU opens its own descriptor again** | Taken. The proxy adds decant's library to the destination's XML. Until the guest runs, that reopens a displaced image by `/proc/self/fd`, and refuses a first open of any other file than the agent has listed (`preload/images.c`). |
+
+It costs such a domain the `LD_PRELOAD` in its live XML that the engine's have too. It needs this release on both hosts, and under SELinux decant's module; otherwise the agent's looks remain. `admission.py late` failed before.

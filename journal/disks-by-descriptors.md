@@ -18,4 +18,4 @@ So such a name counts only with an iSCSI target and portal that both hosts use, 
 
 **Overlays.** A vouched directory passed as an overlay's lower layer. Asking only whether the image is in the upper layer would pass a stale copy-up, so the marker must be there too, and vouching no longer counts.
 
-**What is left** is what `virsh migrate` does too: `checks/findings/libvirt/disks-under-virsh.sh` and the `virsh` cases beside it. Descriptors do not say which is which disk's, so the record of each path's file, and the looks during a move, stay.
+**What is left** is [two images that swap names](bug-l26-swapped-images.md). Descriptors do not say which is which disk's, so the record of each path's file, and the looks during a move, stay.

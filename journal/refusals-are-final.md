@@ -19,4 +19,4 @@ The destination says "cannot carry" with the kind `no-room`, and every refusal w
 | Without `--p2p`, Prepare comes before any agent hears of the move, and truncates logs | Refuse every domain with a log; or change Begin's reply. | Begin's reply has `append='on'`, and the admission follows at Perform. |
 | QEMU opens another file than was proven | An arrival that is left paused could be checked after Finish. But that Finish waits for postcopy's last page, and without `--p2p` the caller chooses its flags. | The agent checks the waiting QEMU's files, and their paths five times a second, and ends it. |
 
-**Still open.** A mount between that last look and Finish goes unseen (`proxy/admission.py late`).
+A mount after the last look is left to [a library in that QEMU](bug-l6-guest-moved-onto-another-disk.md).

@@ -47,6 +47,7 @@ rm -f /run/libvirt/decant-drained
 %dir /etc/decant
 # Not a configuration file: libvirt would run the `.rpmnew` or `.rpmsave` beside it too.
 /etc/libvirt/hooks/qemu.d/decant
+/etc/libvirt/hooks/qemu.d/decant-chains
 /usr/lib/systemd/system/*
 /usr/lib/sysusers.d/decant.conf
 /usr/share/decant

@@ -25,7 +25,7 @@ start_libvirtd() {
 }
 for h in a b; do mkdir "/sys/kernel/security/apparmor/policy/namespaces/$h"; host $h; done
 # The stream copies a disk, and an unlisted server is used, only between hosts that trust each other.
-[[ $1 = stream || $1 = network ]] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+[[ $1 = stream || $1 = network ]] || distrust
 denials() { dmesg | grep -o 'DENIED.*' | sed -E 's/ (class|namespace|profile|pid|comm|fsuid|ouid)=[^ ]*//g' | sort | uniq -c; }
 is_confined() { grep -q 'libvirt-.*(enforce)' "/proc/$(qemu_pid "$@")/attr/current"; }
 # The sockets' paths hold the domain's name, and this one is the longest that fits.

@@ -2,13 +2,17 @@
 # The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's daemons die after the commit, and root tries `virsh resume`
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and would store it as it ends.
 # So the guest must not run on b. It must go on at a, with its data and its bitmap.
+#   late       the bitmap is made after the proof
+#   passed-on  the proxy would leave the move to libvirt, and must refuse it
+#   released   b has the last release
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
+[ ${#PASSED_ON[@]} = 0 ] || COMMON+=$'\n'$PROXY
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
-on a qemu-img create -q -f qcow2 "$image" 16M; on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"; chown 64055:64055 "$image"
+on a qemu-img create -q -f qcow2 "$image" 16M; [ "$1" = late ] || on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"; chown 64055:64055 "$image"
 for h in a b; do
     mkdir "$W/work-$h"
     on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount
@@ -16,9 +20,17 @@ done
 guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
 boot a web "<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 guest a 'write 8M 64k'
+if [ ${#PASSED_ON[@]} != 0 ]; then
+    by_proxy web --unsafe
+    { grep -q 'no lock that both hosts see' "$W/outcome" && runs a web; } || bug "libvirt may move it, and a's copy then write its image"
+    fine "the call is refused"
+fi
+[ "$1" != released ] || use_last_release b
 fleet a b; await 60 listed web || fail "web is not listed"
 # The job, which keeps the resume from QEMU, is lost only with libvirtd.
-echo "306: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}; touch $W/killed; until [ -e $W/tried ]; do sleep 0.05; done" >"$W/steps"
+add='{"execute":"block-dirty-bitmap-add","arguments":{"node":"libvirt-1-format","name":"one","persistent":true}}'
+[ "$1" != late ] || echo "303: nsenter -t ${INIT[a]} -m virsh -q qemu-monitor-command web '$add'" >"$W/steps"
+echo "306: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}; touch $W/killed; until [ -e $W/tried ]; do sleep 0.05; done" >>"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never || fail "the order"
 await 120 test -e "$W/killed" || fail "no commit"
 end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused"; touch "$W/tried"

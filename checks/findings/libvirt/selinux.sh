@@ -50,7 +50,7 @@ is_confined() { grep -Eqa ':svirt_t:s0:c[0-9]+,c[0-9]+' "/proc/$(qemu_pid "$@")/
 # Debian's policy allows no emulated guest. In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
 export EDIT="s/<domain type='qemu'/<domain type='kvm'/; s|<devices>|<cputune><vcpupin vcpu='0' cpuset='1-3'/></cputune>&|"
 # The stream copies a disk, and an unlisted server is used, only between hosts that trust each other.
-[[ $1 = stream || $1 = network ]] || sed -i /^fallback_uri/d "$W"/[ab]/agent.toml
+[[ $1 = stream || $1 = network ]] || distrust
 start_decant() { [ -n "$POLICY" ] || load "$ROOT/etc/selinux/with-decant"; fleet a b; }
 case $1 in
 memory)

@@ -24,9 +24,8 @@ if [ "$2" = killed ]; then
     mkdir "$W/server" "$W/shared/unlocked" "$W"/work-{a,b}; image=$W/server/disk
     on a qemu-img create -q -f qcow2 "$image" 16M; truncate -s 32M "$image"; chown 64055:64055 "$image"
     for h in a b; do on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount; done
-    # b would give the guest back for a bitmap that the proof names. So it is made during Prepare, which is 303.
-    add='{"execute":"block-dirty-bitmap-add","arguments":{"node":"libvirt-1-format","name":"one","persistent":true}}'
-    printf '%s\n' "303: nsenter -t ${INIT[a]} -m virsh -q qemu-monitor-command web '$add'" "$(cat "$W/steps")" >"$W/both"; cat "$W/both" >"$W/steps"
+    # Only the last release runs a guest whose source has loaded its bitmap again.
+    on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"; use_last_release b
     disk="<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 fi
 [ "$2" != unseen ] || { python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" & }

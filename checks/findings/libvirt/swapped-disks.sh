@@ -1,19 +1,15 @@
 #!/bin/bash
-# swapped-disks.sh [control|restart|unseen|virsh]: the files of a running domain's two disks swap names. Then it is moved.
-# restart: they do so while its agent is down. unseen: before any agent has seen it. virsh: the same, and it is moved with no agent.
+# swapped-disks.sh [control|restart|unseen]: the files of a running domain's two disks swap names. Then it is moved.
+# restart: they do so while its agent is down. unseen: before any agent has seen it.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 devices=$(disk /srv/vms/one.qcow2; disk /srv/vms/two.qcow2 vdb)
 on a qemu-io -c 'write -P 0x31 0 1M' /srv/vms/one.qcow2 >/dev/null; on a qemu-io -c 'write -P 0x32 0 1M' /srv/vms/two.qcow2 >/dev/null
 boot a web "$devices"
 swap() { (cd "$W/shared"; mv one.qcow2 x; mv two.qcow2 one.qcow2; mv x two.qcow2); }
-[[ $1 != unseen && $1 != virsh ]] || swap
-if [ "$1" = virsh ]; then
-    migrate() { v a migrate --live --p2p "$1" "qemu+tcp://$2/system" 2>&1 | tee "$W/outcome"; }
-else
-    fleet a b; await 60 listed web || fail "web is not listed"
-    await 60 compgen -G "$W/a/run/libvirt/decant-images/*.json" || echo "a has no record of its images"
-fi
+[ "$1" != unseen ] || swap
+fleet a b; await 60 listed web || fail "web is not listed"
+await 60 compgen -G "$W/a/run/libvirt/decant-images/*.json" || echo "a has no record of its images"
 sector() { v $1 qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "read -v 0 16"' >/dev/null
     await 60 grep -aq '^00000000:' "$W/$1/var/log/libvirt/qemu/web.log"; grep -a '^00000000:' "$W/$1/var/log/libvirt/qemu/web.log" | tail -n 1; }
 case $1 in

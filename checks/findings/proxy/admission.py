@@ -9,7 +9,8 @@
   stale    a call that was admitted fails before Prepare. The disk then gets a new file, and the next call must move it
   device   the caller has a device copied that both hosts share
   header   b has a file at the copy's place, whose header names another disk
-  mount    another file is mounted over the disk, just before Prepare or in precopy. In `late` it is mounted just before Finish
+  mount    another file is mounted over the disk, just before Prepare or in precopy
+  late     the same while b's agent stands still, just before Prepare or Finish
   blank    nothing is in the way of a copy into an empty overlay, which the waiting QEMU has open"""
 
 import os
@@ -145,18 +146,26 @@ def mount(a, b):
 def late(a, b):
     disk, other = f"{W}/shared/web.raw", f"{W}/shared/other.raw"
     sh(f"qemu-img create -qf qcow2 {disk} 16M; chmod 666 {disk}; cp -a {disk} {other}")
-    define(a, "type='raw'", "type='qcow2'"), a.virsh("start web")
+    define(a, "type='raw'", "type='qcow2'")
+    moment = None
 
     def on_message(message, send, _):
-        if (message.procedure, message.kind) == (FINISH, CALL):
-            # The agent looks five times a second, and this falls between two looks.
+        if (message.procedure, message.kind) == (moment, CALL):
             b.signal("agent", signal.SIGSTOP), b.sh(f"mount -n --bind {other} {disk}")
+        elif message.procedure == moment:
+            b.signal("agent", signal.SIGCONT)
         send()
 
     b.relay_peers(on_message)
-    migrate(a, "--migrateuri tcp://b", RELAY), b.signal("agent", signal.SIGCONT)
-    opened = [it for it in Path(f"/proc/{b.qemu()}/fd").glob("*") if it.samefile(other)]
-    return ["the guest has moved onto another file"] * bool(opened and b.state().startswith("running"))
+    for manner, moment in ("", FINISH), (FOR_LIBVIRT[0], FINISH), (FOR_LIBVIRT[0], PREPARE):
+        a.virsh("start web")
+        said = migrate(a, f"{manner} --migrateuri tcp://b", RELAY)
+        if moment == PREPARE:
+            return ["b's QEMU has started on another file"] * ("has changed since it was proven" not in said or not a.state().startswith("running"))
+        assert not said, said
+        if any(it.samefile(other) for it in Path(f"/proc/{b.qemu()}/fd").glob("*") if it.exists()):
+            return ["the guest has moved onto another file"]
+        b.virsh("destroy web"), b.sh(f"umount -nl {disk}")
 
 
 def blank(a, b):

@@ -29,12 +29,16 @@ pub struct Image {
     /// The sound bitmaps that the source will store in it, each as `TARGET/NAME`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bitmaps: Vec<String>,
+    /// Those that are marked as in use already, as after a crash.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub broken_bitmaps: Vec<String>,
 }
 
 impl Image {
     /// One that is in no pool, that a QEMU has open, and that has no bitmaps.
     pub fn new(path: PathBuf, expected: Expected) -> Self {
-        Self { path, volume: None, only_defined: false, expected, bitmaps: Vec::new() }
+        let (bitmaps, broken_bitmaps) = Default::default();
+        Self { path, volume: None, only_defined: false, expected, bitmaps, broken_bitmaps }
     }
 }
 

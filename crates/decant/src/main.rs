@@ -119,6 +119,9 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
     },
+    /// Judge the backing chains in the XML on standard input. libvirt's hook runs it as a domain starts
+    #[command(hide = true)]
+    CheckChains,
     /// Tell the leader how this machine's patch hooks ended. A hook runs it if its controller has died
     #[command(hide = true)]
     PostHookEnds {
@@ -177,6 +180,10 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             doctor::check_host(&config);
             Ok(())
         }
+        Command::CheckChains => std::io::read_to_string(std::io::stdin())
+            .map_err(Into::into)
+            .and_then(decant_domain::Libvirt::check_chains)
+            .map_err(|error| Error::Failed(error.to_string())),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::SampleConfig { daemon } => manual::print_sample_config(daemon),
         Command::Man { dir } => manual::write_pages(&dir),
@@ -222,6 +229,7 @@ fn proxy_settings(path: &Path) -> Result<decant_proxy::Settings, decant_agent::E
                 libvirt: libvirt.socket,
                 agent,
                 stand_by_command: "stand-by",
+                libraries: &decant_domain::LIBRARIES,
             })
         });
     let cause = "set `proxy_socket = \"/run/decant/libvirt-sock\"` in [vmm.libvirt]".into();

@@ -31,6 +31,7 @@ pub struct Accepted {
     /// It matters only to the engine.
     pub confinement: Confinement,
     files: Resolved,
+    defined: Resolved,
 }
 
 /// Why an offer is not accepted.
@@ -118,7 +119,15 @@ impl Accepted {
             true => offer.cookie.clone(),
             false => rewrite_cookie(&offer.cookie).map_err(|error| error.to_string())?,
         };
-        Ok(Self { offer: Offer { xml, cookie, definition, ..offer.clone() }, confinement, files })
+        let offer = Offer { xml, cookie, definition, ..offer.clone() };
+        let this = Self { offer, confinement, files, defined };
+        libvirt.check_safe_from_source(this.files())?;
+        Ok(this)
+    }
+
+    /// All that was vetted, for the running domain and for its definition.
+    pub fn files(&self) -> impl Iterator<Item = &NamedFile> {
+        self.files.files.iter().chain(&self.defined.files).map(|it| &it.0)
     }
 
     /// Checks the QEMU that libvirt has started, before it gets a byte from the source. This

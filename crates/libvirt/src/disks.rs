@@ -165,23 +165,12 @@ impl Connection {
         Disk::all_in(&self.machine_xml(domain, of_definition)?)
     }
 
-    /// A domain's XML without its owner's notes. libvirt takes and gives back notes that no strict
-    /// parser reads, such as metadata with an undeclared prefix.
+    /// A domain's XML, [without its owner's notes](without_notes).
     pub fn machine_xml(&mut self, domain: &Domain, of_definition: bool) -> Result<String, Error> {
         const INACTIVE: u32 = 2;
         let flags = if of_definition { INACTIVE } else { 0 };
         let reply = self.call(GET_XML_DESC, domain.encode().u32(flags))?;
-        let mut xml = Decoder::new(&reply).string()?;
-        // libvirt escapes every `<` outside the metadata, so that goes first.
-        for note in ["metadata", "description", "title"] {
-            let end_tag = format!("</{note}>");
-            if let Some(start) = xml.find(&format!("\n  <{note}"))
-                && let Some(length) = xml[start..].rfind(&end_tag)
-            {
-                xml.drain(start..start + length + end_tag.len());
-            }
-        }
-        Ok(xml)
+        Ok(without_notes(Decoder::new(&reply).string()?))
     }
 
     /// Every domain, whether or not it has a QEMU.
@@ -232,6 +221,21 @@ impl Connection {
     pub fn can_detect_zeroes(&mut self) -> Result<bool, Error> {
         Ok(Decoder::new(&self.call(GET_LIB_VERSION, Encoder::default())?).u64()? >= 10_009_000)
     }
+}
+
+/// An XML that libvirt has written, without its owner's notes. libvirt takes and gives back notes that no
+/// strict parser reads, such as metadata with an undeclared prefix.
+pub fn without_notes(mut xml: String) -> String {
+    // libvirt escapes every `<` outside the metadata, so that goes first.
+    for note in ["metadata", "description", "title"] {
+        let end_tag = format!("</{note}>");
+        if let Some(start) = xml.find(&format!("\n  <{note}"))
+            && let Some(length) = xml[start..].rfind(&end_tag)
+        {
+            xml.drain(start..start + length + end_tag.len());
+        }
+    }
+    xml
 }
 
 /// The address in a `<source>` that is no file, if each host would find something of its own there.

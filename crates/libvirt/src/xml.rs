@@ -204,6 +204,11 @@ impl<'a> DomainXml<'a> {
             self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
             edits.append(backing, "<access mode='shared'/>");
         }
+        self.preloading(edits, library)
+    }
+
+    /// The XML with those `edits`, and with `library` preloaded.
+    pub(crate) fn preloading(&self, mut edits: Edits, library: &str) -> String {
         let (namespace, library) = (format!("xmlns:qemu='{QEMU_NAMESPACE}'"), escaped(library));
         let preload = format!("<qemu:env {namespace} name='LD_PRELOAD' value='{library}'/>");
         match self.all("qemu:commandline").next() {

@@ -164,9 +164,13 @@ pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
     (count <= MAX_DESCRIPTORS).then_some(count).ok_or(Malformed("it has too many descriptors"))
 }
 
-/// Fits a `MigratePerform3Params` to the agent's terms.
-pub(crate) fn amend(call: &mut Message, terms: Consent) -> Result<(), Malformed> {
-    if terms == Consent::default() {
+/// Fits a `MigratePerform3Params` to the agent's terms, and gives it any other `xml` for the destination.
+pub(crate) fn amend(
+    call: &mut Message,
+    terms: Consent,
+    xml: Option<String>,
+) -> Result<(), Malformed> {
+    if terms == Consent::default() && xml.is_none() {
         return Ok(());
     }
     let mut from = Decoder::new(&call.body);
@@ -180,6 +184,12 @@ pub(crate) fn amend(call: &mut Message, terms: Consent) -> Result<(), Malformed>
     if terms.drops_multifd {
         flags &= !flags::MULTIFD;
         parameters.retain(|((name, _), _)| !needs_multifd(name));
+    }
+    if let Some(xml) = xml.map(Parameter::Text) {
+        const NAME: &str = "destination_xml";
+        parameters.retain(|((name, _), _)| name != NAME);
+        let list = Parameter::encode_all(Encoder::default(), &[(NAME, xml.clone())]).finish();
+        parameters.push(((NAME.into(), xml), list[size_of::<u32>()..].into()));
     }
     let body = Encoder::default().fixed(&head).u32(parameters.len() as u32);
     let body = parameters.iter().fold(body, |to, (_, bytes)| to.fixed(bytes));

@@ -17,6 +17,8 @@ pub struct Jobs {
     pub agent: Agent,
     /// libvirtd's socket. One who stands by has none.
     pub libvirtd: Option<PathBuf>,
+    /// See [`crate::Settings::libraries`].
+    pub libraries: &'static [&'static str],
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
     /// Each domain's latest move, while a session keeps that job.
     latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
@@ -67,14 +69,15 @@ impl Jobs {
         Self {
             agent,
             libvirtd: None,
+            libraries: &[],
             open: Mutex::default(),
             latest: Mutex::default(),
             completed: Mutex::default(),
         }
     }
 
-    pub fn with_libvirtd(self, socket: PathBuf) -> Self {
-        Self { libvirtd: Some(socket), ..self }
+    pub fn with_libvirtd(self, socket: PathBuf, libraries: &'static [&'static str]) -> Self {
+        Self { libvirtd: Some(socket), libraries, ..self }
     }
 
     pub fn find(&self, domain: Uuid) -> Option<Arc<Job>> {

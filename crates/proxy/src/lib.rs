@@ -60,6 +60,8 @@ pub struct Settings {
     pub agent: PathBuf,
     /// The argument with which this program calls [`run_stand_by`]. The agent's socket follows it.
     pub stand_by_command: &'static str,
+    /// The paths at which an agent may install the library that an arriving QEMU preloads.
+    pub libraries: &'static [&'static str],
 }
 
 /// Why the proxy cannot start.
@@ -79,7 +81,7 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
     tracing::info!(socket = %settings.listen.display(), "the proxy is up");
     let jobs = Arc::new(
         Jobs::new(Agent::new(settings.agent).with_stand_by(settings.stand_by_command))
-            .with_libvirtd(settings.libvirt.clone()),
+            .with_libvirtd(settings.libvirt.clone(), settings.libraries),
     );
     let mut callers = Callers::new();
     loop {

@@ -14,7 +14,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     // The survey reports a libvirtd that does not answer.
     let confinement = libvirt.confinement().unwrap_or(Confinement::None);
     let mut findings = vec![engine(libvirt, confinement).of("vmm.libvirt")];
-    findings.extend(libvirt.directories.iter().filter_map(|it| Some(links(it)?.of("directories"))));
+    findings.extend(peer_writes(libvirt).map(|it| it.of("directories")));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
     findings.extend(old_files().into_iter().map(|it| it.of("set-aside file")));
     let is_proxied = libvirt.proxy_socket.is_some();
@@ -101,16 +101,12 @@ fn old_files() -> Vec<Outcome> {
     }
 }
 
-/// libvirt follows a link as root, and any host can put one on the shared storage.
-fn links(directory: &Path) -> Option<Outcome> {
-    const NOSYMFOLLOW: u64 = 0x2000;
-    let flags = rustix::fs::statvfs(directory).ok()?.f_flag;
-    (flags.bits() & NOSYMFOLLOW == 0).then(|| {
-        warning(format!(
-            "whoever can write to {} can reach any file of this host; mount it with `nosymfollow,nodev`",
-            directory.display()
-        ))
-    })
+/// libvirt follows links and headers as root, and any host can write them on the shared storage.
+fn peer_writes(libvirt: &Libvirt) -> impl Iterator<Item = Outcome> {
+    let links = libvirt.directories.iter().map(|it| libvirt.check_inert(it));
+    let needs_hook = !libvirt.directories.is_empty() && !libvirt.trusts_sources();
+    let causes = links.chain(needs_hook.then(Libvirt::check_chains_hook)).filter_map(Result::err);
+    causes.map(|cause| if libvirt.trusts_sources() { warning(cause) } else { failed(cause) })
 }
 
 fn domain(Found { settings, activity, .. }: &Found, is_proxied: bool) -> Outcome {

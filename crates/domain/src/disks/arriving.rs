@@ -44,6 +44,8 @@ pub struct ArrivingDisks {
     served: Vec<ServedImage>,
     /// See [`Image::bitmaps`].
     bitmaps: Vec<String>,
+    /// See [`Image::broken_bitmaps`].
+    broken_bitmaps: Vec<String>,
     chooser: Chooser,
     targets: Vec<Target>,
     booking: Arc<Booking>,
@@ -92,6 +94,7 @@ impl Libvirt {
         });
         let served = served.collect();
         let bitmaps = images.iter().flat_map(|it| it.bitmaps.clone()).collect();
+        let broken_bitmaps = images.iter().flat_map(|it| it.broken_bitmaps.clone()).collect();
         let Checked { images, targets, local } =
             self.check_images(&storage, (&mut connection, domain), images, chooser)?;
         let (images, expected) = images.into_iter().unzip();
@@ -102,6 +105,7 @@ impl Libvirt {
             expected,
             served,
             bitmaps,
+            broken_bitmaps,
             chooser,
             booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
             targets,
@@ -421,7 +425,9 @@ impl ArrivingDisks {
         let may_copy = self.chooser == Chooser::Caller;
         let nodes =
             self.libvirt.account_for_network_disks((&disks, pid), &self.served, may_copy)?;
+        let mut has_unlocked_qcow2 = false;
         for disk in disks {
+            has_unlocked_qcow2 |= self.is_unlocked_qcow2(storage, connection, &disk);
             for source in disk.sources() {
                 let paths = if disk.writes_to(source) { &mut written } else { &mut read };
                 paths.extend(connection.path_of(source).ok().flatten());
@@ -442,6 +448,7 @@ impl ArrivingDisks {
             images,
             nodes,
             bitmaps: self.bitmaps.clone(),
+            broken_bitmaps: has_unlocked_qcow2.then(|| self.broken_bitmaps.clone()),
             others,
             copies: Vec::new(),
             given: self
@@ -451,6 +458,26 @@ impl ArrivingDisks {
                 .map(|it| it.real.clone())
                 .collect(),
             state,
+        })
+    }
+
+    /// Whether the guest writes to a shared qcow2 image there, which no lock keeps from its old copy.
+    fn is_unlocked_qcow2(
+        &self,
+        storage: &Storage,
+        connection: &mut Connection,
+        disk: &Disk,
+    ) -> bool {
+        if !disk.is_writable || disk.format != "qcow2" {
+            return false;
+        }
+        let Some(path) = disk.image.as_ref().and_then(|it| connection.path_of(it).ok()?) else {
+            return true;
+        };
+        let mut proven = self.proven.images.iter().zip(&self.expected);
+        proven.find(|it| it.0.0 == path).is_some_and(|(_, expected)| {
+            matches!(expected, Expected::Device { .. })
+                || is_unlocked(storage, &path, expected) != Ok(false)
         })
     }
 

@@ -86,19 +86,36 @@ pub(crate) fn sound_bitmaps(
     libvirt: &mut Connection,
     domain: &Domain,
 ) -> Result<Vec<(Disk, Vec<String>)>, Error> {
+    Ok(all_bitmaps(libvirt, domain)?.into_iter().map(|it| (it.disk, it.sound)).collect())
+}
+
+/// The persistent bitmaps of a writable qcow2 disk, each as `TARGET/NAME`.
+pub(crate) struct DiskBitmaps {
+    pub disk: Disk,
+    pub sound: Vec<String>,
+    /// Those that QEMU has found marked as in use.
+    pub broken: Vec<String>,
+}
+
+pub(crate) fn all_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> Result<Vec<DiskBitmaps>, Error> {
     let mut disks = libvirt.disks(domain, false)?;
     disks.retain(|it| it.is_writable && it.format == "qcow2");
     if disks.is_empty() {
         return Ok(Vec::new());
     }
-    let all = unstored(libvirt, domain)?;
-    let with_names = |disk: Disk| {
-        let names =
-            all.iter().filter(|it| it.node == node_of(&disk)).filter_map(|it| it.name.as_str());
-        let names = names.map(|name| format!("{}/{name}", disk.target)).collect();
-        (disk, names)
+    let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+    let describe = |disk: Disk| {
+        let mut nodes = nodes.as_array().into_iter().flatten();
+        let node = nodes.find(|it| it["node-name"] == node_of(&disk)).unwrap_or(&Value::Null);
+        let name = |it: &Value| Some(format!("{}/{}", disk.target, it["name"].as_str()?));
+        let all = node["dirty-bitmaps"].as_array().into_iter().flatten();
+        let broken = all.filter(|it| it["inconsistent"] == true).filter_map(name).collect();
+        DiskBitmaps { sound: unstored_in(node).filter_map(name).collect(), broken, disk }
     };
-    Ok(disks.into_iter().map(with_names).collect())
+    Ok(disks.into_iter().map(describe).collect())
 }
 
 /// libvirt's name for the node of a disk's own image. The guest may reach that through a filter.
@@ -114,19 +131,25 @@ fn node_of(disk: &Disk) -> Value {
 ///
 /// A resume that the blocker refuses on the source has loaded them again, and marked them as in use. That
 /// copy would store them under the guest as it ends. So the mark serves as a lock, where storage has none.
+/// For such storage, `may_be_broken` lists the only bitmaps that may have that mark, since the source may
+/// have gained others after the proof, or be of a release that names none.
 pub(crate) fn check_loaded(
-    expected: &[String],
+    (expected, may_be_broken): (&[String], Option<&[String]>),
     libvirt: &mut Connection,
     domain: &Domain,
 ) -> Result<(), DiskError> {
-    if expected.is_empty() {
+    if expected.is_empty() && may_be_broken.is_none() {
         return Ok(());
     }
     activate(libvirt, domain)?;
-    let found = Vec::from_iter(sound_bitmaps(libvirt, domain)?.into_iter().flat_map(|it| it.1));
-    expected.iter().find(|it| !found.contains(it)).map_or(Ok(()), |name| {
+    let found = all_bitmaps(libvirt, domain)?;
+    let missing = expected.iter().find(|name| !found.iter().any(|it| it.sound.contains(name)));
+    let mut broken = found.iter().flat_map(|it| &it.broken);
+    let taken = broken.find(|name| may_be_broken.is_some_and(|it| !it.contains(name)));
+    missing.or(taken).map_or(Ok(()), |name| {
         Err(DiskError::Refused(format!(
-            "the bitmap `{name}` is missing or in use, as after a resume on the source; try again"
+            "the bitmap `{name}` is missing or in use, as after a resume on the source; try again, or \
+             delete its checkpoint"
         )))
     })
 }

@@ -153,10 +153,10 @@ impl Target {
                     "if nobody needs it, zero it, and make a new image there with `qemu-img create`"
                 }
             };
-            check_blank(&occupant, is_vouched, advice)?;
+            check_blank(&occupant, advice)?;
         } else if !is_vouched {
             let advice = "if nobody needs it, remove the file, or define this domain here to have it set aside";
-            check_blank(&occupant, false, advice)?;
+            check_blank(&occupant, advice)?;
         } else if !occupant.is_plainly_blank() {
             let wanted = Wanted { backing, ..wanted };
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
@@ -294,7 +294,6 @@ fn check_contents_differ(wanted: &Wanted, occupant: &Occupant<'_>) -> io::Result
         "with no world-wide name it may be the source's own device, which a copy would erase";
     check_blank(
         occupant,
-        false,
         &format!(
             "{doubt}; only if no other host has it, zero it, and then make any image on it anew"
         ),
@@ -307,13 +306,15 @@ fn check_contents_differ(wanted: &Wanted, occupant: &Occupant<'_>) -> io::Result
     }
 }
 
-/// Fails unless the place holds nothing. One that `is_vouched` for need be blank only as far as it can be
-/// read in the time, or no large device could take a copy.
-fn check_blank(occupant: &Occupant<'_>, is_vouched: bool, advice: &str) -> io::Result<()> {
+/// Fails unless all of the place has been read, and holds nothing.
+fn check_blank(occupant: &Occupant<'_>, advice: &str) -> io::Result<()> {
     let obstacle = match occupant.contents() {
         Ok(Contents::Zeros) => return Ok(()),
-        Ok(Contents::TooBigToTell) if is_vouched => return Ok(()),
-        Ok(Contents::TooBigToTell) => "it is too big to check".into(),
+        Ok(Contents::TooBigToTell) => {
+            return Err(io::Error::other(
+                "it is still being read, to see that all of it is blank; try again later",
+            ));
+        }
         Ok(Contents::Data) => "it holds other data".into(),
         Err(error) => error.to_string(),
     };

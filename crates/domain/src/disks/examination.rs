@@ -125,6 +125,8 @@ impl Libvirt {
             }
             check_fit_to_leave(examined.marks.pid(), Purpose::Move).map_err(text)?;
             list_bitmaps(libvirt, domain, &mut settled, Purpose::Move).map_err(text)?;
+        } else {
+            examined.check_bitmaps_are_locked(libvirt, domain, &mut settled)?;
         }
         examined.images = settled.into_iter().map(|it| it.image).collect();
         Ok(examined)
@@ -182,6 +184,33 @@ impl Libvirt {
 }
 
 impl Examined {
+    /// For a call that is passed on, in which nobody can [check the bitmaps](super::bitmap_storage::check_loaded)
+    /// before the guest runs.
+    fn check_bitmaps_are_locked(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        marked: &mut [Marked],
+    ) -> Result<(), String> {
+        let is_unlocked = |it: &Marked| {
+            let has_no_locks =
+                matches!(it.image.expected, Expected::Device { .. } | Expected::Served(_));
+            it.handling == Handling::Shared && (has_no_locks || self.unlocked.contains(&it.path))
+        };
+        if marked.iter().any(is_unlocked) {
+            list_bitmaps(libvirt, domain, marked, Purpose::DryRun).map_err(text)?;
+        }
+        let at_risk = marked.iter().find(|it| is_unlocked(it) && !it.image.bitmaps.is_empty());
+        at_risk.map_or(Ok(()), |Marked { path, .. }| {
+            Err(format!(
+                "{} has bitmaps and no lock that both hosts see, so after libvirt's own migration \
+                 the old copy could write to it; let decant move it, with `--live --p2p` and no \
+                 option that decant leaves to libvirt, or delete its checkpoints",
+                path.display()
+            ))
+        })
+    }
+
     /// `false` if the image is not shared, and is to be compared instead.
     fn note(&mut self, marked: &mut Marked, finding: Finding) -> Result<bool, String> {
         let Marked { image, path, handling } = marked;

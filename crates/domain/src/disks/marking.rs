@@ -14,7 +14,7 @@ use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
-use crate::disks::bitmap_storage::{prepare_to_store, sound_bitmaps};
+use crate::disks::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
 use crate::disks::left_behind::{Original, note_departure};
 use crate::disks::network::source::check_not_own;
@@ -236,18 +236,18 @@ pub(crate) fn list_bitmaps(
     marked: &mut [Marked],
     purpose: Purpose,
 ) -> Result<(), decant_libvirt::Error> {
-    let disks = sound_bitmaps(libvirt, domain)?;
-    if purpose == Purpose::Move && disks.iter().any(|(_, names)| !names.is_empty()) {
+    let disks = all_bitmaps(libvirt, domain)?;
+    if purpose == Purpose::Move && disks.iter().any(|it| !it.sound.is_empty()) {
         prepare_to_store(libvirt, domain)?;
     }
-    for (disk, names) in disks {
+    for DiskBitmaps { disk, sound, broken } in disks {
         let path = disk.image.as_ref().map(|it| libvirt.path_of(it)).transpose()?.flatten();
         let is_it = |it: &&mut Marked| match &it.image.expected {
             Expected::Served(served) => served.is_top && served.target == disk.target,
             _ => it.handling == Handling::Shared && Some(&it.path) == path.as_ref(),
         };
         if let Some(own) = marked.iter_mut().find(is_it) {
-            own.image.bitmaps = names;
+            (own.image.bitmaps, own.image.broken_bitmaps) = (sound, broken);
         }
     }
     Ok(())

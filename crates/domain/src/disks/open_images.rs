@@ -268,7 +268,7 @@ fn swapped(path: &Path) -> String {
 }
 
 /// As [`Stat::is_same`] compares them.
-fn id_of(image: &Stat) -> (u64, u64) {
+pub(crate) fn id_of(image: &Stat) -> (u64, u64) {
     if image.is_device() { (image.rdev, 0) } else { (image.device, image.inode) }
 }
 

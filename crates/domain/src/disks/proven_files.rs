@@ -34,6 +34,9 @@ pub struct ProvenFiles {
     /// The bitmaps that the shared images must have.
     #[serde(default)]
     pub(crate) bitmaps: Vec<String>,
+    /// Set if no lock guards one of them: the bitmaps that were marked as in use on the source already.
+    #[serde(default)]
+    pub(crate) broken_bitmaps: Option<Vec<String>>,
     /// Firmware, UEFI variables, and storage that an operator has vouched for.
     pub(crate) others: Vec<FileId>,
     pub(crate) copies: Vec<PartialCopy>,
@@ -127,7 +130,7 @@ impl ProvenFiles {
         pid: i32,
     ) -> Result<(), DiskError> {
         check_nodes(&self.nodes, libvirt, (domain, pid))?;
-        check_loaded(&self.bitmaps, libvirt, domain)
+        check_loaded((&self.bitmaps, self.broken_bitmaps.as_deref()), libvirt, domain)
     }
 
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
@@ -197,6 +200,7 @@ mod tests {
             images: images.into(),
             nodes: vec![],
             bitmaps: vec![],
+            broken_bitmaps: None,
             others: vec![],
             copies: vec![],
             given: vec![],

@@ -5,16 +5,23 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
+use std::time::Duration;
 
 use decant_vmm::disks::READ_TIMEOUT;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::{Value, json};
+
+use crate::disks::long_reads::{await_blank, stamp};
 
 /// The exit code of `timeout`.
 const TIMED_OUT: i32 = 124;
 
 /// Seconds in which to find some data on a disk. A disk that is in use has some near its start.
 const GLANCE_TIMEOUT: &str = "5";
+
+/// How long a device is read at most, and how long each attempt at a move waits for that.
+const LONG_READ_TIMEOUT: &str = "1d";
+const LONG_READ_PATIENCE: Duration = Duration::from_secs(85);
 
 /// Seconds in which a server must give an image's first bytes.
 const OPEN_TIMEOUT: &str = "20";
@@ -99,9 +106,27 @@ impl Alone {
         format!("json:{}", self.0)
     }
 
-    /// It fails while a QEMU writes to the image.
+    /// It fails while a QEMU writes to the image. A file or device that is too big is read on meanwhile,
+    /// so that a later call can tell.
     pub fn contents(&self) -> io::Result<Contents> {
-        self.compare_with_zeros(READ_TIMEOUT, "-q")
+        let Some(path) = self.0["file"]["filename"].as_str() else {
+            return self.compare_with_zeros(READ_TIMEOUT, "-q");
+        };
+        let (stamp, start) = (stamp(path.as_ref()), self.compare_with_zeros(GLANCE_TIMEOUT, "-q")?);
+        if start != Contents::TooBigToTell {
+            return Ok(start);
+        }
+        // It takes no lock, which would keep a domain from starting there.
+        let image = Self(self.0.clone(), None);
+        let is_blank = move || match image.compare_with_zeros(LONG_READ_TIMEOUT, "-qU")? {
+            Contents::TooBigToTell => Err(io::ErrorKind::TimedOut.into()),
+            contents => Ok(contents == Contents::Zeros),
+        };
+        Ok(match await_blank((self.name(), stamp?), LONG_READ_PATIENCE, is_blank)? {
+            Some(true) => Contents::Zeros,
+            Some(false) => Contents::Data,
+            None => Contents::TooBigToTell,
+        })
     }
 
     /// What a brief look finds. A guest may be running on it.

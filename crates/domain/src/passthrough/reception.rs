@@ -6,12 +6,14 @@ use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::Error;
 
 use crate::destination::admission::{admit, failed};
+use crate::disks::pins::Pins;
 use crate::{ArrivingDisks, Chooser, DiskError, Libvirt, awaits_finish, find_qemu};
 
 /// An admitted domain. It keeps other arrivals off that domain's files until it is dropped.
 pub struct Reception {
     domain: Domain,
     disks: ArrivingDisks,
+    _pins: Pins,
     has_seen_qemu: bool,
 }
 
@@ -49,7 +51,8 @@ impl Reception {
         let offer = Offer { xml, definition, stream: Some(Stream::default()), ..Offer::default() };
         admit(libvirt, (&domain, memory_mib), &offer, &mut disks)?;
         disks.leave_to_libvirt();
-        Ok(Self { domain, disks, has_seen_qemu: false })
+        let _pins = Pins::write(&domain, disks.files()).map_err(failed)?;
+        Ok(Self { domain, disks, _pins, has_seen_qemu: false })
     }
 
     /// Ends a waiting QEMU whose guest would get other storage than was proven, so that the guest stays

@@ -11,6 +11,7 @@ const DEVICES: &str = "/proc/self/net/dev";
 /// libvirt keeps `NAME.xml` here for each network that is active.
 const ACTIVE_NETWORKS: &str = "/run/libvirt/network";
 const HOOKS: &str = "/etc/libvirt/hooks";
+const OWN_HOOKS: [&str; 2] = ["decant", "decant-chains"];
 
 type Networks = [(TraitKind, BTreeSet<String>); 2];
 
@@ -21,7 +22,9 @@ pub(super) fn of_host() -> Option<Networks> {
 
 fn list(devices: &str, active_networks: &Path, hooks: &Path) -> Option<Networks> {
     // An operator's hook may make a bridge as the domain arrives, or plug the domain into another.
-    if hooks.join("qemu").exists() || names_in(&hooks.join("qemu.d")).any(|it| it != "decant") {
+    if hooks.join("qemu").exists()
+        || names_in(&hooks.join("qemu.d")).any(|it| !OWN_HOOKS.contains(&&*it))
+    {
         return None;
     }
     let devices = devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim().into()));

@@ -2,11 +2,12 @@
 //! leased through virtlockd, and other hosts reach libvirtd over TCP.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
-use rustix::mount::{MountFlags, mount};
+use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
 
 use super::{Daemon, Options};
 use crate::sandbox::DIRECTORY;
@@ -106,11 +107,28 @@ impl Libvirtd {
             Daemon::of(command, "run `cargo build`", options.log_file(&format!("{name}-proxy")))
         };
         let table = options.libvirt.as_ref().and_then(|vmms| vmms.get("libvirt"));
+        let has = |key| table.is_some_and(|it| it.get(key).is_some());
+        if !has("fallback_uri") && !has("proxy_socket") {
+            Self::guard_against_peers(etc, options)?;
+        }
         Ok(Self {
             daemon: daemon("libvirtd", &["--listen"])?,
             locks: daemon("virtlockd", &[])?,
-            proxy: table.and_then(|it| it.get("proxy_socket")).map(|_| proxy()).transpose()?,
+            proxy: has("proxy_socket").then(proxy).transpose()?,
         })
+    }
+
+    /// Gives a host that does not trust its peers the mount and the hook that it needs.
+    fn guard_against_peers(etc: &Path, options: &Options) -> Result<()> {
+        let (shared, hooks) = (Self::shared_directory(), etc.join("libvirt/hooks/qemu.d"));
+        mount_bind(&shared, &shared)?;
+        mount_remount(&shared, MountFlags::BIND | MountFlags::NOSYMFOLLOW | MountFlags::NODEV, "")?;
+        let programs = options.decant.with_file_name("");
+        let hook = include_str!("../../../../packaging/libvirt-chains-hook")
+            .replace("/usr/local/bin", &programs.to_string_lossy());
+        let path = hooks.join("decant-chains");
+        fs::create_dir_all(hooks).and_then(|()| fs::write(&path, hook))?;
+        Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o755))?)
     }
 
     /// What a host does once as it boots. The calling thread must be on the host.

@@ -33,6 +33,15 @@ impl DomainXml<'_> {
         Some(edits.write(self.root()))
     }
 
+    /// The XML of a domain whose QEMU preloads `library`, which holds it to the images that were proven.
+    /// `None` if it opens none by a path, or has a library already.
+    pub fn with_held_images(&self, library: &str) -> Option<String> {
+        let mut variables = self.all("qemu:commandline/qemu:env");
+        let is_needed = self.disks().iter().any(|it| it.sources().next().is_some())
+            && !variables.any(|it| it.attribute("name") == Some("LD_PRELOAD"));
+        is_needed.then(|| self.preloading(Edits::default(), library))
+    }
+
     /// The XML as a destination has it, if the migration renames the domain.
     pub fn with_name(&self, name: &str) -> String {
         let mut edits = Edits::default();

@@ -1,12 +1,13 @@
 //! Passes a Perform call on to libvirtd, with the agent's consent, and has the agent judge the reply.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use decant_api::MigrationId;
 use decant_api::proxy::{Ending, Unserved};
-use decant_libvirt::DomainXml;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
+use decant_libvirt::{Connection, DomainXml, XmlView};
 use decant_threads::Reserved;
 
 use super::Session;
@@ -21,13 +22,15 @@ impl Session {
     /// Sees to it that the caller's Prepare harms nothing, since no agent hears of the move before it.
     pub(super) fn begin(self: &Arc<Self>, handle: Handle, call: Message) {
         self.ask(call, move |this, reply| match reply.status {
-            0 => this.serve(reply, move |this, reply| match harmless(&reply.body) {
-                Ok(body) => this.reply(&reply, 0, body),
-                Err(why) => {
-                    tracing::warn!(vm = handle.domain.name, %why, "refusing a migration");
-                    this.cancel_and_refuse(&handle, reply, why.to_string())
-                }
-            }),
+            0 => {
+                this.serve(reply, move |this, reply| match harmless(&reply.body, this.library()) {
+                    Ok(body) => this.reply(&reply, 0, body),
+                    Err(why) => {
+                        tracing::warn!(vm = handle.domain.name, %why, "refusing a migration");
+                        this.cancel_and_refuse(&handle, reply, why.to_string())
+                    }
+                })
+            }
             _ => this.caller.send(&reply, &[]),
         })
     }
@@ -85,8 +88,13 @@ impl Session {
             true => self.cancel_and_refuse(handle, call, why),
             false => self.refuse(&call, Refusal::Failed, &why),
         };
+        let given_xml = unserved.destination_xml.clone();
         let consent = self.jobs.agent.ask_consent(id, unserved).and_then(|(terms, connection)| {
-            call::amend(&mut call, terms).map(|()| (terms, connection)).map_err(|it| it.to_string())
+            let xml = is_peer_to_peer.then(|| self.xml_with_held_images(handle, given_xml));
+            let xml = xml.transpose().map_err(|it| it.to_string())?.flatten();
+            call::amend(&mut call, terms, xml)
+                .map(|()| (terms, connection))
+                .map_err(|it| it.to_string())
         });
         let (terms, connection) = match consent {
             Ok(consent) => consent,
@@ -145,6 +153,25 @@ impl Session {
         });
     }
 
+    /// Where this host's agent has the library. A destination's has it at the same path, unless another
+    /// security module confines its domains.
+    fn library(&self) -> Option<&'static str> {
+        self.jobs.libraries.iter().copied().rfind(|it| Path::new(it).exists())
+    }
+
+    /// See [`DomainXml::with_held_images`]. The caller may have `given` an XML for the destination.
+    fn xml_with_held_images(
+        &self,
+        handle: &Handle,
+        given: Option<String>,
+    ) -> Result<Option<String>, decant_libvirt::Error> {
+        let Some((library, socket)) = self.library().zip(self.jobs.libvirtd.as_ref()) else {
+            return Ok(None);
+        };
+        let own = || Connection::open(socket)?.xml(&handle.domain, XmlView::Live);
+        Ok(DomainXml::parse(&given.map_or_else(own, Ok)?)?.with_held_images(library))
+    }
+
     /// Ends the job that the caller's Begin has opened. A failed Perform does, so no Confirm will come.
     fn cancel_and_refuse(self: &Arc<Self>, handle: &Handle, call: Message, why: String) {
         // No parameters, cookie or flags, and cancelled.
@@ -155,13 +182,14 @@ impl Session {
     }
 }
 
-/// Begin's reply, with an XML that has the destination truncate no file.
-fn harmless(begun: &[u8]) -> Result<Encoder, Box<dyn std::error::Error>> {
+/// Begin's reply, with an XML that has the destination truncate no file, and keep to the images that it first opens.
+fn harmless(begun: &[u8], library: Option<&str>) -> Result<Encoder, Box<dyn std::error::Error>> {
     let mut from = Decoder::new(begun);
     let (cookie, text) = (from.bytes()?, from.string()?);
     let xml = DomainXml::parse(&text)?;
     xml.check_may_pass_on()?;
-    Ok(Encoder::default()
-        .bytes(cookie)
-        .bytes(xml.with_appended_outputs().as_ref().unwrap_or(&text)))
+    let appending = xml.with_appended_outputs().unwrap_or_else(|| text.clone());
+    let xml = DomainXml::parse(&appending)?;
+    let holding = library.and_then(|it| xml.with_held_images(it));
+    Ok(Encoder::default().bytes(cookie).bytes(holding.as_ref().unwrap_or(&appending)))
 }

@@ -9,6 +9,8 @@ pub struct Mount {
     pub file_system: String,
     /// Whether each file has an SELinux label of its own.
     pub keeps_labels: bool,
+    /// Whether the kernel follows no link on it, and opens no device.
+    pub is_inert: bool,
     /// The part of it that is mounted.
     root: PathBuf,
     point: PathBuf,
@@ -21,12 +23,15 @@ impl Mount {
         let (mount, source) = line.split_once(" - ")?;
         let (mut mount, mut source) = (mount.split(' ').skip(3), source.split(' '));
         let (root, point) = (unescaped(mount.next()?), unescaped(mount.next()?));
+        let flags = Vec::from_iter(mount.next()?.split(','));
+        let is_inert = flags.contains(&"nosymfollow") && flags.contains(&"nodev");
         let (file_system, options) = (source.next()?.into(), source.nth(1).unwrap_or_default());
         let upper_layer = options.split(',').find_map(|it| it.strip_prefix("upperdir="));
         let keeps_labels = options.split(',').any(|it| it == "seclabel");
         Some(Self {
             file_system,
             keeps_labels,
+            is_inert,
             root,
             point,
             upper_layer: upper_layer.map(unescaped),

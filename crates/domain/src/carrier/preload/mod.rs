@@ -30,13 +30,7 @@ impl RamFiles {
         domain: &Domain,
         confinement: Confinement,
     ) -> io::Result<Self> {
-        let named = |path: &Path| {
-            let path = path.display().to_string();
-            move |error: io::Error| io::Error::new(error.kind(), format!("{path}: {error}"))
-        };
-        let library = confinement.library();
-        crate::install(library, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
-            .map_err(named(library.as_ref()))?;
+        install_library(confinement)?;
         let name = format!("decant-ram-{}", domain.uuid);
         let (link, directory) =
             (Path::new("/run/libvirt").join(&name), libvirt.memory_backing_dir.join(name));
@@ -78,6 +72,23 @@ impl Drop for RamFiles {
     fn drop(&mut self) {
         self.remove();
     }
+}
+
+impl Libvirt {
+    /// Installs the library, for the QEMUs that libvirt brings by itself.
+    pub fn install_library(&self) -> io::Result<()> {
+        install_library(self.confinement().map_err(io::Error::other)?)
+    }
+}
+
+fn install_library(confinement: Confinement) -> io::Result<()> {
+    let library = confinement.library();
+    crate::install(library, include_bytes!(concat!(env!("OUT_DIR"), "/align.so")))
+        .map_err(named(library.as_ref()))
+}
+
+fn named(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// Whether a QEMU was told to lock its RAM, or to allocate it all. `ram.c` then trims none of it.

@@ -1,10 +1,12 @@
 //! The disks of a domain that libvirt brings by itself, in a call that the proxy has passed on.
 
+use std::path::PathBuf;
+
 use decant_api::disks::{Expected, Image};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::changed;
-use decant_vmm::storage::Storage;
+use decant_vmm::storage::{Stat, Storage};
 
 use super::{ArrivingDisks, locate};
 use crate::Libvirt;
@@ -60,11 +62,16 @@ impl ArrivingDisks {
         self.account_for_open_files(&Storage::spawn()?, connection, pid).map(drop)
     }
 
+    /// The proven images, and the places of the copies.
+    pub(crate) fn files(&self) -> impl Iterator<Item = (&PathBuf, Stat)> {
+        let targets = self.targets.iter().filter_map(|it| Some((&it.wanted.path, it.found?)));
+        self.proven.images.iter().map(|it| (&it.0, it.1)).chain(targets)
+    }
+
     /// Fails if an image's path leads to another file by now. QEMU opens it again in Finish.
     pub(crate) fn check_paths(&self) -> Result<(), DiskError> {
         let storage = Storage::spawn()?;
-        let targets = self.targets.iter().filter_map(|it| Some((&it.wanted.path, it.found?)));
-        for (path, image) in self.proven.images.iter().map(|it| (&it.0, it.1)).chain(targets) {
+        for (path, image) in self.files() {
             if !storage.cached_stat(storage.find(path)?)?.is_same(&image) {
                 return Err(changed(path).into());
             }

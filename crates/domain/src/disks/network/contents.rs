@@ -3,6 +3,7 @@
 use std::io;
 
 use decant_api::disks::{CopyPlace, Location, Login, Server};
+use decant_vmm::disks::READ_TIMEOUT;
 use serde_json::json;
 
 use super::servers::default_port;
@@ -20,13 +21,25 @@ impl Libvirt {
             Occupant { medium, format, is_encrypted, may_be_open: true, start }.contents()
         });
         match contents {
-            Ok(Contents::Zeros | Contents::TooBigToTell) => Ok(()),
+            Ok(Contents::Zeros) => Ok(()),
+            Ok(Contents::TooBigToTell) => Err(format!(
+                "{location} cannot be read in {READ_TIMEOUT} s, to see that all of it is blank; \
+                 name a new, thin image, or discard this one's blocks"
+            )),
             Ok(Contents::Data) => Err(format!(
                 "{location} holds data, which a copy would overwrite; name a blank image, or if \
                  that is the disk itself, name the other disks in `--migrate-disks`"
             )),
             Err(error) => {
-                Err(format!("{location} cannot be read here, to see that it is blank: {error}"))
+                // Each look is a client, and so is the copy.
+                let hint = if location.protocol == "nbd" {
+                    "; a `qemu-nbd` needs `--persistent`"
+                } else {
+                    ""
+                };
+                Err(format!(
+                    "{location} cannot be read here, to see that it is blank: {error}{hint}"
+                ))
             }
         }
     }
