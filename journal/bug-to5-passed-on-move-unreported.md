@@ -13,4 +13,6 @@ To report libvirt's moves as well was not built: they raise no epoch, and the co
 
 **Test.** `checks/findings/proxy/reported.py`.
 
-**Still open.** A call that is still passed on, as `virsh migrate` without `--p2p` is, is in no report (`reported.py libvirt`).
+**An overcommitted destination** still had Nova's calls passed on, or refused if the domain had a TPM. The cloud has placed the guest, and QEMU's stream needs nothing of the agent's, so its capacity no longer counts there (`declined-job.py`).
+
+**Still open.** A call that is still passed on, as `virsh migrate` without `--p2p` is, is in no report (`reported.py libvirt`). Of a drain's own moves, that leaves a guest that is stopped on an I/O error, and TLS with `plaintext = true`.

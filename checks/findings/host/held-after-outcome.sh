@@ -19,7 +19,7 @@ if [ "$1" = stayed ]; then
     kill -STOP $PID_b; kill -CONT $PID_a; await_step $SOURCE 2
     kill -9 $PID_a $PID_b; agent b
 else
-    decant migration postcopy web &>/dev/null; await_step $ARRIVING 18; within 5 ticks web || setup_failed "it never ran on b"; kill -9 $PID_a
+    decant migration postcopy web &>/dev/null; await_step $ARRIVING 18; within 5 ticks web || setup_failed "it never ran on b"; kill -9 $PID_a $ARRIVING
 fi
 outcome() { decant migration show web --json 2>/dev/null | sed -n 's/^ *"vm_outcome": "\(.*\)",/\1/p' | head -1; }
 has_outcome() { [ "$(outcome)" = "$1" ]; }

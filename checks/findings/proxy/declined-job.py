@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""libvirtd never notices that a client has hung up. A move that decant declines must still be made by libvirt, or with `stream` by QEMU's stream.
+"""libvirtd never notices that a client has hung up. A move that the engine declines must still be made, by QEMU's stream.
 
 This is `fallback-fails.py` without the luck: a relay between the agent and libvirtd keeps each connection open.
 """
@@ -12,19 +12,19 @@ def test():
     a.start("agent")
     a.start("proxy")
     a.allow_postcopy(), b.allow_postcopy()
-    # Only an agent can prove the disks. This one refuses the engine, and has room for the stream only with `stream`.
+    # Only an agent can prove the disks. This one refuses the engine, and its cloud overcommits it.
     text = open(f"{b.dir}/agent.toml").read()
-    open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false").replace("1000000", "1000000" if WAY == "stream" else "1"))
+    open(f"{b.dir}/agent.toml", "w").write(text.replace("inject = true", "inject = false").replace("1000000", "1"))
     b.start("agent")
     # The source refuses the first after its Begin. The destination refuses the second.
     for vm, disk_more in ("web", "<shareable/>"), ("db", ""):
         a.define(vm, mib=32, disk_more=disk_more)
         a.virsh(f"start {vm}")
-        said = a.virsh(f"migrate --live --p2p {'--postcopy' * (WAY != 'stream')} {vm} qemu+tcp://b/system", proxied=True, check=False)
+        said = a.virsh(f"migrate --live --p2p --postcopy {vm} qemu+tcp://b/system", proxied=True, check=False)
         say(f"{vm}: {said or 'success'}; on b it is {b.state(vm)}")
         b.state(vm).startswith("running") or wrong.append(f"{vm} did not move: {said}")
     say(a.log("proxy"))
-    assert wait(lambda: (a.log("agent").count("trying QEMU's own stream") if WAY == "stream" else a.log("proxy").count("leaving a migration to libvirt")) == 2, 30), "decant did not decline both"
-    return wrong
+    assert wait(lambda: a.log("agent").count("trying QEMU's own stream") == 2, 30), "the engine did not decline both"
+    return wrong + ["a move was passed on, and so is in no report"] * ("leaving a migration to libvirt" in a.log("proxy"))
 
 main(test)

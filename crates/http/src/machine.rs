@@ -2,10 +2,10 @@
 //! accepts or refuses a connection is alive, and so are the pages that it holds for a postcopy.
 
 use std::io;
-use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -23,13 +23,27 @@ pub async fn probe_machine(address: SocketAddr, on_heard: impl Fn()) {
                 on_heard();
                 _ = hold(&stream, &on_heard).await;
             }
-            Ok(Err(error)) if matches!(error.kind(), HostUnreachable | NetworkUnreachable) => {}
-            // A refusal is an answer. A failure of this machine, such as a lack of descriptors, is no silence.
-            Ok(Err(_)) => on_heard(),
+            Ok(Err(error)) if is_no_silence(&error) => on_heard(),
+            Ok(Err(_)) => {}
             Err(_) => continue,
         }
         sleep(INTERVAL).await;
     }
+}
+
+/// A refusal is an answer, and a shortage on this machine says nothing of the other. Any other error is
+/// of the network, as from a route or a rule that discards the packets.
+fn is_no_silence(error: &io::Error) -> bool {
+    const SHORTAGES: [Errno; 6] = [
+        Errno::MFILE,
+        Errno::NFILE,
+        Errno::NOMEM,
+        Errno::NOBUFS,
+        Errno::NOSPC,
+        Errno::ADDRNOTAVAIL,
+    ];
+    Errno::from_io_error(error)
+        .is_some_and(|it| it == Errno::CONNREFUSED || SHORTAGES.contains(&it))
 }
 
 /// Returns once the connection has ended. A frozen agent accepts nothing, so its kernel would soon drop
@@ -59,6 +73,14 @@ mod tests {
             () = async { for _ in 0..6 { hearings.recv().await; } } => true,
             () = sleep(Duration::from_secs(30)) => false,
         }
+    }
+
+    #[test]
+    fn a_route_that_discards_packets_is_no_answer() {
+        for errno in [Errno::INVAL, Errno::ACCESS, Errno::PERM, Errno::HOSTUNREACH] {
+            assert!(!is_no_silence(&errno.into()), "{errno}");
+        }
+        assert!(is_no_silence(&Errno::MFILE.into()));
     }
 
     #[tokio::test]

@@ -27,6 +27,14 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval while libvirtd is away. The end of a move is noticed within it too.
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Who has chosen this host for an arriving domain.
+#[derive(Clone, Copy)]
+pub(super) enum Placer {
+    Controller,
+    /// The proxy's, which may overcommit a host, and knows nothing of drains.
+    Caller,
+}
+
 impl Agent {
     /// Follows the host's domains for as long as the agent exists.
     pub fn keep_surveying(this: &Weak<Self>) {
@@ -198,8 +206,12 @@ impl Agent {
 
     /// Prepares for a domain, by whichever carrier its offer names.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
-        self.prepare_domain(incoming, Chooser::Decant).map_err(|error| match error {
-            StartError::CannotCarry(CannotCarry(problem)) | StartError::Unsafe(problem) => problem,
+        self.prepare_domain(incoming, Chooser::Decant, Placer::Controller).map_err(|error| {
+            match error {
+                StartError::CannotCarry(CannotCarry(problem)) | StartError::Unsafe(problem) => {
+                    problem
+                }
+            }
         })
     }
 
@@ -208,6 +220,7 @@ impl Agent {
         &self,
         incoming: &IncomingDomain,
         chooser: Chooser,
+        placer: Placer,
     ) -> Result<Migration, StartError> {
         let IncomingDomain { attempt, offer, images } = incoming;
         let VmSpec { name, memory_mib, .. } = &attempt.vm;
@@ -219,13 +232,13 @@ impl Agent {
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let size_mib = match offer.stream {
             // libvirt allocates that RAM as the domain's XML says.
-            Some(_) => u64::MAX,
+            Some(_) => None,
             None => {
                 libvirt.check_destination().map_err(StartError::cannot_carry)?;
-                crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?
+                Some(crate::files::size_mib(&libvirt.memory_backing_dir).map_err(internal)?)
             }
         };
-        self.receive_domain(attempt, size_mib, |file| {
+        self.receive_domain(attempt, placer, size_mib, |file| {
             let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, disks, file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
@@ -239,11 +252,12 @@ impl Agent {
     }
 
     /// Admits and saves the entry, and hands its file to `start`. A failure leaves nothing.
-    /// `size_mib` is what the domains' RAM may take in all.
+    /// `size_mib` is what the domains' RAM may take in all, if this one's goes in the tmpfs.
     fn receive_domain(
         &self,
         attempt: &Attempt,
-        size_mib: u64,
+        placer: Placer,
+        size_mib: Option<u64>,
         start: impl FnOnce(&std::path::Path) -> Result<Migration, StartError>,
     ) -> Result<Migration, StartError> {
         // Otherwise the survey has seen to it.
@@ -251,8 +265,13 @@ impl Agent {
             self.prime(self.libvirt()?);
         }
         let mut host = self.fresh_host();
-        let space_mib = size_mib.saturating_sub(host.inventory.domains_mib());
-        let entry = host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib);
+        let space_mib = size_mib.map(|it| it.saturating_sub(host.inventory.domains_mib()));
+        let entry = match (placer, space_mib) {
+            (Placer::Caller, None) => host.inventory.admit_placed(attempt, Kind::Libvirt),
+            _ => {
+                host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib.unwrap_or(u64::MAX))
+            }
+        };
         let entry = entry.map_err(|error| match error {
             // A cloud may overcommit its hosts, and only the engine needs the tmpfs.
             RequestError::NoCapacity { .. } | RequestError::NoSpace { .. } => {
@@ -265,11 +284,16 @@ impl Agent {
         host.reserve(entry.clone(), vm_dir.clone());
         let saved = vm_dir.create(0).and_then(|()| host.save(entry)).map_err(internal);
         drop(host);
-        // A controller sends none to a drained host, and its word that this one is open may come later.
-        if attempt.vm.engine().is_some() {
-            self.start_lock.release();
-        }
-        let started = saved.map_err(StartError::from).and_then(|()| start(&vm_dir.ram));
+        let opened = match placer {
+            // It sends none to a drained host, and its word that this one is open may come later.
+            Placer::Controller => {
+                self.start_lock.release();
+                Ok(())
+            }
+            // After the entry, so that a drain either sees that or is seen here.
+            Placer::Caller => self.start_lock.check_open(),
+        };
+        let started = opened.and(saved).map_err(StartError::from).and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
     }
 

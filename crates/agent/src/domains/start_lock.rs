@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use decant_api::{Problem, ProblemKind};
 use parking_lot::Mutex;
 
 const HOOK: &str = "/etc/libvirt/hooks/qemu.d/decant";
@@ -79,6 +80,18 @@ impl StartLock {
         let is_in_force = Path::new(LOCK).exists();
         *self.state.lock() = State { has_hook, has_failed, is_in_force, was_drained };
         Ok(())
+    }
+
+    /// Fails if the host may be rebooted. A cloud may have chosen it before it was drained.
+    pub fn check_open(&self) -> Result<(), Problem> {
+        let Some(file) = [LOCK, RECORD].into_iter().find(|it| Path::new(it).exists()) else {
+            return Ok(());
+        };
+        let why = format!(
+            "decant has drained this host, so it may be rebooted at any moment; say `decant host \
+             uncordon` first, or remove {file} if no controller reaches it"
+        );
+        Err(Problem::new(ProblemKind::Conflict, why))
     }
 
     pub fn release(&self) {

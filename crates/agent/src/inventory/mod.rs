@@ -158,10 +158,16 @@ impl Inventory {
         kind: Kind,
         space_mib: u64,
     ) -> Result<Entry, RequestError> {
+        let entry = self.admit_placed(attempt, kind)?;
+        self.check_fit(&attempt.vm, kind, space_mib).map(|()| entry)
+    }
+
+    /// The same, whatever room there is.
+    pub fn admit_placed(&self, attempt: &Attempt, kind: Kind) -> Result<Entry, RequestError> {
         let name = &attempt.vm.name;
         self.check_fresh(attempt)?;
         match self.entries.get(name).map(|entry| &entry.state) {
-            None | Some(CopyState::Failed(_)) => self.check_fit(&attempt.vm, kind, space_mib)?,
+            None | Some(CopyState::Failed(_)) => {}
             Some(state) if state.is_migrating() => return Err(RequestError::Busy(name.clone())),
             Some(_) => return Err(RequestError::Taken(name.clone())),
         }

@@ -10,6 +10,7 @@ use decant_libvirt::{Connection, Domain, PauseReason, State, Uuid};
 use super::departure::copies_in;
 use super::{StartError, invalid};
 use crate::commands::Agent;
+use crate::commands::domains::Placer;
 use crate::domains::handle_of;
 use crate::domains::passthrough::arrivals::{self, Announced, Claim};
 use crate::grant;
@@ -32,6 +33,7 @@ impl Agent {
             self.prepare_domain(
                 incoming,
                 if is_callers { Chooser::Caller } else { Chooser::Decant },
+                Placer::Caller,
             )
             .map_err(StartError::into_answer)?;
         } else {
@@ -59,6 +61,7 @@ impl Agent {
             }
         };
         if let Some(id) = request.watch {
+            self.start_lock.check_open()?;
             let uuid = request.uuid.parse().map_err(invalid)?;
             let claim = match (&request.domain, &arriving) {
                 (Some(domain), None) => admitted(Reception::admit(libvirt, domain))?,
