@@ -78,6 +78,7 @@ impl Leader {
         });
         if setup.nova.is_some() {
             fleet.use_nova();
+            fleet.note_earlier_live_migrations(true);
         }
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),
@@ -99,6 +100,7 @@ impl Leader {
         leader.spawn(leader.clone().keep_probing());
         if let Some(nova) = &leader.setup.nova {
             leader.spawn(leader.clone().keep_following_nova(nova.clone()));
+            leader.spawn(leader.clone().follow_earlier_live_migrations(nova.clone()));
             leader.spawn(leader.clone().keep_asking_nova(nova.clone()));
         }
         let reader = leader.clone();

@@ -17,6 +17,8 @@ const MAX_BUSY_INTERVAL: Duration = Duration::from_secs(5);
 /// The time between rounds while nothing waits for one.
 const IDLE_INTERVAL: Duration = Duration::from_secs(10);
 const LOOK_PACE: Duration = Duration::from_millis(100);
+/// By then Nova has begun or given up a move that it had accepted. Agents report one that has begun.
+const EARLIER_MOVES_TIMEOUT: Duration = Duration::from_secs(300);
 const CALLS_AT_ONCE: usize = 8;
 
 impl Leader {
@@ -82,6 +84,24 @@ impl Leader {
             Err(error) => vec![error.to_string()],
         };
         reasons.into_iter().map(|reason| Blocker { vm: None, reason }).collect()
+    }
+
+    /// Follows the servers that Nova has lately begun to migrate as this term begins, until none is left.
+    pub(super) async fn follow_earlier_live_migrations(self: Arc<Self>, nova: Arc<Nova>) {
+        let mut left: Option<Vec<String>> = None;
+        let following = async {
+            loop {
+                if let Ok(mut now) = nova.servers_setting_out().await {
+                    now.retain(|id| left.as_ref().is_none_or(|left| left.contains(id)));
+                    if left.insert(now).is_empty() {
+                        return;
+                    }
+                }
+                sleep(2 * BUSY_INTERVAL).await;
+            }
+        };
+        _ = timeout(EARLIER_MOVES_TIMEOUT, following).await;
+        self.update(|fleet| fleet.note_earlier_live_migrations(false));
     }
 
     pub(super) async fn keep_asking_nova(self: Arc<Self>, nova: Arc<Nova>) {

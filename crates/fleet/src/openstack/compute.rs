@@ -107,10 +107,23 @@ impl Nova {
     /// The IDs of the servers, in the whole cloud, for which the scheduler may have just chosen a host.
     pub async fn servers_being_placed(&self) -> Result<Vec<String>, Error> {
         let query = [("all_tenants", "1"), ("status", "BUILD"), ("status", "RESIZE")];
-        let listed = self.pages(&["servers", "detail"], &query, ["servers", "id"]).await?;
-        let recent = listed.iter().filter(|it| !is_older(&it["updated"], PLACEMENT_TIMEOUT));
-        let servers: Vec<_> = recent.map(server).collect::<Result<_, _>>()?;
-        Ok(servers.into_iter().filter(NovaServer::is_being_placed).map(|it| it.id).collect())
+        let servers = self.recent_servers(&query).await?.into_iter();
+        Ok(servers.filter(NovaServer::is_being_placed).map(|it| it.id).collect())
+    }
+
+    /// The IDs of the servers, in the whole cloud, whose live migrations have lately been asked for.
+    pub async fn servers_setting_out(&self) -> Result<Vec<String>, Error> {
+        let servers = self.recent_servers(&[("all_tenants", "1"), ("status", "MIGRATING")]).await?;
+        Ok(servers.into_iter().filter(|it| it.task.is_some()).map(|it| it.id).collect())
+    }
+
+    async fn recent_servers(&self, query: &[(&str, &str)]) -> Result<Vec<NovaServer>, Error> {
+        let listed = self.pages(&["servers", "detail"], query, ["servers", "id"]).await?;
+        listed
+            .iter()
+            .filter(|it| !is_older(&it["updated"], PLACEMENT_TIMEOUT))
+            .map(server)
+            .collect()
     }
 
     async fn list_servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {

@@ -28,6 +28,11 @@ const STUCK_TIMEOUT_MS: u64 = 10 * 60_000;
 #[derive(Debug, Default)]
 pub(super) struct Nova {
     due: Vec<LiveMigration>,
+    /// The VM, source and destination of each move from when it is due until its end. Agents report one
+    /// only once Nova has got to it.
+    asked: Vec<[String; 3]>,
+    /// See [`Fleet::note_earlier_live_migrations`].
+    has_earlier_moves: bool,
     /// When something last happened on each host that is surveyed.
     progress_ms: HashMap<String, u64>,
     /// Of the list of services.
@@ -318,8 +323,23 @@ impl Fleet {
         self.host_mut(hosts[0]).departing.push(vm.into());
         self.host_mut(hosts[1]).expected.push(order.vm.clone());
         hosts.iter().for_each(|host| self.refresh_occupants(host, &[vm]));
-        self.nova.as_mut().expect("Nova has listed the hosts").due.push(order);
+        let nova = self.nova.as_mut().expect("Nova has listed the hosts");
+        nova.due.push(order);
+        nova.asked.push([vm, hosts[0], hosts[1]].map(String::from));
         true
+    }
+
+    pub(super) fn asked_of_nova(&self) -> impl Iterator<Item = &[String; 3]> {
+        self.nova.iter().flat_map(|it| &it.asked)
+    }
+
+    /// Notes whether Nova may still be at a move that an earlier leader has asked for.
+    pub fn note_earlier_live_migrations(&mut self, may_have_any: bool) {
+        self.nova.iter_mut().for_each(|it| it.has_earlier_moves = may_have_any);
+    }
+
+    pub(super) fn awaits_earlier_live_migrations(&self) -> bool {
+        self.nova.as_ref().is_some_and(|it| it.has_earlier_moves)
     }
 
     /// Whether [`Self::take_live_migrations`] would give any.
@@ -335,6 +355,8 @@ impl Fleet {
     /// Ends a move that was asked of Nova. The rules for answering an [`Order`](super::Order) apply.
     pub fn finish_live_migration(&mut self, order: &LiveMigration, outcome: Result<(), NotMoved>) {
         let LiveMigration { vm, hosts: [source, destination], .. } = order;
+        let route = [&vm.name, source, destination];
+        self.nova.iter_mut().for_each(|nova| nova.asked.retain(|it| it.each_ref() != route));
         for name in &order.hosts {
             let Some(host) = self.hosts.get_mut(name) else { continue };
             host.departing.retain(|it| *it != vm.name);

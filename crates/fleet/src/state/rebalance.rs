@@ -74,6 +74,13 @@ impl Fleet {
         (progress.queue, progress.moving) = (queue, self.moving_and_cut_off().0);
         if let (Goal::Back(origins), Some(start)) = (&goal, &intent.back_to) {
             progress.moving.extend(self.add_not_back(origins, &mut plan.stranded));
+            // The moves that the last plan leaves count against it, unless they are of other hosts' VMs.
+            if let Some(host) = intent.host.as_ref().filter(|_| progress.plans == MAX_PLANS) {
+                progress.moving.retain(|[vm, source, _]| {
+                    let mut copies = self.copies_of(vm);
+                    source == host || copies.any(|it| origins.of_spec(&it.spec, source).is_some())
+                });
+            }
             if self.told_ends.history.dropped_until_ms(start).is_some() {
                 plan.stranded.add(None, "the store no longer has every move since then");
             }
@@ -201,6 +208,7 @@ impl Fleet {
             // A plan that lacked any of these might end the rebalance too soon.
             && self.untold_ends().next().is_none()
             && !self.awaits_nova()
+            && !self.awaits_earlier_live_migrations()
             && !backoffs.any(|it| it.is_transient && it.until_ms > self.now_ms)
     }
 

@@ -3,7 +3,7 @@
 //! The stored history of moves is the list of what it must do. A plan covers only the VMs that run on hosts
 //! that answer. Each other VM of the list is named here, unless it is known to be where it should.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::rebalance::Stranded;
 use decant_api::{FailureKind, Vm, VmOutcome, VmState, word};
@@ -80,8 +80,9 @@ impl Fleet {
     /// given apart, as each one's VM and the cause.
     pub(super) fn moving_and_cut_off(&self) -> (Vec<Route>, BTreeMap<String, String>) {
         let routes = self.transfers().into_iter().map(|it| [it.vm, it.source, it.destination]);
+        let routes = routes.map(|it| it.map(String::from)).chain(self.asked_of_nova().cloned());
         let (moving, rest): (_, Vec<_>) =
-            routes.map(|it| it.map(String::from)).partition(|it| self.is_moving(it));
+            BTreeSet::from_iter(routes).into_iter().partition(|it| self.is_moving(it));
         let cut_off = rest.into_iter().filter_map(|[vm, hosts @ ..]| {
             let silent = hosts.iter().find(|host| !self.is_reachable(host))?;
             Some((vm, format!("host `{silent}` fell silent during its move")))

@@ -160,6 +160,30 @@ async fn a_spread_asks_nova_and_goes_round_a_host_that_its_scheduler_refuses() {
 }
 
 #[tokio::test]
+async fn a_rebalance_waits_for_a_move_that_nova_has_accepted_from_this_leader_or_an_earlier_one() {
+    for is_earlier in [false, true] {
+        let site = Site::start(|cloud| {
+            cloud.is_slow = true;
+            cloud.servers.get_mut("2").unwrap().moving_to = is_earlier.then(|| "c".into());
+        })
+        .await;
+        if !is_earlier {
+            let spread = serde_json::from_str(r#"{ "goal": "spread" }"#).unwrap();
+            site.api.start_rebalance(&spread).await.unwrap();
+            eventually(async || !site.cloud.lock().migrations.is_empty()).await;
+        }
+        site.await_services(ComputeStatus::Enabled).await;
+        let back = serde_json::from_str(r#"{ "goal": "back", "ago_ms": 600000 }"#).unwrap();
+        site.api.start_rebalance(&back).await.unwrap();
+        // It would end at the controller's next step.
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(site.api.rebalance().await.unwrap().ended_ms, None);
+        site.cloud.lock().is_slow = false;
+        eventually(async || site.api.rebalance().await.unwrap().ended_ms.is_some()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_rollout_enables_every_service_but_one_that_someone_else_had_disabled() {
     let site = Site::start(|cloud| _ = cloud.disabled.insert("c".into(), "bad DIMM".into())).await;
     site.start_rollout(20_000).await;
