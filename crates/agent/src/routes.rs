@@ -73,6 +73,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
     audited(gate.guard(routes).merge(revocations), route::all(), drop)
 }
 
+type Audit = axum::Extension<Arc<decant_http::AuditEntry>>;
+
 /// The agent, as a handler takes it.
 struct Access(Arc<Agent>);
 
@@ -234,24 +236,30 @@ async fn incoming_domain(access: Access, Json(it): Json<IncomingDomain>) -> Repl
 async fn incoming_granted(
     caller: Caller,
     access: Access,
+    audit: Audit,
     Json(it): Json<IncomingDomain>,
 ) -> Reply<Accepted> {
     caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
-    access.run(move |agent| agent.incoming_granted(&it)).await
+    access.run(move |agent| agent.incoming_granted(&it, &audit)).await
 }
 
-async fn granted_disks(access: Access, Json(it): Json<GrantedDisks>) -> Reply<Vec<Finding>> {
+async fn granted_disks(
+    access: Access,
+    audit: Audit,
+    Json(it): Json<GrantedDisks>,
+) -> Reply<Vec<Finding>> {
     static TURNS: Semaphore = Semaphore::const_new(16);
     let has_ticket = it.ticket.is_some();
-    let examine = move |agent: &Agent| agent.granted_disks(&it);
+    let examine = move |agent: &Agent| agent.granted_disks(&it, &audit);
     if has_ticket { access.run(examine).await } else { access.run_in_turn(&TURNS, examine).await }
 }
 
 async fn granted_arrival(
     access: Access,
+    audit: Audit,
     Json(it): Json<GrantedArrival>,
 ) -> Result<(), ErrorResponse> {
-    access.run(move |agent| agent.granted_arrival(&it)).await.map(drop)
+    access.run(move |agent| agent.granted_arrival(&it, &audit)).await.map(drop)
 }
 
 async fn domain_state(access: Access, Path(uuid): Path<String>) -> Reply<DomainState> {

@@ -82,6 +82,9 @@ enum Command {
         /// Where the controller's term outlasts a reboot [default: beside the configuration]
         #[arg(long, value_name = "FILE", env = "DECANT_TERM_FILE")]
         term_file: Option<PathBuf>,
+        /// Where the audit trail waits while the log takes no line [default: beside the configuration]
+        #[arg(long, value_name = "FILE", env = "DECANT_AUDIT_SPOOL")]
+        audit_spool: Option<PathBuf>,
     },
     /// Run the proxy through which OpenStack and virsh migrate with decant's engine
     #[command(after_help = "Example:\n  sudo decant proxy --config /etc/decant/agent.toml")]
@@ -99,6 +102,9 @@ enum Command {
         /// Where the patch hook's runs are recorded [default: beside the configuration]
         #[arg(long, value_name = "DIR", env = "DECANT_HOOK_DIR")]
         hook_dir: Option<PathBuf>,
+        /// Where the audit trail waits while the log takes no line [default: beside the configuration]
+        #[arg(long, value_name = "FILE", env = "DECANT_AUDIT_SPOOL")]
+        audit_spool: Option<PathBuf>,
     },
     /// Print a daemon's configuration, with each setting explained
     #[command(after_help = "Example:\n  decant sample-config agent >/etc/decant/agent.toml")]
@@ -189,8 +195,11 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Man { dir } => manual::write_pages(&dir),
         Command::Events(args) => args.run(&session.open()?).await,
         Command::Certs(args) => args.run(&session).await,
-        Command::Agent { config, term_file } => {
-            let log = logs::start()?;
+        Command::Agent { config, term_file, audit_spool } => {
+            let on_disk = audit_spool.unwrap_or(config.with_extension("audit"));
+            // A host whose disk hangs must still be drained.
+            let on_tmpfs = decant_agent::Config::load(&config).map(|it| it.state_dir.join("audit"));
+            let log = logs::start_with_spools([on_disk].into_iter().chain(on_tmpfs))?;
             decant_agent::run(&config, term_file, &["guard"]).await?;
             drop(log);
             // Ending the runtime would wait for any command that hangs.
@@ -211,8 +220,9 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::PostHookEnds { config, hook_dir } => {
             Ok(post_hook_ends(Config { hook_dir, ..Config::load(&config)? }).await?)
         }
-        Command::Controller { config, hook_dir } => {
-            let _log = logs::start()?;
+        Command::Controller { config, hook_dir, audit_spool } => {
+            let _log =
+                logs::start_with_spools([audit_spool.unwrap_or(config.with_extension("audit"))])?;
             let mut config = Config::load(&config)?;
             config.hook_dir = hook_dir.unwrap_or(config.hook_dir);
             match Controller::bind(config).await?.run().await? {}

@@ -1,15 +1,16 @@
 //! The audit trail: who asked for what, and what the answer was.
 
+use std::cell::Cell;
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
-use decant_api::ProblemKind;
 use decant_api::events::Command;
+use decant_api::{Problem, ProblemKind};
 use decant_trust::Principal;
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -32,6 +33,42 @@ const MAX_REFUSALS: u32 = 20;
 /// Each request that is carried out is recorded, so a host gets no more than this many in a period.
 const MAX_CARRIED_OUT: u32 = 10_000;
 const PERIOD: Duration = Duration::from_secs(3600);
+
+thread_local! {
+    static IS_LINE_LOST: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For the log's writer, which `tracing` lets return no error: the trail's line that this thread is
+/// logging could not be written.
+pub fn note_lost_audit_line() {
+    IS_LINE_LOST.set(true);
+}
+
+/// A request's first line in the trail. Each command has an `Arc` of it among its extensions.
+#[derive(Debug)]
+pub struct AuditEntry {
+    who: String,
+    request: String,
+    body: Option<String>,
+    is_written: OnceLock<bool>,
+}
+
+impl AuditEntry {
+    /// Writes the line, unless that is done. A handler of hosts' commands must call this before it changes
+    /// anything, and stop if it fails.
+    pub fn write(&self) -> Result<(), Problem> {
+        let Self { who, request, body, is_written } = self;
+        let is_written = is_written.get_or_init(|| {
+            IS_LINE_LOST.set(false);
+            let body = body.as_ref().map(tracing::field::display);
+            tracing::info!(target: AUDIT, who, request, body, "audit: asked");
+            !IS_LINE_LOST.get()
+        });
+        let cause = "the command was not carried out, since it cannot be recorded: this daemon's log \
+                     and its audit spool are both full, closed or stuck";
+        is_written.then_some(()).ok_or_else(|| Problem::new(ProblemKind::Unavailable, cause))
+    }
+}
 
 /// What has become of a caller's requests in its period.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -64,7 +101,7 @@ impl Tallies {
 /// change something, and tells `answered` of it.
 ///
 /// It is logged before it is carried out as well as after, so that a crash in between hides
-/// nothing.
+/// nothing. If it cannot be logged, it is refused.
 pub fn audited(
     router: Router,
     routes: Vec<Route>,
@@ -105,33 +142,34 @@ async fn audit(
         bytes if is_host && bytes > MAX_HOSTS_BODY_BYTES => Some(format!("({bytes} bytes)")),
         _ => describe(&it.body),
     });
-    let log_request = || {
-        let body = body.as_ref().map(tracing::field::display);
-        tracing::info!(target: AUDIT, who, request = asked, body, "audit: asked");
-    };
-    // Beyond its share of refusals, a caller's request is recorded once it has proved to be none.
+    let entry = Arc::new(AuditEntry { who, request: asked, body, is_written: OnceLock::new() });
+    let mut admitted = admitted.map(|mut it| {
+        it.request.extensions_mut().insert(entry.clone());
+        it
+    });
+    // Beyond its share of refusals, a caller's request is recorded only once its handler has accepted it.
     let is_logged_first = before.refused < MAX_REFUSALS;
-    if is_logged_first {
-        log_request();
+    if is_logged_first && let Err(problem) = entry.write() {
+        admitted = admitted.and(Err(problem.into()));
     }
 
     let response = answer(admitted, next).await;
-    let is_refused = !response.status().is_success();
+    let was_accepted = !is_logged_first && entry.is_written.get().is_some();
+    let is_refused = !(response.status().is_success() || was_accepted);
     let after = tallies.update(principal, |it| match is_refused {
         true => it.refused = it.refused.saturating_add(1),
         false => it.carried_out += 1,
     });
+    let (who, request) = (entry.who.clone(), entry.request.clone());
     if is_refused && after.refused == MAX_REFUSALS + 1 {
         tracing::warn!(target: AUDIT, who, "audit: leaving out this caller's further refusals for up to an hour");
     }
-    match (is_logged_first, is_refused) {
-        (false, true) => return response,
-        (false, false) => log_request(),
-        (true, _) => {}
+    if is_logged_first || !is_refused {
+        _ = entry.write();
+        let status = response.status().as_u16();
+        tracing::info!(target: AUDIT, who, request, status, "audit: answered");
+        answered(Command { who, request, body: entry.body.clone(), status });
     }
-    let status = response.status().as_u16();
-    tracing::info!(target: AUDIT, who, request = asked, status, "audit: answered");
-    answered(Command { who, request: asked, body, status });
     response
 }
 
@@ -176,6 +214,29 @@ mod tests {
             tallies.0.lock().insert(host.clone(), (began, Tally { refused: 20, carried_out: 0 }));
             assert_eq!(tallies.update(Some(&host), |it| it.refused += 1).refused, number);
         }
+    }
+
+    #[tokio::test]
+    async fn beyond_its_refusals_a_hosts_command_is_recorded_once_accepted_though_it_then_fails() {
+        use tower::ServiceExt;
+
+        use crate::routes::{RouterExt, agent};
+
+        let handler = async |entry: axum::Extension<Arc<AuditEntry>>, body: String| {
+            if body == "1" {
+                entry.write().unwrap();
+            }
+            ErrorResponse::new(ProblemKind::Internal, "it has failed")
+        };
+        let (recorded, bodies) = std::sync::mpsc::channel();
+        let router = Router::new().on(agent::GRANTED_ARRIVAL, handler);
+        let router = audited(router, agent::all(), move |it| recorded.send(it.body).unwrap());
+        for body in ["0"; 30].into_iter().chain(["1"]) {
+            let host = Caller::Verified(Principal::Host("a".into()));
+            let request = Request::post("/v2/granted-arrival").extension(host);
+            router.clone().oneshot(request.body(body.to_owned()).unwrap()).await.unwrap();
+        }
+        assert_eq!(String::from_iter(bodies.try_iter().flatten()), "0".repeat(20) + "1");
     }
 
     #[test]

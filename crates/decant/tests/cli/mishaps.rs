@@ -26,15 +26,32 @@ fn a_log_that_cannot_be_written_stops_no_daemon() {
     serves_with_log(full());
 }
 
-/// To refuse the command would keep a host with a full disk from being drained.
 #[test]
-#[should_panic(expected = "a command was carried out with no record")]
-fn known_issue_n2_no_command_is_carried_out_while_the_audit_trail_cannot_be_written() {
+fn a_command_that_the_log_cannot_take_is_spooled_and_logged_later() {
     let mut site = Site::start();
     site.kill("controller");
     site.launch_with_log("controller", full());
     site.expect_soon("host list --json", "[]");
     site.run("host add a IP:7401");
+    site.kill("controller");
+    site.launch_with_log("controller", File::create(site.path("log")).unwrap());
+    site.expect_soon("host list --json", r#""name": "a""#);
+    site.run("host cordon a");
+    let [log, spool] =
+        ["log", "controller.audit"].map(|it| fs::read_to_string(site.path(it)).unwrap());
+    let asked =
+        log.lines().filter(|it| it.contains("audit: asked") && it.contains("PUT /v2/hosts/a"));
+    assert_eq!((asked.count(), &*spool), (1, ""), "{log}");
+}
+
+#[test]
+fn no_command_is_carried_out_while_the_audit_trail_cannot_be_written() {
+    let mut site = Site::start();
+    site.kill("controller");
+    File::create(site.path("controller.audit")).unwrap().set_len(2 << 20).unwrap();
+    site.launch_with_log("controller", full());
+    site.expect_soon("host list --json", "[]");
+    site.expect("host add a IP:7401", 4, "cannot be recorded");
     let (code, hosts) = site.run("host list --json");
     assert_eq!(code, 0, "{hosts}");
     assert!(!hosts.contains(r#""name": "a""#), "a command was carried out with no record");

@@ -114,9 +114,11 @@ impl Controller {
     pub async fn run(self) -> Result<Infallible, Error> {
         tracing::info!(address = %self.address(), "serving");
         let current_leader = CurrentLeader::new(None);
-        let router = routes::router(current_leader.subscribe(), self.setup.clone());
+        let router =
+            routes::router(current_leader.subscribe(), self.setup.clone(), self.store.clone());
         tokio::select! {
             never = decant_http::serve(self.listener, self.setup.identity.clone(), router) => never,
+            never = revocations::keep_sharing(&self.store, self.setup.identity.as_ref()) => never,
             outcome = lead(&self.store, &self.setup, &current_leader) => outcome,
         }
     }
@@ -130,8 +132,12 @@ async fn lead(
 ) -> Result<Infallible, Error> {
     loop {
         setup.hook.iter().for_each(Hook::withdraw_all);
+        let winning = async {
+            let lead = store.lead().await?;
+            revocations::share(store, setup.identity.as_ref()).await.map(|()| lead)
+        };
         let lead = tokio::select! {
-            lead = store.lead() => lead,
+            lead = winning => lead,
             never = revocations::keep_fetching(store, setup.identity.as_ref()) => never,
             never = keep_posting_hook_ends(store, setup.hook.as_ref()) => never,
         };

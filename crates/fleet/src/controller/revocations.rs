@@ -1,15 +1,16 @@
-//! Keeps each controller and each agent on the newer of their two revocation lists.
+//! Keeps each controller and each agent on the newer of their two revocation lists. Controllers also
+//! share theirs through etcd, since one may take the lead while it reaches no agent.
 
 use std::time::{Duration, Instant};
 
 use decant_api::ProblemKind;
 use decant_http::{AgentClient, Error, revocation_list};
-use decant_trust::{Crl, Identity};
+use decant_trust::{Crl, CrlError, Identity};
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use crate::store::Store;
+use crate::store::{self, Store};
 
 /// How often an agent is asked whether it has a list that the leader missed.
 const INTERVAL: Duration = Duration::from_secs(30);
@@ -17,6 +18,36 @@ const INTERVAL: Duration = Duration::from_secs(30);
 /// How often a follower asks, and how many agents.
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(5);
 const FOLLOWER_AGENTS: usize = 3;
+
+/// Exchanges lists with the store.
+pub(super) async fn share(store: &Store, identity: Option<&Identity>) -> Result<(), store::Error> {
+    let Some(identity) = identity else { return Ok(()) };
+    let stored = store.revocation_lists().await?;
+    for newer in stored.iter().filter(|it| it.number > crl_number(identity)) {
+        match accept(identity, &newer.pem) {
+            // The authority has been replaced since.
+            Ok(()) | Err(decant_trust::Error::Crl(CrlError::Foreign)) => {}
+            Err(error) => tracing::warn!(%error, "cannot take the store's revocation list"),
+        }
+    }
+    match identity.crl() {
+        Some(_) => store.post_revocation_list(&revocation_list(identity), &stored).await,
+        None => Ok(()),
+    }
+}
+
+/// Does so for ever, since a list may come from a file or an agent too, or while etcd is down.
+pub(super) async fn keep_sharing(store: &Store, identity: Option<&Identity>) -> ! {
+    loop {
+        sleep(FOLLOWER_INTERVAL).await;
+        // The campaign for the lead reports etcd's failures.
+        _ = share(store, identity).await;
+    }
+}
+
+fn accept(identity: &Identity, pem: &str) -> Result<(), decant_trust::Error> {
+    identity.accept_crl(Crl::parse(pem)?)
+}
 
 /// Exchanges lists with a few agents at a time, while this controller waits for the lead. It may
 /// have been down when a list was published.
@@ -72,11 +103,10 @@ impl<'a> CrlSync<'a> {
         let (theirs, ours) = (self.agent.revocations().await?, revocation_list(identity));
         if theirs.number < ours.number {
             self.agent.offer_revocations(&ours).await?;
-        } else if theirs.number > ours.number {
-            let offered = Crl::parse(&theirs.pem).map_err(Into::into);
-            if let Err(error) = offered.and_then(|crl| identity.accept_crl(crl)) {
-                tracing::warn!(host = self.host, %error, "cannot take an agent's revocation list");
-            }
+        } else if theirs.number > ours.number
+            && let Err(error) = accept(identity, &theirs.pem)
+        {
+            tracing::warn!(host = self.host, %error, "cannot take an agent's revocation list");
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use decant_api::RevocationList;
 use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
 use decant_http::SideRuntime;
@@ -52,6 +53,8 @@ const OUTCOMES: &str = "outcomes/";
 const TOLD_ENDS: &str = "told-ends/";
 /// In etcd, and not among the records, which only the leader writes.
 const HOOK_ENDS: &str = "decant/hook-ends/";
+/// Revocation lists by their numbers, which any controller writes too. The authority has signed each.
+const REVOCATIONS: &str = "decant/revocations/";
 
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
 /// is sent.
@@ -90,10 +93,10 @@ pub enum Error {
 }
 
 /// An open store. [`Self::lead`] gives the right to write to it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Store(Backend<Arc<Gateway>>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Backend<T> {
     Embedded(Embedded),
     Etcd(T),
@@ -153,6 +156,30 @@ impl Store {
     pub async fn post_hook_end(&self, run: &HookRun, end: HookEnd) -> Result<bool, Error> {
         let Backend::Etcd(gateway) = &self.0 else { return Ok(false) };
         gateway.put(&format!("{HOOK_ENDS}{}", run.id), &encode(&(run, end))).await.map(|()| true)
+    }
+
+    /// The revocation lists that controllers have left for each other.
+    pub async fn revocation_lists(&self) -> Result<Vec<RevocationList>, Error> {
+        let Backend::Etcd(gateway) = &self.0 else { return Ok(Vec::new()) };
+        let posts = gateway.range(scan::keys_under(REVOCATIONS)).await?;
+        Ok(posts.iter().filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect())
+    }
+
+    /// Adds a list to the `stored` ones, and removes those that are older.
+    pub async fn post_revocation_list(
+        &self,
+        list: &RevocationList,
+        stored: &[RevocationList],
+    ) -> Result<(), Error> {
+        let Backend::Etcd(gateway) = &self.0 else { return Ok(()) };
+        let key = |it: &RevocationList| format!("{REVOCATIONS}{}", it.number);
+        if !stored.contains(list) {
+            gateway.put(&key(list), &encode(list)).await?;
+        }
+        for older in stored.iter().filter(|it| it.number < list.number) {
+            gateway.delete(&key(older)).await?;
+        }
+        Ok(())
     }
 
     /// Some of the hosts, for a controller that does not lead. A lone controller has no such time.

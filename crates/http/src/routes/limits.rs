@@ -18,6 +18,12 @@ use crate::{Caller, ErrorResponse};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
+/// What a host's body may take once it is parsed, besides its text.
+const MAX_PARSED_BYTES: usize = 4 * MIB;
+/// About what a `serde_json::Value` takes for an object that has a key, an array, and a further item.
+const OBJECT_BYTES: usize = 640;
+const ARRAY_BYTES: usize = 128;
+const ITEM_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Role {
@@ -93,6 +99,7 @@ impl Limiter {
         let index = index.ok_or_else(|| super::not_found(&parts.method, &parts.uri))?;
         let Limits { roles, max_body_bytes, .. } = self.routes[index].limits;
         caller.require(|it| roles.contains(&Role::of(it)))?;
+        let is_host = matches!(caller, Caller::Verified(Principal::Host(_)));
         let permit = match caller {
             Caller::Verified(principal) => Some(self.enter(index, principal)?),
             Caller::Anyone => None,
@@ -100,6 +107,9 @@ impl Limiter {
         let body = to_bytes(body, max_body_bytes).await.map_err(|error| {
             invalid(format!("{error}; its body may have {} KiB", max_body_bytes / KIB))
         })?;
+        if is_host && parsed_bytes(&body) > MAX_PARSED_BYTES {
+            return Err(invalid("its JSON has too many objects and items"));
+        }
         Ok(Admitted { request: Request::from_parts(parts, body.clone().into()), body, permit })
     }
 
@@ -117,6 +127,23 @@ impl Limiter {
             ErrorResponse::new(ProblemKind::Unavailable, cause)
         })
     }
+}
+
+/// About how much memory the structure of some JSON takes once parsed: up to a hundred times its text.
+fn parsed_bytes(json: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut total) = (json.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            _ if is_in_string => {}
+            b'{' => total += OBJECT_BYTES,
+            b'[' => total += ARRAY_BYTES,
+            b',' => total += ITEM_BYTES,
+            _ => {}
+        }
+    }
+    total
 }
 
 #[cfg(test)]
@@ -179,6 +206,19 @@ mod tests {
             for (bytes, expected) in [(most, 200), (most + 1, 400), (2 * MIB + 1, 400)] {
                 let answer = status(&router, &route, allowed_by(&route), vec![0; bytes].into());
                 assert_eq!(answer.await, expected, "{route:?}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_hosts_body_is_refused_if_it_would_be_far_larger_once_parsed() {
+        let route = agent::INCOMING_GRANTED;
+        let router = serving(&route, agent::all());
+        for item in [r#"{"":0}"#, "[0]", "0", r#""\\""#] {
+            let json = format!("[{}]", vec![item; 100_000].join(","));
+            for (body, expected) in [(serde_json::to_string(&json).unwrap(), 200), (json, 400)] {
+                let answer = status(&router, &route, allowed_by(&route), body.into());
+                assert_eq!(answer.await, expected, "{item}");
             }
         }
     }

@@ -5,6 +5,7 @@ use decant_api::disks::Finding;
 use decant_api::{Problem, ProblemKind};
 use decant_domain::passthrough::Reception;
 use decant_domain::{Chooser, DomainQemu, Libvirt, Reservation, definition, overwritten_files};
+use decant_http::AuditEntry;
 use decant_libvirt::{Connection, Domain, PauseReason, State, Uuid};
 
 use super::departure::copies_in;
@@ -19,10 +20,15 @@ use crate::moving::internal;
 
 impl Agent {
     /// Prepares for a domain whose source has left a [grant] in this host's libvirtd.
-    pub fn incoming_granted(&self, incoming: &IncomingDomain) -> Result<Accepted, Problem> {
+    pub fn incoming_granted(
+        &self,
+        incoming: &IncomingDomain,
+        audit: &AuditEntry,
+    ) -> Result<Accepted, Problem> {
         let (attempt, libvirt) = (&incoming.attempt, self.proxied_libvirt()?);
         let take = |mut connection: Connection| grant::take(&mut connection, &grant::of(attempt));
         if libvirt.connect().and_then(take).map_err(internal)? {
+            audit.write()?;
             let uuid = handle_of(&attempt.vm)?.uuid;
             arrivals::withdraw(uuid);
             self.await_entry(&uuid.to_string(), |it| it.is_none_or(Entry::has_failed));
@@ -46,7 +52,11 @@ impl Agent {
     }
 
     /// Says what this host has at the paths of a domain that libvirt itself will bring.
-    pub fn granted_disks(&self, request: &GrantedDisks) -> Result<Vec<Finding>, Problem> {
+    pub fn granted_disks(
+        &self,
+        request: &GrantedDisks,
+        audit: &AuditEntry,
+    ) -> Result<Vec<Finding>, Problem> {
         let libvirt = self.proxied_libvirt()?;
         let mut connection = libvirt.connect().map_err(internal)?;
         let arriving = match &request.ticket {
@@ -60,6 +70,7 @@ impl Agent {
                 }
             }
         };
+        audit.write()?;
         if let Some(id) = request.watch {
             self.start_lock.check_open()?;
             let uuid = request.uuid.parse().map_err(invalid)?;
@@ -95,10 +106,15 @@ impl Agent {
     }
 
     /// Finishes the arrival of that domain. It may be repeated.
-    pub fn granted_arrival(&self, request: &GrantedArrival) -> Result<(), Problem> {
+    pub fn granted_arrival(
+        &self,
+        request: &GrantedArrival,
+        audit: &AuditEntry,
+    ) -> Result<(), Problem> {
         let uuid = request.uuid.parse().map_err(invalid)?;
         let mut connection = self.proxied_libvirt()?.connect().map_err(internal)?;
         take_grant(&mut connection, &request.ticket)?;
+        audit.write()?;
         if let Some(domain) = find_active(&mut connection, &request.uuid)? {
             self.finish_arrival(connection, domain, request)?;
         }

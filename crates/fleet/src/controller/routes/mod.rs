@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
@@ -24,23 +25,26 @@ use decant_http::{
     AgentClient, Caller, ErrorResponse, Json, Path, Reply, RouterExt, audited, lines,
     revocation_routes,
 };
+use decant_trust::Identity;
 use futures_util::stream;
 use serde::Serialize;
 use tokio::sync::watch;
 
-use super::Setup;
 use super::leader::Leader;
+use super::{Setup, revocations};
 use crate::state::{self, Fleet};
+use crate::store::Store;
 
 /// How long a request to move a VM waits for the hosts of its last move to tidy up.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a watch waits for the second host's statistics. A source that is cut off from its
 /// destination may not learn of the end for much longer.
 const STATS_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARE_TIMEOUT: Duration = Duration::from_secs(2);
 
 type CurrentLeader = watch::Receiver<Option<Arc<Leader>>>;
 
-pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
+pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) -> Router {
     let routes = Router::new()
         .on(route::HOST, host)
         .on(route::ADD_HOST, add_host)
@@ -69,9 +73,28 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup) -> Router {
         .merge(rollout::router())
         .merge(status::router(setup.clone()))
         .with_state(current_leader)
-        .merge(revocation_routes(setup.identity.clone()));
+        .merge(
+            revocation_routes(setup.identity.clone())
+                .layer(from_fn_with_state((store, setup.identity.clone()), share_revocations)),
+        );
     let known = route::all().into_iter().chain(status::page_routes()).collect();
     audited(routes, known, move |command| setup.events.publish(EventKind::Command(command)))
+}
+
+/// Has a list that was offered stored before the answer, so that the next leader enforces it.
+async fn share_revocations(
+    State((store, identity)): State<(Store, Option<Identity>)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_offer = !request.method().is_safe();
+    let response = next.run(request).await;
+    if is_offer {
+        // While etcd does not answer nobody leads, and the list is stored later.
+        _ = tokio::time::timeout(SHARE_TIMEOUT, revocations::share(&store, identity.as_ref()))
+            .await;
+    }
+    response
 }
 
 /// The way for a handler to reach the fleet: this controller leads, and has caught up.
