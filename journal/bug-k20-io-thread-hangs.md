@@ -35,7 +35,7 @@ VFIO's eventfds must not be signalled. So a domain that has both still blocks th
 Both now count as VFIO does (`no_doorbell_is_rung`). No such device was run, and the rest is reasoned from how QEMU uses its eventfds: a kick or an interrupt of virtio or vhost is harmless, vhost's error eventfd only logs, and postcopy's may block and so is passed over.
 
 **An escaped QEMU** could fill an eventfd and make it blocking between the check and the write, and so hold the agent's thread. The agent now has the kernel signal it, as the notice of an empty Linux AIO read, which never waits (`memory/src/eventfd.rs`).
-That costs one AIO context for the agent's life. Where it can get none, as when `fs.aio-max-nr` is used up, it writes as before, and can still be held. The test is `k20_an_eventfd_that_is_full_…`.
+That costs one AIO context for the agent's life. Where it can get none, as when `fs.aio-max-nr` is used up, it writes, and a timer's signal cuts that write short after 20 ms. The tests are `k20_an_eventfd_that_is_full_…` and `without_aio_a_full_eventfd_holds_no_thread_either`.
 
 **Second reader, of the doorbells.** `no_doorbell_is_rung` fails without that mend. The rest was only read. The match is on the XML's text, so a description that names such a device counts too, which errs towards refusing.
 

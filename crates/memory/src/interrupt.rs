@@ -13,7 +13,7 @@ struct Timer(libc::timer_t);
 /// Runs `call`, in which a system call that waits soon fails with `EINTR`.
 ///
 /// A host with no timer to spare goes without, since a guest in postcopy may depend on the call.
-pub(crate) fn if_it_waits<T>(call: impl FnOnce() -> T) -> T {
+pub fn if_it_waits<T>(call: impl FnOnce() -> T) -> T {
     thread_local!(static TIMER: Option<Timer> = Timer::new());
     TIMER.with(|timer| {
         timer.iter().for_each(|timer| timer.set(PERIOD));

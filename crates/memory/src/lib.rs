@@ -32,7 +32,7 @@ mod hashers;
 mod holes;
 #[cfg(target_arch = "x86_64")]
 mod inject;
-mod interrupt;
+pub mod interrupt;
 mod kernel;
 mod lock;
 mod mapping;

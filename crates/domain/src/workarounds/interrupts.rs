@@ -32,12 +32,12 @@ pub fn repeat(connection: &mut Connection, domain: &Domain) -> Result<(), Error>
     Ok(())
 }
 
-/// A guest that has taken QEMU over can make a write wait. That is the lesser risk where Linux AIO is
-/// used up or missing, since an honest guest's disk would hang.
+/// A guest that has taken QEMU over can make a write wait. So it is made only where Linux AIO is used
+/// up or missing, and is cut short.
 fn signal(mut eventfd: File) -> io::Result<()> {
     decant_memory::signal_eventfd(eventfd.as_fd()).or_else(|error| {
         tracing::debug!(%error, "cannot signal an eventfd through Linux AIO");
-        eventfd.write_all(&1u64.to_ne_bytes())
+        decant_memory::interrupt::if_it_waits(|| eventfd.write(&1u64.to_ne_bytes())).map(drop)
     })
 }
 
@@ -121,7 +121,8 @@ mod tests {
         // This also frees a thread that is held.
         let mut count = [0; 8];
         counter.read_exact(&mut count).unwrap();
-        thread.join().unwrap().unwrap();
+        let outcome = thread.join().unwrap();
+        assert!(outcome.err().is_none_or(|it| !has_aio && it.kind() == io::ErrorKind::Interrupted));
         is_in_time.then_some(u64::from_ne_bytes(count))
     }
 
@@ -141,9 +142,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the thread is held")]
-    fn known_issue_k20_without_aio_a_full_eventfd_holds_a_thread() {
-        signal_within(Duration::from_secs(2), u64::MAX - 1, false).expect("the thread is held");
+    fn without_aio_a_full_eventfd_holds_no_thread_either() {
+        signal_within(Duration::from_secs(30), u64::MAX - 1, false).expect("the thread is held");
     }
 
     #[test]
