@@ -33,3 +33,11 @@ That refusal was only read. Its advice allowed a paused second copy, which the a
 Its test has since been seen to fail without it.
 
 **Second reader, of the third open test.** It and the test that shares its helper passed 5 runs of 5. The latter asserts what it did before.
+
+## Both records damaged or lost
+
+Each save now also writes the entry to an extended attribute of the VM's RAM file, which is on another file system and lives as long as the guest's memory does. Recovery restores the entry from there:
+`an_entry_and_its_copy_that_are_both_damaged_or_lost_are_restored_from_the_ram_file`, which was the first `known_issue_h13_…`. It costs one `setxattr` for each save.
+
+That copy is not used if the VM's whole directory is gone, for a VM of decant's own launcher. The VMM's identity and its sockets went with it, so recovery would take the VMM for dead and delete its RAM file, and nothing could pause or move it again.
+The agent then still refuses to start, and the guests run on. It takes root's own hand in `state_dir`. The second `known_issue_h13_…` shows it.

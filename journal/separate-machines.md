@@ -76,6 +76,6 @@ count of bytes five times a second. That collapse is gone: the longest of 1,982 
 
 - A move that an operator asks for pays no heed to the room that a rollout has booked. Under constant such moves, one host waited 160 s for its turn; we did not
   prove that this was why.
-- An agent forgets its oldest migrations by the time of day at which they began. After its clock is set back, it forgets the newest first. No run showed harm.
+- An agent forgot its oldest migrations by the time of day at which they began. After its clock is set back, it forgot the newest first, until [K35](bug-k35-moves-forgotten-by-the-clock.md) was fixed.
 - A dead host's VMs are listed as `running`, with a word of doubt, until the host is removed.
 - Agents were not killed alone here, and no disk was shared. Those are tested on one machine only.

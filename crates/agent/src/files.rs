@@ -9,7 +9,8 @@
 //! Every copy of a VM has a directory with a fresh ID. Its `entry` file is written last and removed
 //! first, so a directory without one is half made or half removed, and recovery deletes it. But while
 //! the file `listed` is there, so should `entry` be: then it has been lost. `listed` holds a copy of
-//! the entry, or nothing. The RAM file has such a mark too, which stays if `state_dir` is put back.
+//! the entry, or nothing. The RAM file has such a mark and such a copy too, which stay if
+//! `state_dir` is put back.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::boot_of;
 use decant_domain::BELONGINGS_EXTENSION;
-use decant_vmm::{Process, cgroup, output};
+use decant_vmm::{Kind, Process, cgroup, output};
 use rustix::fs::{XattrFlags, removexattr, setxattr};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +34,9 @@ const RECORDS: [&str; 3] = ["vms", "engine", "fallback"];
 
 /// An extended attribute of `memory_dir`: the copy of the file `boot` that 0.1.0 kept.
 const DRAWN_BOOT_ID: &str = "trusted.decant.boot";
+
+/// An extended attribute of a RAM file: a copy of its VM's entry, on another file system.
+const ENTRY_COPY: &str = "trusted.decant.entry";
 
 #[derive(Debug)]
 pub struct Files {
@@ -131,14 +135,18 @@ impl VmDir {
     /// Notes that the copy has this entry. A failure only loses a safeguard, and leaves no older entry.
     pub fn mark_listed(&self, entry: &Entry) {
         _ = setxattr(&self.ram, LISTED_BY, self.owner.as_bytes(), XattrFlags::empty());
+        let json = serde_json::to_vec(entry).unwrap_or_default();
+        if setxattr(&self.ram, ENTRY_COPY, &json, XattrFlags::empty()).is_err() {
+            _ = removexattr(&self.ram, ENTRY_COPY);
+        }
         let path = self.path.join("listed");
         match File::create(&path) {
-            Ok(mut file) => _ = file.write_all(&serde_json::to_vec(entry).unwrap_or_default()),
+            Ok(mut file) => _ = file.write_all(&json),
             Err(_) => _ = fs::remove_file(path),
         }
     }
 
-    /// Puts back an entry that is damaged or lost, if its copy is whole.
+    /// Puts back an entry that is damaged or lost, if one of its copies is whole.
     pub fn restore_entry(&self) -> io::Result<()> {
         let path = self.path.join("entry");
         let why = match self.entry() {
@@ -146,9 +154,22 @@ impl VmDir {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => error.to_string(),
             other => return other.map(drop),
         };
-        let Ok(Some(entry)) = read::<Entry>(&self.path.join("listed")) else { return Ok(()) };
+        let listed = read::<Entry>(&self.path.join("listed")).ok().flatten();
+        let Some(entry) = listed.or_else(|| self.entry_on_ram_file()) else { return Ok(()) };
         tracing::error!(vm = entry.spec.name, why, "restoring a VM's entry from its copy");
         write(&path, &entry)
+    }
+
+    /// `None` if an agent has removed the entry. Also if the VMM's identity is lost too: recovery would take
+    /// the VMM for dead, and delete the RAM file of a guest that runs.
+    fn entry_on_ram_file(&self) -> Option<Entry> {
+        attribute(&self.ram, LISTED_BY)?;
+        let entry: Entry = serde_json::from_slice(&attribute(&self.ram, ENTRY_COPY)?).ok()?;
+        let can_find_vmm = match entry.kind {
+            Kind::Libvirt => self.path.exists(),
+            _ => Process::find(&self.path).is_ok_and(|it| it.is_some()),
+        };
+        can_find_vmm.then_some(entry)
     }
 
     /// Whether the copy had an entry that no agent has removed.

@@ -57,8 +57,9 @@ impl Owner {
 }
 
 pub fn attribute(file: &Path, name: &str) -> Option<Vec<u8>> {
-    let mut value = [0; 1024];
-    let length = getxattr(file, name, &mut value).ok()?;
+    // The most that Linux allows.
+    let mut value = vec![0; 64 << 10];
+    let length = getxattr(file, name, &mut value[..]).ok()?;
     Some(value[..length].into())
 }
 

@@ -22,6 +22,8 @@ fn refusal_to_start(host: &Host) -> String {
     String::from_utf8_lossy(&limited.output().unwrap().stdout).into()
 }
 
+const ENTRY_COPY: &str = "trusted.decant.entry";
+
 fn damage_entry_and_copy(host: &Host, vm: &str) {
     let home = host.home(vm);
     ["entry", "listed"].iter().for_each(|file| fs::write(home.join(file), "{").unwrap());
@@ -103,6 +105,7 @@ async fn a_running_vm_whose_entry_is_lost_is_not_killed() {
     host.kill_agent();
     let home = host.home("vm");
     fs::remove_file(home.join("entry")).and_then(|()| fs::write(home.join("listed"), "")).unwrap();
+    removexattr(&host.files("memory")[0], ENTRY_COPY).unwrap();
     assert!(refusal_to_start(&host).contains("Unrecorded"));
     assert!(host.vmms()[0].is_alive());
 }
@@ -218,6 +221,7 @@ async fn a_damaged_entry_is_named() {
     host.api.start_vm(&spec("vm", 2)).await.unwrap();
     host.kill_agent();
     damage_entry_and_copy(&host, "vm");
+    removexattr(&host.files("memory")[0], ENTRY_COPY).unwrap();
     assert!(refusal_to_start(&host).contains("/entry is damaged"));
     assert!(host.vmms()[0].is_alive());
 }
@@ -235,18 +239,19 @@ async fn a_running_vm_with_a_damaged_entry_and_no_ram_file_is_not_killed() {
     assert!(said.contains("/entry is damaged"), "{said}");
 }
 
-/// The agent cannot list that VM, and a report without it would let a second copy be started.
 #[tokio::test]
-#[should_panic(expected = "one damaged entry stops the whole agent")]
-async fn known_issue_h13_an_entry_and_its_copy_both_damaged_keep_the_agent_from_its_other_vms() {
+async fn an_entry_and_its_copy_that_are_both_damaged_or_lost_are_restored_from_the_ram_file() {
     let ([mut host], _certs) = hosts(["a"]).await;
     for name in ["damaged", "sound"] {
         host.api.start_vm(&spec(name, 2)).await.unwrap();
     }
     host.kill_agent();
     damage_entry_and_copy(&host, "damaged");
-    let has_refused = refusal_to_start(&host).contains("is damaged");
-    assert!(!has_refused, "one damaged entry stops the whole agent");
+    assert_eq!(states(&host.restart().await), [VmState::Running; 2]);
+    host.kill_agent();
+    let home = host.home("damaged");
+    ["entry", "listed"].iter().for_each(|file| fs::remove_file(home.join(file)).unwrap());
+    assert_eq!(states(&host.restart().await), [VmState::Running; 2]);
 }
 
 #[tokio::test]
@@ -340,8 +345,9 @@ async fn a_host_whose_name_was_changed_with_both_directories_does_not_pass_for_e
 
 #[tokio::test]
 async fn h16_a_running_vm_whose_directory_is_put_back_to_its_launch_is_not_killed() {
-    let put_back = |_: &Host, home: &Path, _: &Path| {
+    let put_back = |_: &Host, home: &Path, ram: &Path| {
         ["entry", "listed"].iter().for_each(|file| fs::remove_file(home.join(file)).unwrap());
+        removexattr(ram, ENTRY_COPY).unwrap();
     };
     assert!(refuses_after(put_back).await);
 }
