@@ -48,3 +48,5 @@ A destination keeps eight standby threads for the connections of committed moves
 
 More threads would only need more faults. Now a caller that finds no thread closes the connections on standby threads that have had no byte for 3 s (`destination/standby.rs`). That is the rule for a full session: close only to make room.
 Connections that work keep their threads, so other moves wait for their turn, and none is killed for it. Without the fix `connections_that_have_gone_silent_give_up_the_standby_threads` fails.
+
+That a lost source is reported is held by `a_lost_source_is_reported_though_strangers_find_no_thread`, which is the former `known_issue_y5_a_lost_source_…` with the same assertion. For strangers that stay connected, see [A8](bug-a8-strangers-hold-the-standby-threads.md).

@@ -328,6 +328,10 @@ impl Move {
         self.0.state.lock().disk_progress.remaining_bytes = bytes;
     }
 
+    pub(crate) fn source_address(&self) -> Option<std::net::IpAddr> {
+        self.0.state.lock().record.source_address
+    }
+
     pub(crate) fn set_source_address(&self, address: std::net::IpAddr) {
         self.0.state.lock().record.source_address = Some(address);
     }

@@ -51,11 +51,35 @@ impl Drop for Slot {
     }
 }
 
-pub fn standby_threads() -> Result<Standby, NoThread> {
-    Standby::new(STANDBY_THREADS)
+/// The threads for callers that find no other.
+pub struct StandbyThreads {
+    /// For the addresses that committed moves came from, so that no stranger can hold them.
+    for_sources: Standby,
+    /// A source may dial again by another route.
+    for_others: Standby,
 }
 
-pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, standby: &Standby) {
+pub fn standby_threads() -> Result<StandbyThreads, NoThread> {
+    Ok(StandbyThreads {
+        for_sources: Standby::new(STANDBY_THREADS)?,
+        for_others: Standby::new(STANDBY_THREADS / 4)?,
+    })
+}
+
+/// Whether a move whose guest needs its source may have that source at `address`.
+fn may_be_source(arrivals: &Arrivals, address: IpAddr) -> bool {
+    let moves = Vec::from_iter(arrivals.lock().values().map(|it| it.this.clone()));
+    moves
+        .iter()
+        .any(|it| it.has_begun_handover() && it.source_address().is_none_or(|it| it == address))
+}
+
+pub fn listen(
+    host: &Arc<Host>,
+    listener: &TcpListener,
+    arrivals: &Arrivals,
+    standby: &StandbyThreads,
+) {
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
     let holders = Arc::new(Holders::default());
@@ -77,6 +101,8 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, sta
         if !slot.enter() {
             continue;
         }
+        let is_awaited = may_be_source(arrivals, from.ip());
+        let standby = if is_awaited { &standby.for_sources } else { &standby.for_others };
         let dropped_callers = &host.dropped_callers;
         let (host, arrivals, on_standby) = (host.clone(), arrivals.clone(), holders.clone());
         let thread = standby.run("receive", move |is_on_standby| {
@@ -103,7 +129,7 @@ pub fn listen(host: &Arc<Host>, listener: &TcpListener, arrivals: &Arrivals, sta
         });
         // A source dials again.
         if let Err(error) = thread {
-            dropped_callers.fetch_add(1, Relaxed);
+            dropped_callers.fetch_add(is_awaited.into(), Relaxed);
             holders.make_room();
             tracing::warn!(%from, %error, "dropped a connection");
         }

@@ -35,15 +35,20 @@ fn allow_many_sockets() {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
 
+/// A silent connection from the `nth` of some addresses that no source has.
+pub fn stranger(port: u16, nth: u32) -> TcpStream {
+    let from = Ipv4Addr::from_bits(0x7f_42_00_01 + nth);
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&socket, &SocketAddr::from((from, 0))).unwrap();
+    rustix::net::connect(&socket, &loopback(port)).unwrap();
+    socket.into()
+}
+
 /// Opens 1,000 silent connections from `addresses` addresses, and returns once the port has
 /// closed those that it has no room for.
 fn flood(port: u16, addresses: u32) -> Vec<TcpStream> {
     let connect = |number: u32| {
-        let from = Ipv4Addr::from_bits(0x7f_42_00_01 + number % addresses);
-        let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
-        rustix::net::bind(&socket, &SocketAddr::from((from, 0))).unwrap();
-        rustix::net::connect(&socket, &loopback(port)).unwrap();
-        let socket = TcpStream::from(socket);
+        let socket = stranger(port, number % addresses);
         socket.set_nonblocking(true).map(|()| socket).unwrap()
     };
     let crowd: Vec<_> = (0..1000).map(connect).collect();

@@ -292,3 +292,40 @@ fn queued_work_is_done_once_there_are_threads_again() {
     });
     is_done.wait("the work is done");
 }
+
+/// A move that loses its connections in postcopy, with no threads to spare, while silent strangers keep
+/// calling from another address. Its source can dial again if it `is_alive`. Gives the destination's outcome.
+fn among_silent_strangers(is_alive: bool) -> Option<VmOutcome> {
+    let mut pair = with_every_page_missing();
+    pair.attempt.parameters.postcopy_timeout_ms = (!is_alive).then_some(SHORT_POSTCOPY_TIMEOUT_MS);
+    pair.destination = Pair::engine_on(pair.new.path.with_file_name("limited"));
+    limited(|| pair.destination.open()).unwrap();
+    let is_mended = Flag::default();
+    let mended = is_mended.clone();
+    let address = pair.tapped(in_postcopy(&pair, move |_| {
+        set_limit(Some(0));
+        if mended.is_raised() { Fate::Pass } else { Fate::Reset }
+    }));
+    let moves = Moves { into: pair.receive(), out: pair.send(address) };
+    until("it is cut off", || moves.into.migration().phase == Phase::PostcopyPaused);
+    let mut strangers = Vec::new();
+    until("the move ends", || {
+        strangers.push(crate::crowds::stranger(pair.destination.port(), 0));
+        if is_alive && strangers.len() > 20 {
+            is_mended.raise();
+        }
+        std::thread::sleep(decant_core::timeout::TICK * 4);
+        moves.into.migration().phase.is_over()
+    });
+    moves.into.migration().failure.map(|it| it.vm_outcome)
+}
+
+#[test]
+fn silent_strangers_keep_no_source_from_the_standby_threads() {
+    assert_eq!(among_silent_strangers(true), None);
+}
+
+#[test]
+fn silent_strangers_do_not_keep_the_postcopy_timeout_from_running() {
+    assert_eq!(among_silent_strangers(false), Some(VmOutcome::Lost));
+}
