@@ -16,6 +16,7 @@ And while no carrier has proved itself, those on probation get retransmissions t
 
 **Second reader.** Read both changes, and traced seed 970976482, in which a postcopy stopped sending. It was [C13](bug-c13-full-connection-blocks-retransmissions.md) on the current urgent connection: two late answers
 were stuck in it, with no fetch left for the destination to time. It had no room and got no ping, yet outranked the control connection. It is now pinged each second while it is idle and no stream is trusted:
-`an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retransmissions`. `simulator/tests/seeds.rs` keeps all three seeds.
+`an_urgent_connection_that_is_full_of_stuck_answers_is_not_waited_for_by_retransmissions`. `simulator/src/stories.rs` keeps all three seeds, and those of K23, K25 and C21, with the draw that they had before the simulator got a controller.
+Three of the nine draw no fault at all, so they had lost their meaning before that. Hence the written story `a_postcopy_ends_on_slow_urgent_connections_alone`.
 
 **Second reader, of the ping.** Without it, both its test and the seeds fail. 60,000 fresh simulated runs broke no promise.

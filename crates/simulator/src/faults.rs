@@ -77,7 +77,7 @@ pub enum Records {
     Lost,
 }
 
-pub fn draw(rng: &mut impl Rng, timeout: Option<Duration>) -> Vec<Fault> {
+pub fn draw(rng: &mut impl Rng, timeout: Option<Duration>, has_controller: bool) -> Vec<Fault> {
     // As in swarm testing, each run has a mix and a moment of its own. Faults that are spread evenly
     // seldom meet, and most of them end a move before its commit.
     let host_share = pick(rng, &[0.0, 0.3, 0.3, 0.5, 1.0]);
@@ -85,7 +85,8 @@ pub fn draw(rng: &mut impl Rng, timeout: Option<Duration>) -> Vec<Fault> {
     let count = rng.random_range(0..=7);
     let draw_one = |index| {
         let is_of_host = rng.random_bool(host_share);
-        let kind = if is_of_host { draw_host_fault(rng) } else { draw_network_fault(rng) };
+        let kind =
+            if is_of_host { draw_host_fault(rng, has_controller) } else { draw_network_fault(rng) };
         let mut length = pick(rng, &[ms(50), ms(1000), ms(4000), ms(15_000), ms(45_000)])
             .mul_f64(rng.random_range(0.1..1.0));
         // The last second before the timeout, which even lengths seldom hit.
@@ -126,10 +127,10 @@ fn draw_network_fault(rng: &mut impl Rng) -> Kind {
     }
 }
 
-fn draw_host_fault(rng: &mut impl Rng) -> Kind {
+fn draw_host_fault(rng: &mut impl Rng, has_controller: bool) -> Kind {
     let side = pick(rng, &[Side::Source, Side::Destination]);
     let records = pick(rng, &[Records::Kept, Records::RolledBack, Records::Lost]);
-    match rng.random_range(0..20) {
+    match rng.random_range(0..if has_controller { 20 } else { 16 }) {
         0..4 => Kind::FreezeAgent(side),
         4..7 => Kind::KillAgent(side, Records::Kept),
         7 | 8 => Kind::KillAgent(side, records),
@@ -139,7 +140,7 @@ fn draw_host_fault(rng: &mut impl Rng) -> Kind {
         12 => Kind::HangDisks,
         13 => Kind::Preempt,
         14 => Kind::Cancel(side),
-        15..18 => Kind::Isolate(side),
+        15..18 if has_controller => Kind::Isolate(side),
         18 => Kind::KillController,
         _ => Kind::ForcePostcopy,
     }

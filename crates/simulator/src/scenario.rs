@@ -44,6 +44,11 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(rng: &mut impl Rng) -> Self {
+        Self::draw_with(rng, true)
+    }
+
+    /// Unless it `has_controller`, none keeps the time, and no fault is aimed at one or at the way to it.
+    pub fn draw_with(rng: &mut impl Rng, has_controller: bool) -> Self {
         let postcopy_timeouts =
             [Some(0), Some(2_000), Some(5_000), Some(12_000), Some(30_000), Some(30_000), None];
         let mut this = Self {
@@ -71,10 +76,11 @@ impl Scenario {
             formats_match: rng.random_bool(0.99),
             is_domain: rng.random_bool(0.3),
             is_rto_capped: rng.random_bool(0.8),
-            is_timed_by_controller: rng.random_bool(0.6),
+            is_timed_by_controller: has_controller && rng.random_bool(0.6),
             faults: Vec::new(),
         };
-        this.faults = faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms));
+        this.faults =
+            faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms), has_controller);
         this.zero_pages = this.pages * pick(rng, &[0, 1, 2, 3]) / 4;
         this
     }

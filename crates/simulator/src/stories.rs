@@ -60,8 +60,11 @@ fn run(scenario: Scenario) -> World {
 }
 
 fn run_with_seed(scenario: Scenario, seed: u64) -> World {
-    let mut world =
-        World::in_environment(Environment::with(scenario, Rng::seed_from_u64(seed), false));
+    run_with_rng(scenario, Rng::seed_from_u64(seed))
+}
+
+fn run_with_rng(scenario: Scenario, rng: Rng) -> World {
+    let mut world = World::in_environment(Environment::with(scenario, rng, false));
     world.run();
     assert_eq!(world.env.checker.broken, None);
     world
@@ -192,5 +195,54 @@ fn the_one_connection_that_carries_pages_is_soon_found_even_after_an_outage() {
             let longest = (40..60).map(wait).max().unwrap();
             assert!((ms(300)..ms(1500)).contains(&longest), "{longest:?}: {streams}, {outage:?}");
         }
+    }
+}
+
+/// Each showed its bug once in a million runs, which had no controller. The counts of pages and of faults
+/// show that a seed still means the same run. Its faults are then repeated with other timings.
+#[test]
+fn no_promise_is_broken_by_the_seeds_that_once_lost_a_vm() {
+    let seeds = [
+        830_989_998,
+        950_005_973,
+        970_976_482,
+        970_290_138,
+        1_200_759_161,
+        1_200_836_671,
+        1_200_852_455,
+        124_150,
+        159_117,
+    ];
+    let drawn = seeds.map(|seed| {
+        let mut rng = Rng::seed_from_u64(seed);
+        let scenario = Scenario::draw_with(&mut rng, false);
+        run_with_rng(scenario.clone(), rng);
+        for timing in 0..50 {
+            let is_timed_by_controller = timing % 2 == 0;
+            run_with_seed(Scenario { is_timed_by_controller, ..scenario.clone() }, timing);
+        }
+        (scenario.pages, scenario.faults.len())
+    });
+    assert_eq!(
+        drawn,
+        [(20, 2), (37, 5), (39, 0), (23, 5), (17, 0), (8, 0), (4, 4), (14, 7), (29, 1)]
+    );
+}
+
+/// Each batch is acknowledged only after it has timed out, and the urgent connections are replacements.
+#[test]
+fn a_postcopy_ends_on_slow_urgent_connections_alone() {
+    let others = Lanes { urgent: false, ..Lanes::ALL };
+    let narrow = Kind::Lose {
+        targets: Targets::Lanes(Lanes::ALL),
+        later: others,
+        towards: None,
+        only_large: true,
+    };
+    for seed in 0..20 {
+        let faults = [(0, narrow, FOR_EVER), (0, Kind::Slow(ms(1600)), FOR_EVER)];
+        let mut scenario = Scenario { is_busy: seed % 2 == 0, ..postcopy(&faults) };
+        scenario.parameters.postcopy_timeout_ms = Some(2000);
+        assert!(run_with_seed(scenario, seed).has_moved(), "{seed}");
     }
 }

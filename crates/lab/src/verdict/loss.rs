@@ -22,6 +22,10 @@ const KILLING: Seconds = 11.0;
 /// How long a guest may take to be killed and found gone, once its source is back from a reboot.
 const KILLING_ON_EVIDENCE: Seconds = 8.0;
 
+/// What a change of leader may add to that, besides the fault itself: the takeover, the part of the count
+/// that was not stored yet, and the source's time to be heard.
+const CHANGE_OF_LEADER: Seconds = 14.0;
+
 /// How long a guest may outlive its source.
 pub(super) fn longest_silence(fleet: &Fleet) -> Seconds {
     fleet.postcopy_timeout() + KILLING
@@ -141,12 +145,15 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
     let absences = [Harm::AgentDown, Harm::Frozen, Harm::Cut, Harm::NoConnect, Harm::Crashed];
     let mut blind = outages(history, &[destination], &absences);
     let leaderless = control_faults(fleet, history, Kind::is_of_control_plane);
-    blind.extend(leaderless.clone());
     let lost_stores =
         control_faults(fleet, history, |it| matches!(it, Kind::StoreLoss | Kind::StoreRollback));
+    let restarts = [blind.clone(), lost_stores.clone()].concat();
+    blind.extend(leaderless.clone());
     let detail = blows.find_map(|blow| {
         let timeout = longest_silence(fleet);
-        let timed_out = first_calm(&blind, blow.from, timeout) + timeout;
+        // The count is stored, so a new leader goes on with it. It never takes longer than a fresh one.
+        let resumed = end_of_count(blow.from, timeout, &leaderless, &restarts);
+        let timed_out = resumed.min(first_calm(&blind, blow.from, timeout) + timeout);
         let mut away = [blind.clone(), outages(history, &[source], &absences)].concat();
         let is_back = first_calm(&away, blow.until, KILLING_ON_EVIDENCE);
         // Only the leader that called the source drained has seen its reboot. So a switch-off is an excuse
@@ -167,6 +174,25 @@ pub fn lingering(fleet: &Fleet, history: &History, name: &str) -> Option<Violati
         }
     });
     detail.map(|detail| Violation::new(4, name, detail))
+}
+
+/// When a count of `length` ends that begins at `from`, stands still in `pauses`, and begins anew after
+/// `restarts`.
+fn end_of_count(
+    from: Seconds,
+    length: Seconds,
+    pauses: &[Range<Seconds>],
+    restarts: &[Range<Seconds>],
+) -> Seconds {
+    let later = merge(pauses.to_vec()).into_iter().filter(|it| it.end + CHANGE_OF_LEADER > from);
+    let end = later.fold(from + length, |end, it| match it.start < end {
+        true => end + it.end + CHANGE_OF_LEADER - it.start.max(from),
+        false => end,
+    });
+    match restarts.iter().find(|it| it.start < end && it.end > from) {
+        Some(restart) => end_of_count(restart.end, length, pauses, restarts),
+        None => end,
+    }
 }
 
 /// The first time since `from` after which none of the `spans` comes for `length`. One that begins later

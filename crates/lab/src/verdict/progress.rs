@@ -25,8 +25,8 @@ const SUSTAINED_GBIT: f64 = 1.0;
 
 /// The migrations that an agent still has under way at `now`, and should have ended.
 ///
-/// Silence is no excuse before the guest has resumed. After that it pauses the move, and
-/// `loss::lingering` says when it must end it.
+/// Silence is no excuse before the guest has resumed. After that a source that hears nothing must still
+/// give up, with or without a controller. `loss::lingering` says when the destination must.
 pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation> {
     let limit = longest_silence(fleet) + time_to_send(3 * memory_mib(fleet), slowest_gbit(fleet));
     let attempts = history.vms.values().flat_map(|vm| &vm.attempts);
@@ -36,15 +36,24 @@ pub fn overdue(fleet: &Fleet, history: &History, now: Seconds) -> Vec<Violation>
             let mut listed = history.reports.get(*host).into_iter().flat_map(|it| &it.migrations);
             history.is_awake(host) && listed.any(|it| it.id == *id && !it.phase.is_over())
         };
-        let host = [source, destination].into_iter().find(is_under_way)?;
-        let mut excuses = outages(history, &[source, destination], &[Harm::Slowed, Harm::Full]);
-        excuses.extend(outages(history, &[host], &[Harm::AgentDown, Harm::Frozen]));
         let span = attempt.at(Milestone::Started)?..now;
-        if attempt.at(Milestone::Postcopy).is_some() {
-            excuses.extend(silences(history, [source, destination], fleet.postcopy_timeout()));
-        }
-        (longest_gap(span, excuses) > limit)
-            .then(|| Violation::new(8, vm, format!("migration {id} does not end on {host}")))
+        let is_overdue = |&host: &&String| {
+            let mut excuses = outages(history, &[source, destination], &[Harm::Slowed, Harm::Full]);
+            excuses.extend(outages(history, &[host], &[Harm::AgentDown, Harm::Frozen]));
+            let mut deaf =
+                outages(history, &[destination], &[Harm::AgentDown, Harm::Frozen, Harm::Crashed]);
+            deaf.extend(outages(history, &[source, destination], &[Harm::Cut]));
+            let has_outwaited = host == source
+                && deaf.iter().any(|it| {
+                    longest_gap(it.start.max(span.start)..it.end.min(now), excuses.clone()) > limit
+                });
+            if attempt.at(Milestone::Postcopy).is_some() {
+                excuses.extend(silences(history, [source, destination], fleet.postcopy_timeout()));
+            }
+            has_outwaited || longest_gap(span.clone(), excuses) > limit
+        };
+        let host = [source, destination].into_iter().filter(is_under_way).find(is_overdue)?;
+        Some(Violation::new(8, vm, format!("migration {id} does not end on {host}")))
     });
     violations.collect()
 }

@@ -543,3 +543,25 @@ fn the_worst_second_is_of_what_was_due_of_groups_that_are_fast_enough() {
     assert_eq!(worst(resting, 0.0..0.0), Some(1.0));
     assert_eq!(worst(Group { since: Since::Resume, ..steady() }, 23.0..23.4), Some(0.6));
 }
+
+#[test]
+fn a_new_leader_does_not_begin_the_timeout_anew() {
+    let orphan = || Story::until(25.0).harmed("a", Harm::Crashed, 25.0, FOREVER).dies(SOURCE, 25.1);
+    let broken =
+        |at| orphan().leaderless(Kind::ControllerCrash, 60.0, 61.0).dies(DESTINATION, at).broken();
+    assert_eq!([broken(80.0), broken(82.0)], [vec![], vec![4]]);
+}
+
+#[test]
+fn a_source_that_hears_nothing_in_postcopy_must_give_up_even_with_no_controller() {
+    let is_overdue = |harm| {
+        let story = Story::until(25.0).harmed("b", harm, 25.0, FOREVER);
+        let mut story = story.leaderless(Kind::ControllerCrash, 25.0, FOREVER);
+        story.vm().attempts[0].marks.push((Milestone::Postcopy, 22.0));
+        let view = story.vm().attempts[0].destination.clone().unwrap();
+        let report = decant_api::agent::Report { migrations: vec![view], ..Default::default() };
+        story.history.reports.insert("a".into(), report);
+        !overdue(&story.fleet, &story.history, 100.0).is_empty()
+    };
+    assert_eq!([Harm::Cut, Harm::AgentDown, Harm::DropLarge].map(is_overdue), [true, true, false]);
+}
