@@ -9,7 +9,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - An agent that dies just after its resume may undo a `virsh suspend`. A guest that is suspended in postcopy runs for a moment at its end.
 - A guest that is migrated on while its destination's agent is down gets no checkpoints.
 - A move says "shut off" of a guest that was saved and restored at once (seen twice).
-- A transient domain's disks are not put back once they have been set aside. Blank files stay after a kill before Prepare. Shared UEFI variables can be left to root.
+- Blank files stay after a kill before Prepare. Shared UEFI variables can be left to root.
 - A network disk's connections over a Unix socket are not probed.
 - A disk's copy has 64 KiB in flight below 32 MiB/s, which was not tried over a long RTT.
 

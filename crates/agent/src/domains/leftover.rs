@@ -1,4 +1,4 @@
-//! What a source must still do to a definition if its QEMU ends in mid-move, as in a power cut.
+//! What a source must still do to a definition, and to local disks, if its QEMU ends in mid-move, as in a power cut.
 //!
 //! Only the destination knows whether the VM has left, so the controller passes its word on, or the
 //! source of a proxy's move asks. Until then the definition stays, with its autostart off.
@@ -67,9 +67,6 @@ pub fn save_asking(
     (stamp, autostart): (Stamp, bool),
     asked: Option<Asked>,
 ) -> io::Result<()> {
-    if stamp == Stamp::Absent {
-        return Ok(());
-    }
     let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
     let _lock = LOCK.lock();
     write(&Leftover { id, name, uuid, stamp, autostart, asked, is_arrival: false })
@@ -134,7 +131,8 @@ pub fn forget_move(id: MigrationId) {
 
 /// The moves that have not seen to their definitions, each with its domain's name.
 pub fn list() -> Vec<(MigrationId, String)> {
-    all().filter(|it| it.stamp != Stamp::Absent).map(|it| (it.id, it.name)).collect()
+    let due = all().filter(|it| !it.is_arrival || it.stamp != Stamp::Absent);
+    due.map(|it| (it.id, it.name)).collect()
 }
 
 /// Whom to ask about such a move, if no controller ordered it.
@@ -150,7 +148,7 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
             return Ok(());
         };
         // An arrival that is not over, or not settled. The host will ask once it is.
-        if stamp == Stamp::Absent {
+        if is_arrival && stamp == Stamp::Absent {
             return Ok(());
         }
         let (domain, mut connection) = (Domain { name, uuid: uuid.parse()? }, libvirt.connect()?);
