@@ -8,4 +8,7 @@
 
 **Fix.** A guest does not leave the host whose address serves its NBD export or iSCSI LUN, or that has all its Ceph monitors. `vouched_servers` is for an address that fails over.
 
-**Test.** `checks/findings/libvirt/network-disk-drain.sh`.
+That left a host whose clients ran elsewhere already, or that exported `directories` by NFS. No report says where a guest's disks are, and a path on NFS says nothing. So the serving host looks itself, every 5 s:
+while another host is connected to its port for NFS, iSCSI, NVMe or NBD, it is not `drained` (`strangers/served_storage.rs`). A server at another port is not seen. Ceph is left out, since a cluster outlives one host.
+
+**Test.** `checks/findings/libvirt/network-disk-drain.sh`, and `network-disk-gaps.sh serves`.

@@ -1,5 +1,7 @@
 //! Guests that the inventory does not list. A reboot would stop them, so a host that has one is not empty.
 
+mod served_storage;
+
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 use decant_domain::{Libvirt, STATUS_DIR};
 use parking_lot::Mutex;
 
+use self::served_storage::Client;
 use crate::config::Config;
 use crate::owner::Owner;
 use crate::processes::{Image, descriptors};
@@ -34,6 +37,9 @@ const INITIAL_PID_NAMESPACE: &str = "pid:[4026531836]";
 
 /// In `ignored_guests`, this stands for whatever runs outside the agent's container.
 const OUTSIDE: &str = "outside-the-container";
+
+/// There, this stands for the guests of other hosts whose storage this one serves.
+const STORAGE_CLIENTS: &str = "storage-clients";
 
 /// Why the inventory may not list every guest.
 #[derive(Debug, PartialEq, Eq)]
@@ -60,6 +66,7 @@ pub struct Strangers {
     /// Since when libvirtd's answers have left out each domain that has a QEMU.
     forgotten: Mutex<BTreeMap<String, Instant>>,
     processes: Mutex<Processes>,
+    storage_client: Mutex<Option<Client>>,
 }
 
 /// The last look at the processes that run a guest.
@@ -112,6 +119,7 @@ impl Strangers {
             answered,
             forgotten: Mutex::default(),
             processes,
+            storage_client: None.into(),
         };
         // The first report must not miss a guest.
         this.look_at_processes();
@@ -160,6 +168,12 @@ impl Strangers {
         let forgotten: Vec<_> =
             domains.iter().filter(|it| self.is_forgotten(it)).cloned().collect();
         let processes = self.processes.lock().names.clone();
+        let served = self.storage_client.lock().as_ref().map(|Client { protocol, address, .. }| {
+            format!(
+                "it serves {protocol} to {address}, whose guests would lose that storage; move it \
+                 elsewhere, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
+            )
+        });
         let silence = self.libvirt.as_ref().map(|_| now - *self.answered.lock());
         match silence {
             Some(silence) if silence > SILENCE_TIMEOUT => Some(Doubt::Lasting(
@@ -180,6 +194,7 @@ impl Strangers {
                  `ignored_guests` if a reboot may",
                 quoted(&processes)
             ))),
+            _ if served.is_some() => served.map(Doubt::Lasting),
             _ if self.is_confined && !self.ignored.iter().any(|it| it == OUTSIDE) => {
                 Some(Doubt::Lasting(format!(
                     "its agent cannot see a guest outside its container; give it the host's PID \
@@ -209,12 +224,22 @@ impl Strangers {
 
     /// A process counts at its second sighting, since a VMM that is starting does not yet show whose it is.
     fn look_at_processes(&self) {
+        *self.storage_client.lock() = self.find_storage_client();
         let (found, mut last) = (self.find_processes(), self.processes.lock());
         let lasting = found.iter().filter(|it| last.found.contains(it));
         let mut names: Vec<_> = lasting.map(|(_, name)| name.clone()).collect();
         names.sort();
         names.dedup();
         *last = Processes { at: Instant::now(), has_new: found != last.found, found, names };
+    }
+
+    /// An address in `vouched_servers` fails over.
+    fn find_storage_client(&self) -> Option<Client> {
+        if self.ignored.iter().any(|it| it == STORAGE_CLIENTS) {
+            return None;
+        }
+        let is_vouched = |server| self.libvirt.as_ref().is_some_and(|it| it.fails_over(server));
+        served_storage::clients(&self.proc).into_iter().find(|it| !is_vouched(it.server))
     }
 
     /// The pid and the name of each process that runs a guest, but for libvirt's and those with a record.

@@ -156,7 +156,7 @@ impl Libvirt {
         }
         for Marked { path, image, .. } in &marked {
             if let Expected::Device { peers, .. } = &image.expected
-                && peers.iter().all(|it| self.check_server(&it.address.to_string()).is_err())
+                && peers.iter().all(|it| !self.fails_over(it.address))
             {
                 check_not_own(&path.display(), peers)?;
             }

@@ -91,6 +91,11 @@ pub(super) fn node_sizes(
 }
 
 impl Libvirt {
+    /// Whether the operator has said that an address is served on, if this host has it and goes down.
+    pub fn fails_over(&self, address: SocketAddr) -> bool {
+        self.check_server(&address.to_string()).is_ok()
+    }
+
     /// Whether the operator's word takes the place of the proof by addresses.
     pub(super) fn vouches_for(&self, location: &Location) -> bool {
         location.servers.iter().any(|it| self.check_server(&it.to_string()).is_ok())

@@ -1,0 +1,72 @@
+//! Storage that this host serves to others. A reboot would take it from the guests that run there.
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+
+/// The protocols by which a host may serve a guest's disk, and their ports.
+const PROTOCOLS: [(&str, u16); 4] =
+    [("NFS", 2049), ("iSCSI", 3260), ("NVMe", 4420), ("NBD", 10809)];
+
+/// A connection that another host has to a storage server of this one.
+#[derive(Debug, PartialEq)]
+pub struct Client {
+    pub protocol: &'static str,
+    pub server: SocketAddr,
+    pub address: IpAddr,
+}
+
+/// The clients that the kernel's tables of connections show, below that `/proc`.
+pub fn clients(proc: &Path) -> Vec<Client> {
+    let read = |name| fs::read_to_string(proc.join("self/net").join(name)).unwrap_or_default();
+    ["tcp", "tcp6"].map(read).iter().flat_map(|it| it.lines()).filter_map(client_in).collect()
+}
+
+fn client_in(line: &str) -> Option<Client> {
+    const ESTABLISHED: &str = "01";
+    let [_, own, peer, ESTABLISHED, ..] = Vec::from_iter(line.split_whitespace())[..] else {
+        return None;
+    };
+    let (server, address) = (parse_address(own)?, parse_address(peer)?.ip());
+    let (protocol, _) = PROTOCOLS.into_iter().find(|it| it.1 == server.port())?;
+    (address != server.ip() && !address.is_loopback()).then_some(Client {
+        protocol,
+        server,
+        address,
+    })
+}
+
+/// The kernel prints an address as 32-bit words in its own byte order.
+fn parse_address(field: &str) -> Option<SocketAddr> {
+    let (words, port) = field.split_once(':')?;
+    let word = |at| Some(u32::from_str_radix(words.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
+    let bytes = (0..words.len()).step_by(8).map(word).collect::<Option<Vec<_>>>()?.concat();
+    let address = match <[u8; 4]>::try_from(&bytes[..]) {
+        Ok(short) => IpAddr::from(short),
+        Err(_) => IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?).to_canonical(),
+    };
+    Some(SocketAddr::new(address, u16::from_str_radix(port, 16).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_another_hosts_connection_to_a_storage_port_counts() {
+        let (server, address) = ("192.0.2.1:2049".parse().unwrap(), [192, 0, 2, 2].into());
+        let mapped = "0000000000000000FFFF0000";
+        for prefix in ["", mapped] {
+            let line = format!("0: {prefix}010200C0:0801 {prefix}020200C0:0300 01 0:0");
+            assert_eq!(client_in(&line), Some(Client { protocol: "NFS", server, address }));
+        }
+        for line in [
+            "0: 010200C0:0801 00000000:0000 0A",
+            "0: 010200C0:0801 010200C0:0300 01",
+            "0: 010200C0:0300 020200C0:0801 01",
+            "sl local_address rem_address st",
+        ] {
+            assert_eq!(client_in(line), None, "{line}");
+        }
+    }
+}
