@@ -1,6 +1,6 @@
 #!/bin/bash
 # arrival-hangs-libvirtd.sh SUITE [virsh]: a domain arrives on a host with virtlockd. Another thread of its
-# libvirtd frees an object just as it forks for the QEMU. Its child must not hang. With `virsh` no agent runs, which is a control of docs/promises.md.
+# libvirtd frees an object just as it forks for the QEMU. A child that hangs must not hang libvirtd for good. With `virsh` no agent runs, which is a control of docs/promises.md.
 export SUITE=$1 MACHINE=pc-q35-7.2
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
@@ -21,5 +21,10 @@ has_hung() { grep -qs '^202 ' "/proc/$(pgrep -nx rpc-libvirtd)/syscall"; }
 is_decided() { has_hung || grep -q tick "$W/b/var/log/libvirt/qemu/web.console"; }
 await 120 is_decided || fail "it has not arrived"
 has_hung || fine "it has arrived"
+if [ "$2" != virsh ] && await 60 on b timeout 3 virsh list; then
+    rm "$W/armed"; wait; migrate web b
+    await 60 advances b web || bug "the next move fails too"
+    fine "libvirtd answers again"
+fi
 ! on b timeout 3 virsh list || fail "libvirtd answers, though its child hangs"
 bug "libvirtd hangs"

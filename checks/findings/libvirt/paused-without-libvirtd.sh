@@ -1,10 +1,15 @@
 #!/bin/bash
 # The source's libvirtd dies in the pause, before the commit, and stays away. The guest must run on.
+# agent: the agent dies with it.
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = '$W/a.sock'" host a; host b; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" 2>/dev/null &
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
-echo "xen-save-devices-state: kill -9 ${LIBVIRTD[a]}" >"$W/steps"
+victims=${LIBVIRTD[a]}; [ "$1" != agent ] || victims+=" ${AGENT[a]}"
+echo "xen-save-devices-state: kill -9 $victims" >"$W/steps"
 decant vm migrate web --to b --no-wait; await 60 test ! -s "$W/steps" || fail "no pause"
 await 15 advances a web || bug "the guest is paused until its libvirtd is back"
+start_libvirtd a; [ "$1" != agent ] || start_agent a
+await 60 phase failed || bug "the move does not end"
+migrate web b; await 60 advances b web || bug "it no longer moves"
 fine "the guest runs on"

@@ -5,6 +5,10 @@ host a; host b; FILL=96 boot a web; fleet a b; throttle a 20mbit
 await 60 listed web; decant vm migrate web --to b --postcopy never --no-wait || fail "no move"
 await 60 phase active || fail "no precopy"
 v a suspend web || fail "suspend"
+# QEMU's stream tells of a suspend only while it still runs.
+is_noted() { grep -q 'has suspended the guest' "$W/a-agent.log"; }
+[ -z "$CARRIER_MARK" ] || await 20 is_noted
 throttle a 10gbit; await 60 phase completed || fail "the move does not complete"
 ! runs b web || bug "the guest that was suspended runs"
+v b resume web && await 40 advances b web || bug "it cannot be resumed"
 fine "it is $(state b web)"

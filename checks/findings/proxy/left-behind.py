@@ -46,6 +46,8 @@ def test():
         a.slow(None)
         if CASE == "restarted":
             wait(lambda: not b.qemu(), 60, "b's copy to end")
+            # Only the frozen agent could tell that the guest runs nowhere else.
+            a.sh("rmdir /var/lib/libvirt/qemu/save/web.save")
             a.virsh("start web")
         else:
             wait(lambda: a.state() == "shut off (migrated)", 60, "the guest to leave")

@@ -173,6 +173,9 @@ pub async fn run(
     let host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
+    if config.vmm.libvirt.as_ref().is_some_and(|it| it.has_lock_manager()) {
+        BACKGROUND.run("stuck-child", decant_domain::workarounds::stuck_child::watch);
+    }
     let agent = Arc::new(Agent::new(config, host, former_moves, changes));
     tokio::spawn(agent.clone().keep_refreshing());
     for task in [

@@ -8,6 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::MigrationId;
 use crate::stream::Stream;
 
+/// The file by which the proxy tells that a move's own caller has suspended the guest, and so only forces
+/// the move through. It must be there before libvirtd has the call, whether or not the agent is up.
+pub fn forced_marker(uuid: impl std::fmt::Display) -> std::path::PathBuf {
+    format!("/run/libvirt/decant-forced-{uuid}").into()
+}
+
 /// From the proxy, or from root.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -27,7 +27,6 @@ pub struct DomainCopy {
     pub libvirt: Libvirt,
     pub domain: Domain,
     pub autostart: bool,
-    pub stays_paused: bool,
     /// `None` if it had ended before this agent started.
     process: Option<Process>,
     /// Without a process, `/dev/null`, so that every use fails.
@@ -75,7 +74,6 @@ impl DomainCopy {
             libvirt: libvirt.clone(),
             domain: Domain { name: record.name.clone(), uuid },
             autostart: record.autostart,
-            stays_paused: record.stays_paused,
             process,
             userfaultfd,
             regions: record.regions.clone(),
@@ -93,7 +91,11 @@ impl DomainCopy {
 
     /// Whether a guest in that state is paused as it was before the move.
     pub fn is_paused_as_before(&self, state: State) -> bool {
-        self.stays_paused && state == State::Paused(PauseReason::User)
+        self.stays_paused() && state == State::Paused(PauseReason::User)
+    }
+
+    pub fn stays_paused(&self) -> bool {
+        self.record.lock().stays_paused
     }
 
     pub fn side(&self) -> Side {

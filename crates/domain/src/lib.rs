@@ -31,6 +31,7 @@ mod start_blocker;
 mod steps;
 mod survey;
 pub mod suspended;
+mod suspension;
 mod traits;
 mod veto;
 pub mod workarounds;

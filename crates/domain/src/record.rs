@@ -71,6 +71,9 @@ pub struct Record {
     /// Whether the guest was paused before the move, which then resumes it on neither host.
     #[serde(default)]
     pub stays_paused: bool,
+    /// Whether a source has seen someone [suspend](crate::suspension) the guest during the move.
+    #[serde(default)]
+    pub is_suspended: bool,
     pub side: Side,
 }
 

@@ -28,7 +28,7 @@ use crate::carrier::saver::private_directory;
 use crate::find_qemu;
 
 /// The names are those of release 0.1, so that either release lowers what the other has raised.
-const BLOCKER: &str = "decant-bar-2";
+pub(crate) const BLOCKER: &str = "decant-bar-2";
 const ANCHOR: &str = "decant-bar-3";
 /// Release 0.1's blocker had this second node.
 const FORMER_PARTNER: &str = "decant-bar-1";

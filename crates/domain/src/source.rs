@@ -6,6 +6,7 @@
 
 mod mirror;
 mod stream;
+mod unaided;
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
@@ -42,7 +43,7 @@ use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::survey::has_long_job;
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
-use crate::{resume_blocker, start_blocker};
+use crate::{resume_blocker, start_blocker, suspension};
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
@@ -152,6 +153,7 @@ impl Departure {
         let domain = xml.domain().map_err(|error| failed(&error))?;
         let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
         let process = Arc::new(process);
+        suspension::begin(&domain, &xml).map_err(|error| failed(&error))?;
         let open = || {
             let (parameters, flags) = arguments_of(offer.stream.as_ref());
             let (mut job, now) = Job::begin(libvirt, &domain, process.clone(), &parameters, flags)?;
@@ -203,6 +205,7 @@ impl Departure {
             replaced_definition: None,
             proven: None,
             stays_paused: offer.is_paused(),
+            is_suspended: false,
             side: Side::Source(Pause::None),
         };
         let copy = DomainCopy::create(libvirt, file, record)?;
@@ -241,7 +244,7 @@ impl Departure {
             Ok(status) => {
                 is_paused_for(&status, "migration")
                     || is_paused_for(&status, "api error")
-                    || copy.stays_paused && is_paused_for(&status, "user")
+                    || copy.stays_paused() && is_paused_for(&status, "user")
             }
             Err(_) if !copy.is_alive() => true,
             Err(error) => return Err(copy.blame("be found", error)),
@@ -468,12 +471,17 @@ impl Departure {
         self.copy.watch(job.confirm(domain, JOB, true))?;
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
         // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
-        if self.copy.stays_paused {
+        let is_suspended = self.copy.record().is_suspended;
+        if self.copy.stays_paused() || is_suspended && job.state(domain)? == State::Paused(User) {
             self.copy.activate(job)?;
         } else if let State::Paused(Migration | ApiError | User) = job.state(domain)? {
             self.copy.resume(job)?;
         } else if job.state(domain)? == State::Asleep {
             self.wake_if_sent(job)?;
+        }
+        // Only a resume makes libvirt forget that it has blamed the pause on the move.
+        if is_suspended {
+            self.copy.watch(job.suspend(domain))?;
         }
         if let Some(limit) = self.copy.record().max_downtime_ms {
             job.qmp(domain, "migrate-set-parameters", json!({ "downtime-limit": limit }))?;
@@ -505,6 +513,18 @@ impl Departure {
     fn relay(&self) -> Result<&dyn Relay, Error> {
         let relay = self.relay.get().map(Arc::as_ref);
         relay.ok_or_else(|| Error::failed("reach its destination", "its move has not started"))
+    }
+
+    /// Someone has suspended the guest under the move's job.
+    fn note_suspend(&self) -> Result<(), Error> {
+        if self.copy.record().is_suspended || suspension::is_forced(&self.copy.domain) {
+            return Ok(());
+        }
+        tracing::info!(
+            vm = self.copy.domain.name,
+            "someone has suspended the guest; it stays paused"
+        );
+        self.copy.change(|record| Record { is_suspended: true, ..record })
     }
 
     fn pause_reached(&self) -> Pause {
@@ -550,6 +570,9 @@ impl Vmm for Departure {
         if before != State::Running && !is_paused_for_us(before) {
             return Err(stopped());
         }
+        if before == State::Paused(Migration) && !self.copy.is_streamed() {
+            self.note_suspend()?;
+        }
         self.stamp_definition(job)?;
         // The job outlives this agent from here on, so a later one must know to end it.
         if self.pause_reached() == Pause::None {
@@ -580,7 +603,8 @@ impl Vmm for Departure {
             self.set_pause(Pause::Asked)?;
             return Err(self.copy.blame(ACTION, "its job in libvirt has ended"));
         }
-        Ok(stream)
+        let is_suspended = self.copy.record().is_suspended;
+        Ok(if is_suspended { suspension::mark(&stream, self.copy.is_streamed()) } else { stream })
     }
 
     fn load(&self, _: &[u8]) -> Result<(), Error> {
@@ -591,17 +615,26 @@ impl Vmm for Departure {
         self.cut_mirror();
         let mut job = self.interrupt_perform()?;
         if self.pause_reached() == Pause::None {
+            if self.is_suspended() {
+                self.note_suspend()?;
+            }
             *job = None;
             self.copy.process()?;
             // Someone may have paused it to force the move through, under a job that was then lost.
-            if !read_status(&self.copy.domain).is_ok_and(|it| is_paused_for(&it, "migration")) {
+            if !self.is_suspended() && !self.copy.record().is_suspended {
                 return self.mirror.clear(&self.copy);
             }
         }
-        self.ensure_job(&mut job)?;
+        if let Err(error) = self.ensure_job(&mut job) {
+            if let Err(error) = self.resume_without_libvirtd() {
+                tracing::debug!(%error, "the guest waits for libvirtd");
+            }
+            return Err(error);
+        }
         // The lock is kept, so that the guard takes no new job meanwhile.
         let mut job = job.take().expect("it was just opened");
         self.take_steps("resume", &mut job, &RUN_AGAIN)?;
+        self.copy.change(|record| Record { is_suspended: false, ..record })?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);
         self.mirror.clear(&self.copy)
@@ -634,6 +667,14 @@ impl Vmm for Departure {
         match self.pause_reached() {
             Pause::None => Ok(()),
             _ => self.ensure_job(&mut self.job.lock()).map(drop),
+        }
+    }
+
+    fn prepare_resume(&self) -> Result<(), Error> {
+        match self.copy.libvirt.connect() {
+            _ if self.pause_reached() == Pause::None => Ok(()),
+            Ok(mut connection) => self.take_disks_back(&mut connection),
+            Err(_) => self.resume_without_libvirtd(),
         }
     }
 
@@ -714,7 +755,11 @@ impl Mover for Departure {
     fn conclude(&self, end: End) -> Result<(), Error> {
         self.saver.lock().take();
         if end == End::Runs {
-            return self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) });
+            self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) })?;
+        }
+        suspension::end(&self.copy.domain);
+        if end == End::Runs {
+            return Ok(());
         }
         let undefines = end == End::Gone && !self.copy.record().keeps_definition;
         if end == End::Gone {

@@ -191,11 +191,12 @@ impl Orders {
         if !marker::take_back(&self.ram, self.epoch, absence)? {
             return self.abandon_mirror(find_domain);
         }
-        if absence == Absence::Silent
-            && let Some(agent) = Process::with_identity(&self.agent)?
-        {
-            self.whereabouts.disconnect(&agent)?;
+        let agent = Process::with_identity(&self.agent)?.filter(|_| absence == Absence::Silent);
+        agent.iter().try_for_each(|it| self.whereabouts.cut_relay(it))?;
+        if let Err(error) = self.whereabouts.prepare_resume(&self.ram, find_domain) {
+            tracing::debug!(%error, "cannot prepare the guest's resume");
         }
+        agent.iter().try_for_each(|it| self.whereabouts.disconnect(it))?;
         let resume = |vmm: Arc<dyn Vmm>| {
             let is_due = marker::has_stayed(&self.ram, self.epoch);
             if is_due {

@@ -75,6 +75,7 @@ impl Format {
                     frame::TLS_INTEGRITY,
                     crate::pages::LARGE_FRAMES,
                     message::RESERVATIONS,
+                    message::GIVE_BACK,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))

@@ -25,6 +25,9 @@ pub const SHARING: &str = "sharing";
 /// The feature that lets one migration have a link to itself, by [`Claim`] and [`Grant`].
 pub const RESERVATIONS: &str = "reservations";
 
+/// The feature by which a source asks for a guest that its destination cannot resume.
+pub const GIVE_BACK: &str = "give-back";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {

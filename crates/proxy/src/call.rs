@@ -39,6 +39,8 @@ pub enum Call {
     Steer(Handle, Steer),
     /// `Resume`.
     Resume(Handle),
+    /// `Suspend`.
+    Suspend(Uuid),
     /// `DomainEventCallbackRegisterAny`, for one domain or for all.
     Subscribe {
         /// A `virDomainEventID`.
@@ -76,6 +78,7 @@ impl Call {
         let unless_flags = |call, from: &mut Decoder<'_>| Ok((from.u32()? == 0).then_some(call));
         match number {
             28 => Ok(Some(Self::Resume(Handle::decode(from)?))),
+            34 => Ok(Some(Self::Suspend(Domain::decode(from)?.uuid))),
             163 => Ok(Some(Self::JobInfo(Domain::decode(from)?.uuid))),
             164 => Ok(Some(Self::Steer(Handle::decode(from)?, Steer::Cancel))),
             166 => {

@@ -181,6 +181,7 @@ impl Session {
             | Call::MoveDefinition(it)
             | Call::Steer(it, _)
             | Call::Resume(it) => self.jobs.find(it.domain.uuid),
+            Call::Suspend(uuid) => self.own_job(*uuid).filter(|it| !it.is_past()),
             Call::Begin(_)
             | Call::LastJobStats(_)
             | Call::Subscribe { .. }
@@ -191,6 +192,12 @@ impl Session {
                 self.probe(&handle.clone(), (message, slot), move |this, call, _| {
                     this.move_definition(&handle, call)
                 })
+            }
+            (Call::Suspend(uuid), Some(_)) => {
+                if let Err(error) = std::fs::write(decant_api::proxy::forced_marker(uuid), "") {
+                    tracing::warn!(%uuid, %error, "the guest will stay paused after its move");
+                }
+                self.pass_on(&message, &[])
             }
             (Call::Begin(handle), _) => self.begin(handle, message),
             (Call::Perform(handle, order, unserved), None) => {

@@ -183,6 +183,9 @@ impl DestinationHost {
                 }
                 Input::Loaded
             }
+            (Call::Resume, true) if !self.host.has_run => {
+                Input::Refused(Cause::Host("its disk is locked".into()))
+            }
             (Call::Resume | Call::Pause, true) => Input::Resumed,
         };
         self.agent.as_mut().expect("it is awake").machine.handle(input, env.instant());

@@ -22,6 +22,8 @@ pub struct Host {
     pub side: Side,
     pub process: Process,
     pub has_run: bool,
+    /// How many resumes its VMM has yet to refuse.
+    pub refusals: u32,
     /// Whether QEMU's own stream is sending the guest. It needs no agent, and a resume aborts it.
     pub is_streaming: bool,
     pub ram: Vec<u32>,
@@ -57,6 +59,7 @@ impl Host {
         Self {
             side,
             process,
+            refusals: 0,
             has_run: process == Process::Running,
             is_streaming: false,
             ram,
@@ -146,6 +149,10 @@ impl Host {
         self.process = match (self.process, call) {
             (Process::Dead, _) | (_, Call::Kill) => Process::Dead,
             (_, Call::Pause) => Process::Paused,
+            (process, Call::Resume) if self.refusals > 0 => {
+                self.refusals -= 1;
+                process
+            }
             (_, Call::Resume) => Process::Running,
             (process, Call::Load | Call::Probe | Call::Restore) => process,
         };

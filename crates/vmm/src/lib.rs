@@ -49,6 +49,9 @@ pub enum Error {
         /// What went wrong.
         reason: String,
     },
+    /// A destination's VMM has never run the guest, and cannot for now. Its source may take it back.
+    #[error("{0}")]
+    Refused(String),
     /// This way to move cannot carry the guest. Nothing is known against another.
     #[error("the VMM could not {action}: {reason}")]
     CannotCarry {
@@ -194,6 +197,11 @@ pub trait Vmm: Send + Sync {
     /// Whether the process has ended, and provably never ran the guest. It is binding, and never blocks.
     fn never_ran(&self) -> bool {
         false
+    }
+
+    /// On a source whose guest stays: does what must not wait for [a turn](Self::await_turn).
+    fn prepare_resume(&self) -> Result<(), Error> {
+        Ok(())
     }
 
     /// Whether the process has ended before [`Self::resume`] let the guest run, and someone else may have.

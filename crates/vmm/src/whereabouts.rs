@@ -49,6 +49,12 @@ impl Whereabouts {
         Ok(vmm)
     }
 
+    /// [`Vmm::prepare_resume`], which only a domain needs. Call it before [`Self::disconnect`].
+    pub fn prepare_resume(&self, ram: &Path, find_domain: FindDomain) -> Result<(), Error> {
+        let Self::Domain { socket, .. } = self else { return Ok(()) };
+        find_domain(socket, ram)?.prepare_resume()
+    }
+
     /// Ends the connections by which `agent` keeps all others from the VMM: a VMM serves one at a time,
     /// and libvirt's job lasts as long as its own. If the agent goes on, it connects again.
     pub fn disconnect(&self, agent: &Process) -> io::Result<()> {

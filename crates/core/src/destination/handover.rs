@@ -29,6 +29,10 @@ pub enum Input {
     Loaded,
     /// [`Action::ResumeGuest`] is done.
     Resumed,
+    /// In place of `Resumed`: the guest has never run here, and cannot for now.
+    Refused(Cause),
+    /// It is time to try a refused resume again.
+    Retry,
     /// [`Action::KillGuest`] is done.
     Killed {
         /// Whether the VMM can prove that it never ran the guest.
@@ -66,6 +70,8 @@ enum Vmm {
     /// Or it has loaded, and waits for the commit.
     Loading,
     Resuming,
+    /// It has refused the resume, and keeps the guest.
+    Refused,
     Running,
     /// The guest runs, with all its pages.
     Defining,
@@ -82,6 +88,14 @@ enum Pages {
     Revealed,
 }
 
+/// A guest that cannot resume is ended only at its source's word, since this copy may be the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum GiveBack {
+    Unwanted,
+    Offered,
+    Requested,
+}
+
 /// The destination's handover. It knows neither time nor sockets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Handover {
@@ -90,6 +104,7 @@ pub struct Handover {
     told: Step,
     vmm: Vmm,
     pages: Pages,
+    give_back: GiveBack,
     is_committed: bool,
     is_concluded: bool,
     /// Why the attempt ended, if it has and did not complete.
@@ -107,6 +122,7 @@ impl Default for Handover {
             told: Step::Receiving,
             vmm: Vmm::Waiting,
             pages: Pages::Missing,
+            give_back: GiveBack::Unwanted,
             is_committed: false,
             is_concluded: false,
             cause: Cause::Restarted,
@@ -164,6 +180,11 @@ impl Handover {
             // Until the VMM has answered, this host cannot promise that the guest never ran.
             _ if self.step.is_over() || matches!(self.vmm, Vmm::Probing | Vmm::Killing) => {}
 
+            // Someone may have resumed the guest since the refusal, so the VMM is asked once more.
+            Input::Heard(Peer::Pausing, Some(_)) if self.give_back != GiveBack::Unwanted => {
+                self.give_back = GiveBack::Requested;
+                self.retry();
+            }
             // A guest that has all its pages no longer needs the source, whatever becomes of that.
             Input::Heard(..) if self.is_independent() => {}
             // A held source will never send its commit again. Its guest is paused until this host renounces.
@@ -190,6 +211,14 @@ impl Handover {
                 self.tell();
             }
             Input::Resumed => self.on_resumed(),
+            Input::Refused(cause) if self.give_back == GiveBack::Requested => {
+                self.end_for(Event::Failed, cause)
+            }
+            Input::Refused(cause) => {
+                (self.vmm, self.give_back, self.cause) = (Vmm::Refused, GiveBack::Offered, cause);
+                self.outputs.push_back(Output::Tell(self.told));
+            }
+            Input::Retry => self.retry(),
             Input::Defined(refusal) => self.complete(Vmm::Running, refusal),
             Input::Revealed => self.pages = Pages::Revealed,
         }
@@ -214,8 +243,14 @@ impl Handover {
         Some(output)
     }
 
+    fn retry(&mut self) {
+        if self.vmm == Vmm::Refused {
+            self.call(Vmm::Resuming, Action::ResumeGuest);
+        }
+    }
+
     fn on_resumed(&mut self) {
-        self.vmm = Vmm::Running;
+        (self.vmm, self.give_back) = (Vmm::Running, GiveBack::Unwanted);
         self.tell();
         self.act(Action::Mark(Milestone::Resumed));
         if self.pages == Pages::Missing {
@@ -233,7 +268,7 @@ impl Handover {
         self.cause = cause;
         match (next, self.vmm) {
             // `Lost` kills the source's copy too, so it waits until this one is known to have run.
-            (Step::Lost, Vmm::Resuming | Vmm::Running | Vmm::Defining) => {
+            (Step::Lost, Vmm::Resuming | Vmm::Refused | Vmm::Running | Vmm::Defining) => {
                 self.call(Vmm::Killing, Action::KillGuest)
             }
             _ => self.take_step(event),
@@ -321,7 +356,9 @@ impl Handover {
         let failure = self.failure().filter(|_| self.told.is_over());
         let refusal = self.refusal.clone().filter(|_| self.told.is_over());
         let refusal = refusal.map(|text| Reason { cancelled: false, text });
-        ToSource::Step(self.told, failure.map(|(_, cause)| cause.reason()).or(refusal))
+        let is_offered = self.give_back != GiveBack::Unwanted && !self.told.is_over();
+        let offer = is_offered.then(|| self.cause.reason());
+        ToSource::Step(self.told, failure.map(|(_, cause)| cause.reason()).or(refusal).or(offer))
     }
 
     /// Whether the outcome is public.

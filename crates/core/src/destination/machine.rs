@@ -30,6 +30,9 @@ const SAME_AGENT: u64 = 1000;
 /// A machine that still answers is heard again within this: a lost SYN is sent again after a second.
 const NEXT_PROBE: Duration = Duration::from_secs(2);
 
+/// How often a resume that was refused is tried again.
+const RESUME_RETRY: Duration = Duration::from_secs(1);
+
 /// See the [module](super).
 pub struct Destination {
     parameters: Parameters,
@@ -59,6 +62,9 @@ pub struct Destination {
     missing: u32,
     /// The first page of each frame that has come since one last made a page final.
     repeated: BTreeSet<Page>,
+    /// Whether the source has [`GIVE_BACK`](decant_protocol::message::GIVE_BACK).
+    source_asks_back: bool,
+    refused_at: Option<Instant>,
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
 }
@@ -88,6 +94,8 @@ impl Destination {
             is_timed_by_controller: false,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
+            source_asks_back: true,
+            refused_at: None,
             resumed_at: None,
             ended_at: None,
         }
@@ -126,6 +134,11 @@ impl Destination {
         Self { awaits_slow_start, ..self }
     }
 
+    /// Says whether the source would ask for a guest that cannot resume. If not, it gets that back unasked.
+    pub fn set_source_asks_back(&mut self, source_asks_back: bool) {
+        self.source_asks_back = source_asks_back;
+    }
+
     /// The source's machine has answered, and its agent does not. Its pages are safe, so for a moment its
     /// silence does not count towards the postcopy timeout.
     pub fn on_source_agent_down(&mut self, now: Instant) {
@@ -151,7 +164,14 @@ impl Destination {
             self.resumed_at = Some(now);
         }
         let step = self.handover.step();
+        let refusal = if let Input::Refused(cause) = &input { Some(cause.reason()) } else { None };
         self.handover.handle(input);
+        if refusal.is_some() {
+            self.refused_at = Some(now);
+            if !self.source_asks_back {
+                self.handover.handle(Input::Heard(Peer::Pausing, refusal));
+            }
+        }
         // The wait for the commit is not charged to the postcopy timeout.
         if (step, self.handover.step()) == (Step::Loaded, Step::Running) {
             self.idle.on_progress();
@@ -320,6 +340,9 @@ impl Destination {
             return;
         }
         self.check_urgent(now);
+        if self.refused_at.take_if(|at| now - *at >= RESUME_RETRY).is_some() {
+            self.handle(Input::Retry, now);
+        }
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);

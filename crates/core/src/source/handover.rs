@@ -106,6 +106,8 @@ pub struct Handover {
     is_loaded: bool,
     is_settled: bool,
     is_committed: bool,
+    /// Whether the guest's process has ended.
+    has_exited: bool,
     /// Why the control connection was lost during the pause. The device state may be lost with it.
     interruption: Option<Cause>,
     /// Why a committed guest's pages are gone. The destination may have them all, so it has the last word.
@@ -129,6 +131,7 @@ impl Handover {
             is_loaded: false,
             is_settled: false,
             is_committed: false,
+            has_exited: false,
             interruption: None,
             pages_lost: None,
             cause: Cause::Restarted,
@@ -199,6 +202,9 @@ impl Handover {
             Input::Heard(peer, reason) => {
                 if let (Peer::Completed, Some(refusal), true) = (peer, &reason, self.is_committed) {
                     self.act(Action::KeepDefinition(refusal.text.clone()));
+                }
+                if let (Peer::Loaded | Peer::Running, Some(refusal)) = (peer, &reason) {
+                    self.ask_back(refusal.clone());
                 }
                 self.on_heard(peer, Cause::from_peer(reason))
             }
@@ -296,8 +302,17 @@ impl Handover {
         }
     }
 
+    /// The destination cannot resume the guest. It ends its copy only on hearing that this one is alive.
+    fn ask_back(&mut self, refusal: Reason) {
+        let is_alive = !self.has_exited && self.vmm != Vmm::Absent;
+        if is_alive && (self.step == Step::Committed || self.is_serving_held()) {
+            self.outputs.push_back(Output::Send(ToDestination::Step(Step::Pausing, Some(refusal))));
+        }
+    }
+
     fn fail(&mut self, cause: Cause) {
         if cause == Cause::GuestExited {
+            self.has_exited |= self.step == Step::Committed;
             self.end_hold();
             self.end_for(Event::GuestExited, cause);
         } else {

@@ -9,6 +9,7 @@ use decant_core::{Cause, LocalState};
 use decant_protocol::handover::destination::{Found, Step};
 use decant_protocol::handover::source;
 use decant_protocol::handshake::Refusal;
+use decant_protocol::message::ToSource;
 use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::{Fill, Run};
 use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
@@ -29,9 +30,20 @@ pub struct Destination {
     pub finals: PageSet,
     pub has_run: bool,
     is_defined: bool,
+    pub refusal: Refused,
     /// The page that the guest or its VMM has faulted on.
     pub waiting: Option<Page>,
     pub agent: Agent<Runner>,
+}
+
+/// Whether the VMM has refused to resume the guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Refused {
+    Never,
+    WithSourceAlive,
+    AsLastCopy,
+    /// And for that the last copy is to be ended.
+    Fatally,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +69,8 @@ pub enum Work {
     Vmm(Action),
     /// The same as `Vmm(KillGuest)`, by a VMM that can prove that it never ran the guest.
     KillWithProof,
+    /// The same, by one that cannot tell whether anyone else has resumed it.
+    KillUntraced,
     Report(Input),
     /// A reading or a timer gives the handover an input.
     Give(Input),
@@ -74,6 +88,7 @@ impl Destination {
             finals: PageSet::empty(pages),
             has_run: false,
             is_defined: false,
+            refusal: Refused::Never,
             waiting: None,
             agent: Agent::Busy(Runner::new(
                 Handover::default().carried_by(scenario.carrier),
@@ -111,6 +126,12 @@ impl Destination {
     pub fn is_loading(&self) -> bool {
         let loads = |runner: &Runner| runner.calls.contains(&Action::LoadGuest(Vec::new()));
         self.host.is_alive() && self.agent.runner().is_some_and(loads)
+    }
+
+    /// Whether the VMM could refuse a resume.
+    pub fn can_refuse(&self) -> bool {
+        let resumes = |runner: &Runner| runner.calls.contains(&Action::ResumeGuest);
+        self.host.is_alive() && !self.has_run && self.agent.runner().is_some_and(resumes)
     }
 
     /// Whether the idle timeout could expire.
@@ -183,7 +204,7 @@ impl World {
                 Action::LoadGuest(_) if this.host.is_alive() && this.waiting.is_some() => continue,
                 // Before the commit the proof is not needed.
                 Action::KillGuest if !this.has_run && runner.handover.step() == Step::Running => {
-                    work.push(Work::KillWithProof)
+                    work.extend([Work::KillWithProof, Work::KillUntraced])
                 }
                 _ => {}
             }
@@ -192,6 +213,7 @@ impl World {
         work.extend(runner.reports.iter().cloned().map(Work::Report));
         let inputs = [
             (!this.host.is_alive()).then_some(Input::Failed(Cause::GuestExited)),
+            Some(Input::Retry),
             (this.can_time_out() && self.is_forsaken()).then_some(Input::Failed(SOME_CAUSE)),
         ];
         work.extend(inputs.into_iter().flatten().filter(|it| runner.heeds(it)).map(Work::Give));
@@ -222,6 +244,11 @@ impl World {
             }
             Work::Vmm(call) => self.destination_vmm_does(scenario, call, false),
             Work::KillWithProof => self.destination_vmm_does(scenario, Action::KillGuest, true),
+            Work::KillUntraced => {
+                this.runner().calls.retain(|it| *it != Action::KillGuest);
+                this.host.set(Process::Killed);
+                this.runner().reports.push(Input::Untraced);
+            }
             Work::Report(input) => {
                 this.runner().reports.retain(|it| *it != input);
                 if input == Input::Resumed && scenario.has(Bug::CompletedBeforeWhole) {
@@ -230,6 +257,32 @@ impl World {
                 this.handle(input);
             }
             Work::Give(input) => this.handle(input),
+        }
+    }
+
+    /// The VMM refuses the resume that it has been asked for.
+    pub fn refuse_resume(&mut self, scenario: &Scenario) {
+        let this = &mut self.destination;
+        if this.refusal == Refused::Never {
+            let is_last = !self.source.host.is_alive();
+            this.refusal = if is_last { Refused::AsLastCopy } else { Refused::WithSourceAlive };
+        }
+        this.runner().calls.retain(|it| *it != Action::ResumeGuest);
+        let kills = |handover: &Handover| {
+            let mut handover = handover.clone();
+            std::iter::from_fn(|| handover.poll_output())
+                .any(|it| it == Output::Act(Action::KillGuest))
+        };
+        let was_killing = kills(&this.runner().handover);
+        this.handle(Input::Refused(SOME_CAUSE));
+        if !was_killing && kills(&this.runner().handover) {
+            self.rare = Some(Rare::GivenBackOnRequest);
+            if this.refusal == Refused::AsLastCopy {
+                this.refusal = Refused::Fatally;
+            }
+        }
+        if scenario.has(Bug::GivenBackUnasked) {
+            this.handle(Input::Heard(source::Step::Pausing, Some(SOME_CAUSE.reason())));
         }
     }
 
@@ -248,10 +301,12 @@ impl World {
                 }
             }
             Packet::GaveUp => {
+                let has_refused = this.refusal != Refused::Never;
                 let before = this.runner().handover.clone();
                 this.handle(Input::Heard(source::Step::Pausing, Some(Cause::Restarted.reason())));
                 let after = &this.runner().handover;
-                assert!(before.step() != Step::Running || *after == before, "it has the commit");
+                let may_end = before.step() != Step::Running || has_refused;
+                assert!(may_end || *after == before, "it has the commit");
             }
             Packet::State => this.handle(Input::State(Vec::new())),
             _ => unreachable!("{packet:?} is not for the destination"),
@@ -282,7 +337,10 @@ impl World {
             Output::Act(Action::RepeatFaults) => self.repeat_faults(),
             Output::Act(Action::ClosePages) => this.runner().claims.clear(),
             Output::Act(call) => this.runner().calls.push(call),
-            Output::Tell(step) => self.wire.send(Packet::DestinationStep(step)),
+            Output::Tell(step) => self.wire.send(match this.runner().handover.step_message() {
+                ToSource::Step(_, Some(_)) if !step.is_over() => Packet::Offer(step),
+                _ => Packet::DestinationStep(step),
+            }),
         }
     }
 

@@ -124,6 +124,7 @@ fn each_promise_is_broken_by_some_deliberate_bug() {
         (Bug::CompletedBeforeWhole, rounds(), SOURCE_MAY_GO),
         (Bug::RestartRenounces, handover(), NEVER_RAN),
         (Bug::ProofForged, handover(), NEVER_RAN),
+        (Bug::GivenBackUnasked, stream(), LAST_COPY_KEPT),
         (Bug::CancelAnsweredLate, handover(), CANCEL_HOLDS),
         (Bug::CommitBeforeSettled, no_postcopy(), NO_POSTCOPY),
         (Bug::LostBatchesForgotten, stragglers(), NO_HANG),

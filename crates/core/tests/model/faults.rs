@@ -39,6 +39,7 @@ pub enum Fault {
     /// The source's agent stands still for so long that its guard steps in. Then it goes on.
     SourceStalls,
     DestinationFails,
+    ResumeRefused,
     CancelAtSource,
     CancelAtDestination,
     Source(Blow),
@@ -99,6 +100,7 @@ impl World {
             faults.extend(is_noticed.then_some(Fault::SourceStalls));
         }
         faults.extend(that.can_time_out().then_some(Fault::DestinationFails));
+        faults.extend(that.can_refuse().then_some(Fault::ResumeRefused));
         faults.extend(that.handover().map(|_| Fault::CancelAtDestination));
         faults
     }
@@ -145,6 +147,7 @@ impl World {
                 self.source.handle(here::Input::Heard(destination::Step::Renounced, None))
             }
             Fault::SourceSuffers(input) => self.source.handle(input),
+            Fault::ResumeRefused => self.refuse_resume(scenario),
             Fault::SourceStalls => self.guard_steps_in(),
             Fault::DestinationFails => {
                 self.destination.handle(there::Input::Failed(crate::destination::SOME_CAUSE))

@@ -5,6 +5,7 @@ use decant_core::recovery::{self, Absence};
 use decant_protocol::handover::{destination, source};
 use decant_protocol::handshake::ZeroPages;
 
+use crate::destination::Refused;
 use crate::guard::Guard;
 use crate::host::Process;
 use crate::scenario::Scenario;
@@ -30,6 +31,7 @@ pub const NO_POSTCOPY: &str = "with postcopy forbidden, no page is missing at th
 pub const NO_HANG: &str = "a run that has not ended can go on";
 pub const RECOVERS: &str = "a move completes in spite of lost streams, cuts and late restarts";
 pub const HELD_COPY_SERVES: &str = "a source that times out does not kill a guest in postcopy";
+pub const LAST_COPY_KEPT: &str = "a guest that cannot resume is not given back to a dead source";
 
 /// What may be said of a move that has not completed, from less to more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,7 +44,8 @@ pub enum Excuse {
 
 type Check = fn(&Scenario, &World) -> bool;
 
-pub const PROMISES: [(&str, Check); 16] = [
+pub const PROMISES: [(&str, Check); 17] = [
+    (LAST_COPY_KEPT, |_, world| world.destination.refusal != Refused::Fatally),
     (EVERY_PAGE_RIGHT, |_, world| {
         !world.destination.host.says(Destination(destination::Step::Completed))
             || world.destination.host.ram == world.truth
@@ -159,6 +162,7 @@ rare![
     CommitRefused,
     CancelLostToCommit,
     RenouncedAfterCommit,
+    GivenBackOnRequest,
     ResumedOnRenunciation,
     CompletedByHeldCopy,
     HeldCopyReleased,

@@ -52,6 +52,7 @@ pub enum Bug {
     RefusalIgnored,
     MarkerIgnored,
     ProofForged,
+    GivenBackUnasked,
     HoldEndsAtLoaded,
     CancelAnsweredLate,
     NoGuard,

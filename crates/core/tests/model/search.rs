@@ -160,6 +160,7 @@ fn is_spent(world: &World, packet: &Packet) -> bool {
             outbox.is_none_or(|outbox| outbox.backlog.clone().on_ack(batch).is_none())
         }
         Packet::Fetch(_) => outbox.is_none(),
+        Packet::Offer(_) => false,
         Packet::DestinationStep(peer) => {
             use here_table::{Event, Step};
             let ignores = |step: Step| step.on(Event::Heard(peer)) == (step, None);

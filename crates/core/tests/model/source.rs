@@ -229,6 +229,13 @@ impl World {
     pub fn source_receives(&mut self, scenario: &Scenario, packet: Packet) {
         match packet {
             Packet::DestinationStep(peer) => self.source_hears(scenario, peer),
+            Packet::Offer(peer) => {
+                // The runner looks at its guest many times while a resume is being refused.
+                if !self.source.host.is_alive() {
+                    self.source.handle(Input::Failed(Cause::GuestExited));
+                }
+                self.source.handle(Input::Heard(peer, Some(SOME_CAUSE.reason())));
+            }
             Packet::Placed(_, batch, refused) => self.placed(scenario, batch, &refused),
             Packet::Fetch(page) => self.fetch(scenario, page),
             _ => unreachable!("{packet:?} is not for the source"),

@@ -14,9 +14,11 @@ pub enum Packet {
     Pages(Frame),
     State,
     SourceStep(source::Step),
-    /// `Pausing` with a reason, which a held source says.
+    /// `Pausing` with a reason, which a held source says, or one that wants its guest back.
     GaveUp,
     DestinationStep(destination::Step),
+    /// `Loaded` or `Running` with a reason: the guest cannot resume.
+    Offer(destination::Step),
     /// With the pages whose deltas were refused.
     Placed(StreamId, BatchId, Vec<Page>),
     Fetch(Page),
@@ -34,11 +36,21 @@ pub struct Frame {
 
 impl Packet {
     pub fn is_for_source(&self) -> bool {
-        matches!(self, Self::DestinationStep(_) | Self::Placed(..) | Self::Fetch(_))
+        matches!(
+            self,
+            Self::DestinationStep(_) | Self::Offer(_) | Self::Placed(..) | Self::Fetch(_)
+        )
     }
 
     pub fn is_handover(&self) -> bool {
-        matches!(self, Self::State | Self::GaveUp | Self::SourceStep(_) | Self::DestinationStep(_))
+        matches!(
+            self,
+            Self::State
+                | Self::GaveUp
+                | Self::SourceStep(_)
+                | Self::DestinationStep(_)
+                | Self::Offer(_)
+        )
     }
 
     /// Whether it carries pages, as opposed to a verdict on them.

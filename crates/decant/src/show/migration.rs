@@ -59,6 +59,10 @@ pub fn headline(migration: &Migration) -> String {
     if let Some(warning) = &migration.warning {
         let host = if *phase == Phase::Completed { destination } else { source };
         line += &match warning.kind {
+            // One that was saved may run again by now.
+            WarningKind::GuestShutDown if !warning.message.contains("shut down") => {
+                format!(": {}; it belongs to {host}", warning.message)
+            }
             WarningKind::GuestShutDown => {
                 format!(": {}; it is shut off on {host}", warning.message)
             }

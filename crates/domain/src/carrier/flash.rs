@@ -129,7 +129,7 @@ pub fn store(
     for chip in chips {
         let memory = match Memory::open(connection, copy, chip) {
             // The host's policy hides QEMU's memory. The resume that follows writes the file.
-            Err(error) if is_forbidden(&*error) && !copy.stays_paused => continue,
+            Err(error) if is_forbidden(&*error) && !copy.stays_paused() => continue,
             memory => memory?,
         };
         write_file(connection, &copy.domain, chip, &memory.read()?)?;

@@ -36,7 +36,7 @@ impl Arrival {
         let failed = |error| self.copy.blame("resume", error);
         let (domain, was_asked) = (&self.copy.domain, self.may_have_run());
         self.copy.process()?;
-        if was_asked && (self.copy.stays_paused || self.copy.record().has_resumed) {
+        if was_asked && (self.copy.stays_paused() || self.copy.record().has_resumed) {
             return Ok(());
         }
         // An earlier agent has resumed it, and a change that waits for that agent's job must not get in.
@@ -53,7 +53,7 @@ impl Arrival {
         let mut connection =
             if was_asked { self.copy.libvirt.connect().map_err(failed)? } else { self.admit()? };
         self.copy.process()?;
-        if self.copy.stays_paused || self.copy.record().has_resumed {
+        if self.copy.stays_paused() || self.copy.record().has_resumed {
             return Ok(());
         }
         let Err(error) = self.copy.resume(&mut connection) else {
@@ -103,7 +103,12 @@ impl Arrival {
                         self.note_resumed()
                     }?;
                 } else if state == State::Paused(PauseReason::User) {
-                    self.check(&mut it, helper.ok())?;
+                    self.failed_check.get().cloned().map_or(Ok(()), Err)?;
+                    self.check(&mut it, helper.ok()).inspect_err(|why| {
+                        if !it.is_closed() {
+                            _ = self.failed_check.set(why.to_string());
+                        }
+                    })?;
                 } else {
                     return Err("libvirt did not finish the migration".into());
                 }
@@ -190,7 +195,7 @@ impl Arrival {
             proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)?;
             proven.check_nodes(connection, domain, pid)?;
         }
-        if self.copy.stays_paused {
+        if self.copy.stays_paused() {
             self.copy.activate(connection)?;
         } else {
             activation::forestall_abort(connection, domain)?;
@@ -203,8 +208,8 @@ impl Arrival {
         Ok(xml.transpose()?.map(|it| it.writable_flash()).unwrap_or_default())
     }
 
-    /// Ends a QEMU that has provably never run the guest, so that the source can resume it. Any other is
-    /// kept, and so is the source's, and the resume is tried again.
+    /// Offers the source a guest that has provably never run here. For any other the resume is only tried
+    /// again. A QEMU that has not got through Finish can never run, and is ended at once.
     fn give_back(&self, why: Trouble) -> Error {
         let domain = &self.copy.domain;
         let is_being_taken =
@@ -213,12 +218,14 @@ impl Arrival {
         if self.copy.is_alive() && (is_being_taken || !is_unused()) {
             return Error::failed("resume", why);
         }
+        if self.copy.is_alive() && !is_incoming(domain) {
+            tracing::warn!(vm = domain.name, %why, "offering the VM back to its source");
+            return Error::Refused(why.to_string());
+        }
         // Finish may have opened the images, whose bitmaps a kill would leave marked as in use.
         if let Some(Disconnected(_) | Unreachable(..)) = why.downcast_ref() {
             // The next libvirtd ends a QEMU that is still incoming, and may not log why.
-            if is_incoming(domain)
-                && self.copy.libvirt.connect().is_err_and(|it| matches!(it, Unreachable(..)))
-            {
+            if self.copy.was_resumed().is_none() && is_incoming(domain) {
                 _ = self.copy.change(|record| Record { log_at_finish: None, ..record });
             }
             self.copy.ask_to_exit();

@@ -43,7 +43,7 @@ use crate::disks::space::Booking;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
-use crate::{End, Libvirt, Mover, start_blocker};
+use crate::{End, Libvirt, Mover, start_blocker, suspension};
 
 /// A domain that is coming to this host.
 pub struct Arrival {
@@ -57,6 +57,8 @@ pub struct Arrival {
     disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
     refused_since: OnceLock<Instant>,
+    /// Why decant will not resume the guest here.
+    failed_check: OnceLock<String>,
     why_given_back: OnceLock<String>,
     /// A QEMU that refuses the state exits. It counts as alive until `load` or Finish has said why.
     is_loading: AtomicBool,
@@ -118,6 +120,7 @@ impl Arrival {
             disks: None.into(),
             protection,
             refused_since: OnceLock::new(),
+            failed_check: OnceLock::new(),
             why_given_back: OnceLock::new(),
             is_loading: false.into(),
             has_all_events: true.into(),
@@ -193,6 +196,9 @@ impl Vmm for Arrival {
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
+        if suspension::is_marked(state, self.copy.is_streamed()) {
+            self.copy.change(|record| Record { stays_paused: true, ..record })?;
+        }
         let mut waiting = self.waiting.lock();
         let load = || {
             // Or the guest would stay paused until after the commit, and only then find out.
@@ -273,6 +279,9 @@ impl Vmm for Arrival {
     }
 
     fn why_ended(&self) -> Option<String> {
+        if self.ending() == Some(Ending::Saved) {
+            return Some("someone saved the guest during the move".into());
+        }
         let for_its_disks = self.disks.lock().as_ref().and_then(ArrivingDisks::why_ended);
         for_its_disks.or_else(|| self.why_given_back.get().cloned())
     }

@@ -155,6 +155,7 @@ impl Arrival {
             replaced_definition: None,
             proven: prepared.proven.clone(),
             stays_paused: offer.is_paused(),
+            is_suspended: false,
             side: Side::Destination { may_have_run: false },
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());

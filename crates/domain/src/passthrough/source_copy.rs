@@ -65,6 +65,7 @@ impl SourceCopy {
         if self.record.autostart {
             definition::remove_autostart_link(&self.domain)?;
         }
+        self.guard_disks(Here::Migrating)?;
         Ok(resume_blocker::raise(&mut self.connection, &self.domain)?)
     }
 
@@ -129,9 +130,10 @@ impl SourceCopy {
         }
     }
 
-    /// Keeps the domain from starting here on the disks that were copied, once it may have run elsewhere.
+    /// Keeps the domain from starting here on the disks that were copied, or as a second copy.
+    /// libvirt may hand the guest over at any moment of its job.
     pub fn guard_disks(&self, here: Here) -> Result<(), Error> {
-        if matches!(here, Here::Postcopy | Here::PostcopyPaused | Here::Sent) {
+        if matches!(here, Here::Migrating | Here::Postcopy | Here::PostcopyPaused | Here::Sent) {
             note_handover(&self.domain, true)?;
         }
         Ok(())

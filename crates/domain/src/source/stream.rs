@@ -5,8 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::stream::Stream;
 use decant_libvirt::{Flash, JobStats, State, cookie_statistics};
-use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender};
+use decant_vmm::{Error, Invitation, Sent, StreamFigures, StreamSender, Vmm};
 use parking_lot::{Mutex, MutexGuard};
+use serde_json::json;
 
 use super::{Departure, is_migrating_out};
 use crate::carrier::confinement::Confinement;
@@ -79,6 +80,7 @@ impl Departure {
             return Ok(());
         }
         let (domain, failed) = (&self.copy.domain, |error| self.copy.blame("resume", error));
+        self.take_disks_back(job)?;
         job.confirm(domain, JOB, true).map_err(failed)?;
         let mut abort = self.plan_abort();
         while job.job(domain, false).map_err(failed)?.is_some_and(|it| it.is_outgoing_migration()) {
@@ -117,12 +119,14 @@ impl Departure {
     }
 
     /// A QEMU whose stream fails in the pause resumes by itself, and libvirt does not take back the
-    /// leases that it gave up. Only a resume does, so this pauses the guest for one.
+    /// leases that it gave up. Nor does it after a resume without libvirtd.
+    /// Only a resume does, so this pauses the guest for one.
     pub(super) fn prepare_to_renew_leases(
         &self,
         job: &mut Job,
     ) -> Result<(), decant_libvirt::Error> {
-        let has_leases = self.copy.is_streamed() && self.copy.libvirt.has_lock_manager();
+        let may_lack_them = self.copy.is_streamed() || !job.is_open();
+        let has_leases = may_lack_them && self.copy.libvirt.has_lock_manager();
         match has_leases && job.state(&self.copy.domain)? == State::Running {
             true => self.copy.watch(job.suspend(&self.copy.domain)),
             false => Ok(()),
@@ -153,7 +157,8 @@ impl StreamSender for Departure {
             NodesWithBitmaps::query(job, domain, &sent)
         });
         let with_bitmaps = with_bitmaps.map_err(|error| self.copy.blame(ACTION, error))?;
-        if self.copy.stays_paused && !sending.flash.is_empty() && !is_welcome(&invitation.cookie) {
+        if self.copy.stays_paused() && !sending.flash.is_empty() && !is_welcome(&invitation.cookie)
+        {
             return Err(Error::failed(ACTION, format!("no file would hold {NEEDS_STORING}")));
         }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
@@ -162,6 +167,8 @@ impl StreamSender for Departure {
         let servers = servers.map_err(|error| self.copy.blame(ACTION, error))?;
         self.take_steps(ACTION, job, steps.before)?;
         *sending.watches.lock() = Some((ImageWatch::start(&self.copy.libvirt, domain), servers));
+        // QEMU pauses the guest when it likes, and no waiting call may get in then.
+        job.keep_paused();
         let began = Instant::now();
         let performed =
             qemu::perform(job, domain, (&sending.options, &sockets), invitation, address);
@@ -194,6 +201,16 @@ impl StreamSender for Departure {
             && let Some(refusal) = images.refusal().or_else(|| servers.refusal())
         {
             return Err(Error::failed("hand its disks over", refusal));
+        }
+        // QEMU has another word for the pause of its own stream.
+        if self.is_suspended()
+            && self.sending()?.watches.lock().is_some()
+            && self
+                .qmp("be sent", "query-status", json!({}))
+                .is_ok_and(|it| it["status"] == "paused")
+            && let Some(_performing) = &*self.sending()?.watches.lock()
+        {
+            self.note_suspend()?;
         }
         // A query can fail while QEMU is busy. Perform's own answer says if the stream has.
         let job = self.with_monitor(|monitor| monitor.job(&self.copy.domain, false));

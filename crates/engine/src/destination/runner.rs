@@ -176,8 +176,12 @@ impl Runner {
                 // The source must not write to the disks of a guest that runs here.
                 self.relay.iter().for_each(|relay| relay.close());
                 let this = self.this.clone();
-                let resume =
-                    self.answering(move |guest| this.resume(guest).map(|()| Input::Resumed));
+                let resume = self.answering(move |guest| match this.resume(guest) {
+                    Err(Error::Vmm(decant_vmm::Error::Refused(why))) => {
+                        Ok(Input::Refused(Cause::GuestEnded(why)))
+                    }
+                    resumed => resumed.map(|()| Input::Resumed),
+                });
                 match self.resume_thread.take() {
                     Some(thread) => drop(thread.run(resume)),
                     None => self.queue.run("resume", resume),
@@ -197,7 +201,10 @@ impl Runner {
                         return Ok(Input::Untraced);
                     }
                     if !guest.vmm.never_ran() && guest.vmm.has_shut_down() {
-                        this.note_shutdown();
+                        match guest.vmm.why_ended() {
+                            Some(why) => this.warn(decant_api::WarningKind::GuestShutDown, &why),
+                            None => drop(this.note_shutdown()),
+                        }
                         return this.define(guest, || true).map(Input::ShutDown);
                     }
                     Ok(Input::Killed { never_ran: guest.vmm.never_ran() })

@@ -20,6 +20,8 @@ const AS_NOVA: &str = "--live --p2p --persistent --undefinesource";
 
 /// In MiB a second. No move gets through precopy by itself at this rate.
 const CRAWLING: &str = "--bandwidth 1";
+const AS_NOVAS: &str =
+    "http://openstack.org/xmlns/libvirt/nova/1.1 --key nova --set <instance/> --live";
 
 /// Two hosts with proxies, and a domain on one of them.
 struct Site<'a> {
@@ -225,6 +227,7 @@ fn virsh_follows_and_steers_decants_moves() {
         assert!(forced.stats.brownout_miss.is_none_or(|it| it == BrownoutMiss::Forced));
 
         // Nova's force-complete is a pause. With no flag for it, the definition stays where it is.
+        site.next_move().order("metadata", AS_NOVAS)?;
         let (said, _) = site.migrate(&format!("--live --p2p {CRAWLING}"), |it| {
             it.order("suspend", "")?;
             it.order("migrate-setspeed", 5000).map(drop)
@@ -279,6 +282,7 @@ fn virsh_follows_and_steers_a_move_that_the_engine_declines() {
         assert_eq!([defined("a")?, defined("b")?], ["", NAME]);
 
         // Nova's force-complete is a pause. With no flag for it, the definition stays where it is.
+        site.next_move().order("metadata", AS_NOVAS)?;
         let (said, forced) = site.migrate(&format!("--live --p2p {CRAWLING}"), |it| {
             it.order("suspend", "")?;
             it.order("migrate-setspeed", 5000).map(drop)

@@ -91,15 +91,20 @@ fn a_guest_resumes_though_root_got_its_disk_after_the_commit() {
 }
 
 #[test]
-fn known_issue_l46_a_guest_that_cannot_resume_is_given_back_to_a_dead_source() {
+fn a_guest_that_cannot_resume_is_kept_if_its_source_is_dead() {
     strike_before_the_resume(
         |table, disk| {
             fs::set_permissions(disk, fs::Permissions::from_mode(0o000))?;
             table.kill("web", |_| "a").map(drop)
         },
-        |rig, _| {
-            let home = rig.settle("web").context("L46 may be fixed: the guest still waits")?;
-            ensure!(home.is_none(), "it runs on {home:?}");
+        |rig, disk| {
+            rig.retry("the guest to be offered back", || {
+                let log = fs::read_to_string(rig.testbed.options.logs.join("b.log"))?;
+                ensure!(log.matches("offering the VM back").count() >= 2, "it has not been twice");
+                Ok(())
+            })?;
+            fs::set_permissions(disk, fs::Permissions::from_mode(0o644))?;
+            ensure!(rig.settle("web")? == Some("b"), "it is lost");
             Ok(())
         },
     );
