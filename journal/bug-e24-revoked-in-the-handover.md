@@ -18,3 +18,8 @@ A revoked destination is not told the ticket: each end sends an HMAC of it over 
 **Second reader.** Found no way in. Only the stream port is lenient, and it still checks the authority, the dates and the name. Another revoked host gets no answer even with the move's ticket: `a_revoked_host_cannot_join_another_hosts_move_even_with_its_ticket`.
 By reading: a thief of the destination's key does get the rest of the greeting, with the sizes of the guest's regions and the key of the deltas' hash. A source whose move failed earlier also tells its outcome to a revoked destination that proves the ticket.
 The first test aborted in 2 of 60 runs, which was [a bug of its own](bug-e25-abort-at-exit.md).
+
+## A20: such a move keeps its connections
+
+That breaks the letter of the promise that a revoked certificate's connections end within a second, and it stays so. After the commit, the guest's newest pages are on the destination and the rest on the source.
+To close those connections is to kill the VM, and no third host has its pages. The holder gains nothing but that one guest's memory, which it has or runs already.

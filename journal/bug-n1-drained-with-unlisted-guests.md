@@ -13,7 +13,7 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 
 **Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
 
-**Still open.** An emulator that is not QEMU cannot be told from any other process (`known_issue_n1_…`). An agent in a container sees no process outside it (`libvirt/unseen-guest.sh container`).
+**Still open.** An emulator that decant does not know cannot be told from any other process (`known_issue_n1_…`). An agent in a container sees no process outside it (`libvirt/unseen-guest.sh container`).
 
 **Second reader.** Only read the wider search, for false alarms. libvirt's probe has no machine, and the scripts' hosts each have a network namespace. Found none.
 The tests of other network namespaces and of emulated guests each fail without their part of that search.
@@ -25,4 +25,7 @@ so a system container, which mounts its own, is not confined. Nor is one of seve
 
 Counting the kernel's KVM guests, by the module's references, was weighed. It needs no namespace, but misses an emulated guest, and cannot say whose a guest is.
 
-An emulator that uses neither QEMU nor KVM still cannot be told from any other process. libvirt calls a host empty even with a QEMU that it did not start (`stock-faults.sh other-emulator`), so that is outside the fault model.
+## Other hypervisors
+
+The agent now also knows Bochs and User-Mode Linux by name, and VirtualBox, VMware and Microsoft's hypervisor by what their VMMs have open. None of those was run; the tests have a made-up `/proc`.
+Any other emulator is a process like any other. To block a drain for each big or busy process was weighed: it would block every host with a storage daemon, and miss a small idle guest.

@@ -17,10 +17,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 - Under the proxy a guest may wait for ever for a source that has rebooted and starts no agent.
 - Other writes to Nova's record of a service may pass for its heartbeat. Hosts with one short name may have the wrong service disabled.
-- `vm set` gives parameters to a server of Nova's that is shut off, and they later block its drain. Under a leader of f0f1ece6 it is refused, with no word of the upgrade.
-- A new leader gives a silent host a capacity of 0.
-- After a restore, a drain that was in the snapshot empties a host that has been patched since.
-- An unanswered boot stays open while its host has any command that hangs.
+- `vm set` gives parameters to a server of Nova's that is shut off, and they later block its drain. The blocker names the remedy.
 
 ## Tests
 

@@ -28,6 +28,7 @@ Another, which hears fewer hosts, must still say nothing false.
 
 **Where leaders still differ.** A new leader boots, resolves and destroys nothing while a host has not answered *it*, though the store has that host's last word. The store may be an old copy whose witnesses are all silent, and a refusal is no wrong answer.
 A move that only one host has reported, and that has no final outcome, is not stored: that host could invent any number.
+An unanswered boot stays open while its host carries out any command, since that may be the boot. A drain that a restored store brings back goes on, since that host may still be about to reboot.
 
 **f0f1ece6** ignores the new keys and fields. It would not remove a last word when its host returns, so `last-words-term` names the last term that kept them up to date, and after any other they are dropped.
 

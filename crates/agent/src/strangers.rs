@@ -41,6 +41,13 @@ const OUTSIDE: &str = "outside-the-container";
 /// There, this stands for the guests of other hosts whose storage this one serves.
 const STORAGE_CLIENTS: &str = "storage-clients";
 
+/// How the names of programs begin that run a guest with no hypervisor.
+const EMULATORS: [&str; 4] = ["qemu-system-", "qemu-kvm", "bochs", "linux.uml"];
+
+/// What a VMM has open under KVM, Microsoft's hypervisor, VirtualBox and VMware.
+const HYPERVISORS: [&str; 4] =
+    ["anon_inode:kvm-vm", "anon_inode:mshv_partition", "/dev/vboxdrv", "/dev/vmmon"];
+
 /// Why the inventory may not list every guest.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Doubt {
@@ -299,13 +306,13 @@ fn is_in_container(proc: &Path) -> bool {
     has_own_pids(proc) && device(&random.join("boot_id")) == device(&random)
 }
 
-/// Whether a process has a KVM VM open, or is a QEMU that emulates one.
+/// Whether a process has a VM of a hypervisor's open, or is a known emulator.
 fn runs_guest(process: &Path) -> bool {
-    let is_qemu = fs::read_link(process.join("exe")).is_ok_and(|program| {
+    let is_emulator = fs::read_link(process.join("exe")).is_ok_and(|program| {
         let name = program.file_name().unwrap_or_default().to_string_lossy();
-        name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
+        EMULATORS.iter().any(|it| name.starts_with(it))
     });
-    is_qemu || descriptors(process).any(|(_, to)| to == "anon_inode:kvm-vm")
+    is_emulator || descriptors(process).any(|(_, to)| HYPERVISORS.iter().any(|it| to == *it))
 }
 
 fn quoted(names: &[String]) -> String {
@@ -429,6 +436,7 @@ mod tests {
         for (program, arguments, wanted) in [
             ("/usr/bin/qemu-system-aarch64 (deleted)", "qemu\0-machine\0virt\0", true),
             ("/usr/bin/qemu-system-x86_64", "qemu\0-machine\0none,accel=kvm:tcg\0", false),
+            ("/usr/bin/bochs-bin", "bochs\0", true),
             ("/usr/bin/qemu-img", "qemu-img\0", false),
         ] {
             let root = root_with_guest("[heap]");
@@ -449,14 +457,23 @@ mod tests {
         assert!(is_seen(&root));
     }
 
+    #[test]
+    fn a_guest_of_another_hypervisor_is_seen() {
+        let root = root_with_guest("[heap]");
+        let descriptor = root.path().join("proc/7/fd/9");
+        fs::remove_file(&descriptor).unwrap();
+        symlink("/dev/vboxdrv", descriptor).unwrap();
+        assert!(is_seen(&root));
+    }
+
     /// Nothing tells it from any other process.
     #[test]
     #[should_panic(expected = "the guest is not seen")]
-    fn known_issue_n1_a_guest_of_another_emulator_is_seen() {
+    fn known_issue_n1_a_guest_of_an_unknown_emulator_is_seen() {
         let root = root_with_guest("[heap]");
         let process = root.path().join("proc/7");
         fs::remove_file(process.join("fd/9")).unwrap();
-        symlink("/usr/bin/bochs-bin", process.join("exe")).unwrap();
+        symlink("/opt/homemade-emulator", process.join("exe")).unwrap();
         assert!(is_seen(&root), "the guest is not seen");
     }
 

@@ -155,7 +155,7 @@ pub enum Unmovable {
     ShutDown,
 }
 
-/// A controller of 39a7c91 refuses keys that it does not know, so defaults are left out.
+/// A controller of an earlier release refuses keys that it does not know, so defaults are left out.
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }

@@ -124,8 +124,8 @@ impl Parameters {
     /// [`crate::agent::Report::parameters_version`].
     pub const VERSION: u8 = 2;
 
-    /// The first version whose agents let the controller keep the postcopy timeout.
-    pub const TIMED_BY_CONTROLLER: u8 = 2;
+    /// The version of f0f1ece6. A controller refuses an agent that has an older one.
+    pub const OLDEST_VERSION: u8 = 2;
 
     /// The default postcopy timeout of 39a7c91, which it wrote into every VM's parameters.
     pub(crate) const OLD_POSTCOPY_TIMEOUT_MS: Option<u64> = Some(30_000);
@@ -160,7 +160,7 @@ impl Parameters {
     /// For a VM's own parameters as 39a7c91 had them: replaces that release's default postcopy
     /// timeout with today's. It cannot be told from 30 s that an operator chose, and the longer
     /// timeout is the one that loses no VM.
-    pub fn renew_default_timeout(&mut self) {
+    pub(crate) fn renew_default_timeout(&mut self) {
         if self.postcopy_timeout_ms == Self::OLD_POSTCOPY_TIMEOUT_MS {
             self.postcopy_timeout_ms = Self::default().postcopy_timeout_ms;
         }

@@ -70,9 +70,25 @@ impl Error {
 
 fn hint(error: &decant_http::Error) -> &'static str {
     match error {
+        decant_http::Error::Refused(it) if it.message.starts_with("bad request: unknown field") => {
+            "\nThe controller that leads is of an earlier release; upgrade every controller first."
+        }
         decant_http::Error::Refused(_) => "",
         decant_http::Error::Unanswered { .. } => {
             "\nCheck that it runs (`systemctl status decant-controller`), and that --controller and --certs or --plaintext match its configuration. `decant doctor` may tell more."
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_that_the_controller_does_not_know_calls_for_its_upgrade() {
+        let cause = "bad request: unknown field `change_parameters`, expected `pinned`";
+        let problem = decant_api::Problem::new(ProblemKind::Invalid, cause);
+        let said = Error::from(decant_http::Error::Refused(problem)).to_string();
+        assert!(said.contains("upgrade every controller"), "{said}");
     }
 }

@@ -86,6 +86,7 @@ impl Agent {
         let router = Router::new()
             .route("/v2/deltas", get(deltas))
             .route("/v2/watermark", get(async |State(agent): This| Json(agent.report().watermark)))
+            .route("/v2/doctor", get(async || "[]"))
             .route("/v2/incoming", post(incoming))
             .route("/v2/outgoing", post(outgoing))
             .route("/v2/migrations/{id}/postcopy", post(unknown))
@@ -114,7 +115,8 @@ async fn start() -> (ControllerClient, [Arc<Agent>; 2], TempDir) {
     let agents = ["a", "b"].map(|host| {
         let vmms = vec!["vmm".into()];
         let mut report = Report { host: host.into(), capacity_mib: 10, vmms, ..Report::default() };
-        (report.watermark.clock_us, report.verifies_disks) = (1_000_000, true);
+        (report.watermark.clock_us, report.parameters_version) =
+            (1_000_000, decant_api::Parameters::VERSION);
         Arc::new(Agent { report: report.into(), ..Agent::default() })
     });
     let (spec, state) = (VmSpec::new("vm", 1, "vmm"), VmState::Running);
@@ -308,7 +310,7 @@ async fn a_watch_ends_with_the_downtime_though_the_destination_reports_first() {
 async fn a_host_that_reports_without_a_break_gets_a_small_share_of_the_controller() {
     let (api, _agents, _store) = start().await;
     let report = Report { host: "c".into(), features: vec!["x".into(); 256], ..Report::default() };
-    let report = Report { verifies_disks: true, ..report };
+    let report = Report { parameters_version: decant_api::Parameters::VERSION, ..report };
     let delta = Delta::between(&report, &report);
     let reports = (serde_json::to_string(&delta).unwrap() + "\n").repeat(10).leak();
     let endless = || Body::from_stream(repeat(Ok::<_, Infallible>(&*reports)));
@@ -356,10 +358,10 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
 #[tokio::test]
 async fn an_agent_from_before_the_last_release_is_refused_with_the_reason() {
     let (api, [_, b], _directory) = start().await;
-    b.report.lock().verifies_disks = false;
+    b.report.lock().parameters_version = 1;
     let is_refused = async |host| {
         let reason = api.host(host).await.ok()?.unreachable_reason?;
-        reason.contains("older than 39a7c91").then_some(())
+        reason.contains("older than f0f1ece6").then_some(())
     };
     eventually(async || is_refused("b").await).await;
     assert!(migrate(&api).await.is_err());

@@ -1,6 +1,4 @@
 //! The filters of `host list`, `vm list` and `migration list`.
-//!
-//! A controller of 39a7c91 ignores a query, so each list is filtered here too.
 
 use std::num::NonZeroUsize;
 
@@ -64,9 +62,7 @@ const ENDS: [Phase; 3] = [Phase::Completed, Phase::Failed, Phase::Cancelled];
 impl Hosts {
     pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Host>, Error> {
         let Self { rack, state, limit } = self;
-        let query = HostQuery { rack, state, limit, cursor: None };
-        let all = controller.hosts_where(query.clone()).await?;
-        Ok(first(limit, all.into_iter().filter(|host| query.matches(host))))
+        controller.hosts_where(HostQuery { rack, state, limit, cursor: None }).await
     }
 }
 
@@ -87,8 +83,7 @@ impl Vms {
     pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Vm>, Error> {
         let Self { name, search, host, state, limit } = self;
         let query = VmQuery { name, search, host, state, limit, cursor: None };
-        let all = controller.vms_where(query.clone()).await?;
-        let vms = first(limit, all.into_iter().filter(|vm| query.matches(vm)));
+        let vms = controller.vms_where(query.clone()).await?;
         // A misspelt host must not pass for an empty one.
         if let (Some(host), []) = (&query.host, &vms[..]) {
             controller.host(host).await?;
@@ -113,21 +108,13 @@ impl Migrations {
 
     pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Migration>, Error> {
         let Self { vm, host, phase, limit } = self;
-        let query = MigrationQuery { vm, host, phase, limit, cursor: None };
-        let all = controller.migrations_where(query.clone()).await?;
-        let matches =
-            |it: &Migration| query.matches(&it.vm, [&it.source, &it.destination], it.phase);
-        Ok(first(limit, all.into_iter().filter(matches)))
+        controller.migrations_where(MigrationQuery { vm, host, phase, limit, cursor: None }).await
     }
 }
 
 /// A name may itself have an `@`.
 fn names_in(words: &str) -> impl Iterator<Item = &str> {
     [words].into_iter().chain(words.rsplit_once('@').map(|(name, _)| name))
-}
-
-fn first<T>(limit: Option<NonZeroUsize>, all: impl Iterator<Item = T>) -> Vec<T> {
-    all.take(limit.map_or(usize::MAX, NonZeroUsize::get)).collect()
 }
 
 fn one_of<T>(all: impl IntoIterator<Item = T>) -> impl TypedValueParser<Value = T>

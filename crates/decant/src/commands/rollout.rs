@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use decant_api::ProblemKind;
 use decant_api::rollout::{
     Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
     StartRollout, State, Unmovable,
@@ -248,14 +247,7 @@ async fn dry_run(
     Session { controller, .. }: &Session,
     request: &DryRun,
 ) -> Result<Forecast, Error> {
-    use decant_http::Error::Refused;
-    let mut watch = match controller.watch_dry_run(request).await {
-        // A controller of 39a7c91 tells no progress.
-        Err(Refused(problem)) if problem.kind == ProblemKind::NotFound => {
-            return Ok(controller.dry_run(request).await?);
-        }
-        watch => watch?,
-    };
+    let mut watch = controller.watch_dry_run(request).await?;
     loop {
         crate::show::note(match watch.next().await? {
             DryRunProgress::Simulating { done, total } => {
@@ -265,7 +257,9 @@ async fn dry_run(
                 format!("asked the hosts of {done} of {total} moves")
             }
             DryRunProgress::Done(forecast) => return Ok(forecast),
-            DryRunProgress::Failed(problem) => return Err(Refused(problem).into()),
+            DryRunProgress::Failed(problem) => {
+                return Err(decant_http::Error::Refused(problem).into());
+            }
         });
     }
 }

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use decant_api::RevocationList;
 use decant_api::agent::Report;
 use decant_api::controller::Host;
+use decant_fleet::export::printable;
 use decant_http::{AgentClient, ControllerClient, certificate_expiry, probe_port};
 use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
@@ -44,6 +45,7 @@ pub async fn check_all(session: &SessionArgs) -> Vec<Finding> {
     match controller.hosts().await {
         Ok(all) => {
             findings.extend(hosts(&all, identity).await);
+            findings.extend(migration_addresses(&controller, &all).await);
             findings.extend(drains(&controller, &all).await);
             if let Some(identity) = identity {
                 findings.extend(revocations(&addresses, &all, identity).await);
@@ -100,6 +102,19 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         findings.push(warning(format!("{one} and {other}: {advice}")).of("stream features"));
     }
     findings
+}
+
+/// The migration addresses that no other host reaches.
+async fn migration_addresses(controller: &ControllerClient, all: &[Host]) -> Vec<Finding> {
+    let check = async |Host { name, .. }: &Host| {
+        let outcomes = match controller.check_migration_address(name).await {
+            Ok(checks) => checks.iter().map(|it| failed(printable(&it.detail))).collect(),
+            Err(error) => vec![warning(format!("its migration address was not tried: {error}"))],
+        };
+        Vec::from_iter(outcomes.into_iter().map(|it| it.of(format!("host {name}"))))
+    };
+    let apart = all.iter().filter(|host| host.reachable && host.migration_address.is_some());
+    stream::iter(apart).map(check).buffered(HOSTS_AT_ONCE).concat().await
 }
 
 /// What a dry run of each host's drain finds blocked, or refused as for a missing mount.
@@ -194,7 +209,7 @@ async fn host(host: &Host, identity: Option<&Identity>) -> Result<Report, Outcom
     if let Some(why) = running.filter_map(|vm| vm.reason.as_ref()).next() {
         return Err(failed(why.replace(char::is_control, " ")));
     }
-    // Only the hosts need reach a migration network. They try it in the drains' dry runs.
+    // Only the hosts need reach a migration network.
     if host.migration_address.is_none() {
         let streams = SocketAddr::new(host.address.ip(), report.stream_port);
         probe_port(streams).await.map_err(|error| {

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_api::ProblemKind;
 use decant_api::agent::{Delta, FencingToken, Pace, counter_limit};
+use decant_api::{Parameters, ProblemKind};
 use decant_http::{AgentClient, Watch};
 use decant_trust::Identity;
 use parking_lot::Mutex;
@@ -61,7 +61,7 @@ enum Unreachable {
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
     #[error(
-        "its decant is older than 39a7c91; upgrade it to that first, which leaves its guests running"
+        "its decant is older than f0f1ece6; upgrade it to that first, which leaves its guests running"
     )]
     TooOld,
     #[error("it has rebooted since its last report")]
@@ -280,7 +280,7 @@ impl AgentConnection {
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
         }
-        if !report.verifies_disks {
+        if report.parameters_version < Parameters::OLDEST_VERSION {
             return Err(Unreachable::TooOld);
         }
         let watermark = report.watermark;

@@ -44,18 +44,13 @@ impl Leader {
         doctor: bool,
         hook: bool,
     ) -> Result<(), CheckError> {
-        if doctor && let Some(failed) = self.ask_doctor(host).await?.into_iter().next() {
+        if doctor
+            && let Some(failed) =
+                self.ask(host, async |it| it.doctor().await).await?.into_iter().next()
+        {
             return Err(CheckError::Doctor(failed));
         }
-        if let Some(port) = self.read(|fleet| fleet.migration_port(host)) {
-            let mut answers = Vec::new();
-            for tester in self.read(|fleet| fleet.path_testers(host)) {
-                if !answers.iter().any(Result::is_ok) {
-                    answers.push(self.ask(&tester, async |it| it.rehearse_path(&port).await).await);
-                }
-            }
-            judge_path(answers)?;
-        }
+        self.check_migration_address(host).await?;
         if hook {
             let ip = self.read(|fleet| fleet.host(host))?.address.ip();
             run_hook(&self.setup.check_hook, host, ip).await?;
@@ -63,19 +58,21 @@ impl Leader {
         Ok(())
     }
 
-    async fn ask_doctor(&self, host: &str) -> Result<Vec<FailedCheck>, decant_http::Error> {
-        match self.ask(host, async |agent| agent.doctor().await).await {
-            // An agent of 39a7c91 has none.
-            Err(decant_http::Error::Refused(it)) if it.kind == ProblemKind::NotFound => {
-                Ok(Vec::new())
+    /// Has other hosts try a host's migration address, if it has one.
+    pub(super) async fn check_migration_address(&self, host: &str) -> Result<(), CheckError> {
+        let Some(port) = self.read(|fleet| fleet.migration_port(host)) else { return Ok(()) };
+        let mut answers = Vec::new();
+        for tester in self.read(|fleet| fleet.path_testers(host)) {
+            if !answers.iter().any(Result::is_ok) {
+                answers.push(self.ask(&tester, async |it| it.rehearse_path(&port).await).await);
             }
-            answer => answer,
         }
+        judge_path(answers)
     }
 }
 
-/// A migration address fails if a host has tried it, and none has reached it. A host that is silent,
-/// or too old to try, says nothing of it.
+/// A migration address fails if a host has tried it, and none has reached it. A host that is silent
+/// says nothing of it.
 fn judge_path(answers: Vec<Result<(), decant_http::Error>>) -> Result<(), CheckError> {
     let has_tried =
         |it: &_| matches!(it, decant_http::Error::Refused(it) if it.kind == ProblemKind::Conflict);
@@ -110,9 +107,9 @@ mod tests {
         let refused =
             |kind, why| Err(decant_http::Error::Refused(decant_api::Problem::new(kind, why)));
         let unreached = || refused(ProblemKind::Conflict, "no route");
-        let too_old = || refused(ProblemKind::NotFound, "no such call");
-        assert_eq!(judge_path(vec![too_old(), unreached()]).unwrap_err().to_string(), "no route");
-        for answers in [vec![], vec![too_old()], vec![unreached(), Ok(())]] {
+        let silent = || refused(ProblemKind::Unavailable, "no answer");
+        assert_eq!(judge_path(vec![silent(), unreached()]).unwrap_err().to_string(), "no route");
+        for answers in [vec![], vec![silent()], vec![unreached(), Ok(())]] {
             judge_path(answers).unwrap();
         }
     }

@@ -125,7 +125,11 @@ impl Leader {
             tracing::warn!(vm = vm.name, %cause, "Nova has not moved a server");
         }
         tokio::join!(self.refresh(source), self.refresh(destination));
-        self.update(|fleet| fleet.finish_live_migration(&order, outcome));
+        self.update(|fleet| fleet.finish_live_migration(&order, outcome.clone()));
+        if outcome == Err(NotMoved::Deleted) {
+            // It is listed as failed only if the delete came in mid-move.
+            _ = self.destroy_failed_vm(&vm.name).await;
+        }
     }
 
     /// Nova takes no fencing token, so a leader looks at its own lease.

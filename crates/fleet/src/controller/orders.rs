@@ -16,6 +16,16 @@ use crate::store::LEASE;
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Leader {
+    /// Forgets a VM that is `failed`, and has its hosts discard what is left of it.
+    pub(super) async fn destroy_failed_vm(&self, name: &str) -> Result<(), crate::state::Error> {
+        let (target, discards) = self.update(|fleet| fleet.destroy_failed_vm(name))?;
+        for (host, discard) in discards {
+            // The outcome is judged by what is left.
+            _ = self.command(&host, async |it| it.resolve_vm(target.name(), &discard).await).await;
+        }
+        self.update(|fleet| fleet.confirm_destroyed(&target))
+    }
+
     pub async fn carry_out(self: &Arc<Self>, order: Order) {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),

@@ -1,5 +1,6 @@
 //! Nova's calls.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -88,27 +89,43 @@ impl Nova {
         expected: &[String],
     ) -> Result<Vec<NovaServer>, Error> {
         let mut servers = self.list_servers_at(host).await?;
+        let mut latecomers = Vec::new();
+        for id in expected.iter().filter(|&id| servers.iter().all(|it| it.id != *id)) {
+            let Some(server) = self.server(id).await? else { continue };
+            if server.host == host
+                || server.is_unconfirmed()
+                || server.is_being_placed()
+                || server.task.is_some() && self.servers_with_no_destination().await?.contains(id)
+            {
+                latecomers.push(server);
+            }
+        }
+        servers.extend(latecomers);
+        // This list comes last, since one of those servers may have been given to the host meanwhile.
         if servers.iter().all(NovaServer::is_idle) {
             servers = self.list_servers_at(host).await?;
-        }
-        for id in expected {
-            if servers.iter().all(|it| it.id != *id) {
-                let server = self.server(id).await?;
-                servers.extend(
-                    server.filter(|it| {
-                        it.host == host || it.is_unconfirmed() || it.is_being_placed()
-                    }),
-                );
-            }
         }
         Ok(servers)
     }
 
     /// The IDs of the servers, in the whole cloud, for which the scheduler may have just chosen a host.
     pub async fn servers_being_placed(&self) -> Result<Vec<String>, Error> {
-        let query = [("all_tenants", "1"), ("status", "BUILD"), ("status", "RESIZE")];
-        let servers = self.recent_servers(&query).await?.into_iter();
-        Ok(servers.filter(NovaServer::is_being_placed).map(|it| it.id).collect())
+        let mut ids = self.servers_with_no_destination().await?;
+        // Given several statuses at once, Nova lists every server that is `ACTIVE` too.
+        for filter in [("status", "BUILD"), ("status", "RESIZE"), ("status", "SHELVED_OFFLOADED")] {
+            let servers = self.recent_servers(&[("all_tenants", "1"), filter]).await?.into_iter();
+            ids.extend(servers.filter(NovaServer::is_being_placed).map(|it| it.id));
+        }
+        Ok(ids.into_iter().collect())
+    }
+
+    /// Those whose live migration or evacuation Nova has accepted. It records the destination only later.
+    async fn servers_with_no_destination(&self) -> Result<BTreeSet<String>, Error> {
+        let query = [("status", "accepted")];
+        let listed = self.pages(&["os-migrations"], &query, ["migrations", "uuid"]).await?;
+        let open =
+            listed.iter().filter(|it| it["dest_compute"].is_null() && !self.is_abandoned(it));
+        Ok(open.filter_map(|it| text(&it["instance_uuid"])).collect())
     }
 
     /// The IDs of the servers, in the whole cloud, whose live migrations have lately been asked for.
@@ -121,7 +138,7 @@ impl Nova {
         let listed = self.pages(&["servers", "detail"], query, ["servers", "id"]).await?;
         listed
             .iter()
-            .filter(|it| !is_older(&it["updated"], PLACEMENT_TIMEOUT))
+            .filter(|it| !self.is_older(&it["updated"], PLACEMENT_TIMEOUT))
             .map(server)
             .collect()
     }
@@ -139,7 +156,7 @@ impl Nova {
             // The destination ends the server's task, and the source then has more to do.
             if migration["source_compute"] == host
                 && server.host != host
-                && !(awaits_tenant || is_abandoned(migration))
+                && !(awaits_tenant || self.is_abandoned(migration))
             {
                 server.task.get_or_insert("post-migrating".into());
             }
@@ -236,6 +253,8 @@ impl Nova {
             sleep(POLL_INTERVAL).await;
             match self.server(id).await {
                 Ok(Some(it)) if it.task.is_some() => {}
+                Ok(None) => return Err(NotMoved::Deleted),
+                Ok(Some(it)) if it.status.ends_with("DELETED") => return Err(NotMoved::Deleted),
                 Ok(Some(it)) if it.host == *source => {
                     return Err(match doubt {
                         Some(error) => not_moved(error),
@@ -284,16 +303,16 @@ impl Nova {
     async fn get(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Value, Error> {
         self.0.call(Method::GET, path, query, None).await
     }
-}
 
-fn is_abandoned(migration: &Value) -> bool {
-    let key = if migration["updated_at"].is_null() { "created_at" } else { "updated_at" };
-    is_older(&migration[key], ABANDONED_AFTER)
-}
+    fn is_abandoned(&self, migration: &Value) -> bool {
+        let key = if migration["updated_at"].is_null() { "created_at" } else { "updated_at" };
+        self.is_older(&migration[key], ABANDONED_AFTER)
+    }
 
-fn is_older(time: &Value, limit: Duration) -> bool {
-    let age = time.as_str().and_then(|it| humantime::parse_rfc3339_weak(it).ok()?.elapsed().ok());
-    age.is_some_and(|age| age > limit)
+    fn is_older(&self, time: &Value, limit: Duration) -> bool {
+        let time = time.as_str().and_then(|it| humantime::parse_rfc3339_weak(it).ok());
+        time.is_some_and(|time| time + limit < self.0.novas_time())
+    }
 }
 
 fn not_moved(error: Error) -> NotMoved {

@@ -1,10 +1,10 @@
 //! Logs in to Keystone, finds Nova in its catalogue, and logs in again when the token has expired.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use decant_http::innermost;
-use reqwest::header::{HeaderMap, HeaderValue};
+use reqwest::header::{DATE, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Identity, Method, RequestBuilder, Url, redirect};
 use serde_json::Value;
 
@@ -27,6 +27,8 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 pub(super) struct Session {
     config: Config,
     state: tokio::sync::Mutex<State>,
+    /// The `Date` of Nova's latest answer.
+    date: parking_lot::Mutex<Option<SystemTime>>,
 }
 
 #[derive(Default)]
@@ -47,7 +49,7 @@ impl Session {
     pub fn new(config: Config) -> Result<Self, Error> {
         let cloud = Cloud::load(&config)?;
         cloud.credentials().and(tokens_url(&cloud)).and(client(&cloud))?;
-        Ok(Self { config, state: Default::default() })
+        Ok(Self { config, state: Default::default(), date: Default::default() })
     }
 
     /// Calls Nova. A call whose token is refused has had no effect, so it is repeated with a new one.
@@ -79,7 +81,14 @@ impl Session {
         if let Err(Error::Unanswered { .. } | Error::Refused { status: 403, .. }) = answer {
             self.forget(&login).await;
         }
-        answer.map(|(_, body)| body)
+        let (headers, body) = answer?;
+        *self.date.lock() = date_of(&headers);
+        Ok(body)
+    }
+
+    /// The time of the latest answer by Nova's clock, which its records go by. Ours may differ.
+    pub fn novas_time(&self) -> SystemTime {
+        self.date.lock().unwrap_or_else(SystemTime::now)
     }
 
     /// Gets a token with its whole life ahead. Nova uses its caller's until a migration has ended.
@@ -152,6 +161,13 @@ fn client(cloud: &Cloud) -> Result<Client, Error> {
         builder = builder.identity(Identity::from_pem(&pem).map_err(|it| bad("cert", it))?);
     }
     builder.build().map_err(|it| bad("cacert", it))
+}
+
+fn date_of(headers: &HeaderMap) -> Option<SystemTime> {
+    let date = jiff::fmt::rfc2822::parse(headers.get(DATE)?.to_str().ok()?).ok()?;
+    Some(
+        SystemTime::UNIX_EPOCH + Duration::from_secs(date.timestamp().as_second().try_into().ok()?),
+    )
 }
 
 fn parse_url(text: &str) -> Option<Url> {

@@ -310,6 +310,9 @@ fn a_host_that_the_leader_has_never_heard_is_not_listed_as_empty() {
     simulator.set_reachable("b", false);
     simulator.elect_leader();
     assert_eq!((usage(&simulator), before.0), (before, 3));
+    simulator.set_reachable("a", false);
+    simulator.elect_leader();
+    assert_eq!(simulator.fleet.host("a").unwrap().capacity_mib, 9);
 }
 
 /// Each move spends several ticks in postcopy.

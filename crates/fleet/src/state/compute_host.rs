@@ -84,8 +84,7 @@ impl NovaServer {
 
     /// Whether it may be on its way to a host that no record names yet, since that has not claimed it.
     pub fn is_being_placed(&self) -> bool {
-        self.status == "BUILD" && self.host.is_empty()
-            || self.task.as_deref() == Some("resize_prep")
+        self.is_busy() && self.host.is_empty() || self.task.as_deref() == Some("resize_prep")
     }
 
     /// Why it keeps Nova's `host` from being drained, though it does not run there: its tenant may have

@@ -385,6 +385,46 @@ fn a_source_that_asks_hears_what_became_of_the_vm_though_the_controller_is_new()
 }
 
 #[test]
+fn a_source_that_asks_is_told_that_its_vm_never_left_though_only_the_store_knows() {
+    for (is_lost, is_taken_over) in [(false, false), (false, true), (true, true)] {
+        let mut script = with_a_domain(Some(MigrationEngine::Decant));
+        let order = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();
+        let attempt = order.attempt.clone();
+        script.says("a", None, Some(super::script::going(&attempt, Phase::Handover)));
+        script.fleet.finished(&Order::Move(order.into()), None);
+        match is_lost {
+            true => script.reboots("a"),
+            false => script.fleet.handle_unreachable("a", "no power"),
+        }
+        script.says("b", None, super::script::failed(&attempt, VmOutcome::Stayed));
+        if is_taken_over {
+            script = script.with_a_new_controller();
+        }
+        script.reboots("b");
+        let (untidy, boot_id) = (vec![attempt.id], "second".into());
+        script.fleet.handle_report(Report { untidy, boot_id, ..script.report("a", None, None) });
+        let repair = Repair::Tidy(attempt.id, decant_api::agent::Tidy { is_elsewhere: false });
+        assert_eq!(script.step(), [Order::Repair { host: "a".into(), repair }]);
+    }
+}
+
+#[test]
+fn a_domain_that_others_send_to_a_drained_host_does_not_lift_its_start_lock() {
+    for (state, lifts) in [(VmState::Incoming, false), (VmState::Running, true)] {
+        let mut script = Script::without_the_vm();
+        script.drain("a");
+        let (vms, refuses_starts) = (vec![domain("a", "1", None, state)], Some(true));
+        script.fleet.handle_report(Report {
+            vms,
+            refuses_starts,
+            ..script.report("a", None, None)
+        });
+        let lift = Order::Repair { host: "a".into(), repair: Repair::RefuseStarts(false) };
+        assert_eq!(script.step().contains(&lift), lifts);
+    }
+}
+
+#[test]
 fn a_destination_that_asks_loses_its_definition_only_once_the_source_has_the_vm_again() {
     use VmOutcome::{InDoubt, Stayed};
     for (vm_outcome, on_a, verdict) in [

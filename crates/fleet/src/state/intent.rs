@@ -107,6 +107,9 @@ pub struct Outcome {
     /// No leader is known to have made an event of this end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_untold: bool,
+    /// The VM was lost with its source, and never ran on the destination. So the source's files are its newest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost_on_source: bool,
     /// The registry was brought up to date first. A leader of f0f1ece6 waits for the destination's report.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_registered: bool,
@@ -249,6 +252,7 @@ impl MoveOrder {
             summary: Some(self.summary.clone()),
             is_hearsay: false,
             is_untold: true,
+            is_lost_on_source: false,
             is_registered: false,
             age: self.age,
         }
@@ -327,6 +331,14 @@ impl Outcome {
         shown.stats.downtime_us = downtime_us;
         (shown.stats.lacks_source_counts, shown.stats.lacks_destination_counts) = (true, true);
         Migration { phase: final_phase(failure.as_ref()), failure, ..shown }
+    }
+
+    /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
+    pub(super) fn has_left_its_source(&self) -> Option<bool> {
+        match self.vm_outcome() {
+            None => Some(true),
+            Some(it) => (it == VmOutcome::Stayed || self.is_lost_on_source).then_some(false),
+        }
     }
 
     pub(super) fn vm_outcome(&self) -> Option<VmOutcome> {
@@ -559,6 +571,10 @@ pub struct RolloutIntent {
     pub ended_ms: Option<u64>,
     /// Failed hosts and lost VMs, since it started or was last resumed.
     pub failures: usize,
+    /// Nova's servers whose QEMUs have ended in their moves. Each is a failure, unless Nova says that its
+    /// tenant has deleted it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ended_servers: BTreeSet<String>,
     /// The hosts that were left out, each with what blocked it, unless it had the patch.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub skipped: BTreeMap<String, Option<String>>,

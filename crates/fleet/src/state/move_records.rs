@@ -413,6 +413,8 @@ impl MoveRecords {
         };
         Some(Outcome {
             hosts: record.hosts(),
+            is_lost_on_source: failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Lost)
+                && record.has_left_its_source() == Some(false),
             failure,
             downtime_us: record.downtime_us(),
             summary: Some(Summary::of(&record.merged(&is_reachable))),

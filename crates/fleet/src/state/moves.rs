@@ -252,11 +252,13 @@ impl MoveRecord {
 
     /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
     pub fn has_left_its_source(&self) -> Option<bool> {
-        let destination = self.destination.as_ref()?;
+        let stayed = || self.settled.as_ref()?.has_left_its_source().filter(|has_left| !has_left);
+        let Some(destination) = &self.destination else { return stayed() };
         let was_sent = self.source.as_ref().is_some_and(|view| view.phase == Phase::Completed);
         match destination.failure.as_ref().map(|failure| failure.vm_outcome) {
             None if destination.phase == Phase::Completed => Some(true),
             Some(VmOutcome::Stayed) if !was_sent => Some(false),
+            Some(VmOutcome::InDoubt) => stayed(),
             _ => None,
         }
     }

@@ -99,6 +99,9 @@ pub enum NotMoved {
     /// Nova is still at it. Surveys follow the move from here on.
     #[error("Nova has not ended the migration yet")]
     Unfinished,
+    /// The server's tenant has deleted it meanwhile.
+    #[error("the server has been deleted")]
+    Deleted,
 }
 
 impl HostRecord {
@@ -338,8 +341,11 @@ impl Fleet {
         self.nova.iter_mut().for_each(|it| it.has_earlier_moves = may_have_any);
     }
 
-    pub(super) fn awaits_earlier_live_migrations(&self) -> bool {
+    /// Whether Nova has yet to tell this leader which of its servers can move.
+    pub(super) fn is_new_to_nova(&self) -> bool {
+        let mut hosts = self.hosts.values().filter_map(|it| it.compute.as_ref());
         self.nova.as_ref().is_some_and(|it| it.has_earlier_moves)
+            || hosts.any(|it| it.service.is_none() && it.trouble().is_none())
     }
 
     /// Whether [`Self::take_live_migrations`] would give any.
@@ -366,9 +372,10 @@ impl Fleet {
             self.refresh_occupants(name, &[&vm.name]);
         }
         self.needs_step = true;
+        self.judge_ended_server(&vm.name, outcome == Err(NotMoved::Deleted));
         // The kind sets how long the backoff is, and whether it bars other destinations.
         let kind = match &outcome {
-            Ok(()) => None,
+            Ok(()) | Err(NotMoved::Deleted) => None,
             Err(NotMoved::Unfinished) => return,
             Err(NotMoved::Transient(_)) => Some(FailureKind::PeerLost),
             Err(NotMoved::Destination(_)) => Some(FailureKind::Incompatible),

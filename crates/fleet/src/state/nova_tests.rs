@@ -288,3 +288,51 @@ fn a_server_gets_no_lasting_parameters_and_one_that_has_some_is_not_moved_withou
     assert_eq!(asks(&mut script), []);
     assert!(script.blocker().contains("vm unset --parameters"));
 }
+
+#[test]
+fn a_rebalance_under_a_leader_that_nova_has_not_answered_waits_and_then_names_the_server() {
+    let mut script = draining("a");
+    let order = script.fleet.order_move("instance", "a", "b", None);
+    let mut end = super::script::going(&order.attempt, decant_api::Phase::Completed);
+    end.stats.downtime_us = Some(1);
+    script.says("a", None, Some(end));
+    runs_on(&mut script, "b");
+    script.fleet.finished(&super::Order::Move(order.into()), None);
+    script.fleet.tell(super::EventRecorder::default().poll(&script.fleet), 1);
+    script.fleet.uncordon("a").unwrap();
+
+    let back = serde_json::from_str(r#"{ "goal": "back", "host": "a" }"#).unwrap();
+    script.fleet.start_rebalance(&back).unwrap();
+    let mut fail = || {
+        script.fleet.handle_services(Err("no answer".into()));
+        script.step();
+        script.fleet.rebalance().unwrap()
+    };
+    assert_eq!(fail().ended_ms, None);
+    let end = (0..20).map(|_| fail()).find(|it| it.ended_ms.is_some()).unwrap();
+    assert_eq!(end.stranded.count, 1);
+}
+
+#[test]
+fn a_server_that_ends_in_its_move_counts_against_a_rollout_unless_its_tenant_has_deleted_it() {
+    use super::NotMoved::{Deleted, Destination};
+    for (answer, failures) in [(Some(Deleted), 0), (Some(Destination("no".into())), 1), (None, 1)] {
+        let mut script = draining("a");
+        let hosts = vec!["a".into()];
+        script.fleet.start_rollout(StartRollout { hosts, ..Default::default() }, 0).unwrap();
+        lists(&mut script, OURS);
+        surveys(&mut script, server("ACTIVE", None));
+        let order = asks(&mut script).remove(0);
+        let attempt = decant_api::agent::Attempt { vm: order.vm.clone(), ..Script::draining().1 };
+        let mut end = super::script::failed(&attempt, decant_api::VmOutcome::Lost).unwrap();
+        end.failure.as_mut().unwrap().kind = decant_api::FailureKind::GuestExited;
+        for view in [super::script::going(&attempt, decant_api::Phase::Active), end] {
+            ["a", "b"].into_iter().for_each(|host| script.says(host, None, Some(view.clone())));
+        }
+        match answer {
+            Some(answer) => script.fleet.finish_live_migration(&order, Err(answer)),
+            None => script = script.with_a_new_controller().with_a_new_controller(),
+        }
+        assert_eq!(script.fleet.rollout.as_ref().unwrap().failures, failures);
+    }
+}

@@ -1,6 +1,6 @@
 //! Settles how each move has ended. Whatever follows from an end is queued for the store along with it.
 
-use decant_api::{MigrationId, Phase, Vm, VmOutcome, VmState};
+use decant_api::{FailureKind, Migration, MigrationId, Phase, Vm, VmOutcome, VmState};
 
 use super::moves::MoveRecord;
 use super::{Fleet, HostRecord, MoveOrder, Summary};
@@ -33,7 +33,10 @@ impl Fleet {
             None => forgotten_by.is_some() && self.unmoved_source(id).is_none(),
         };
         if is_loss && !self.moves.order_of(id).is_some_and(MoveOrder::is_counted) {
-            self.count_failure();
+            match self.server_that_may_be_deleted(id) {
+                Some(vm) => _ = self.amend_rollout(|it| _ = it.ended_servers.insert(vm)),
+                None => self.count_failure(),
+            }
             self.moves.amend_order(id, &mut self.changes, |it| it.is_counted = Some(true));
         }
         let is_reachable = |name: &str| self.hosts.get(name).is_some_and(|host| host.reachable);
@@ -53,6 +56,24 @@ impl Fleet {
     fn is_loss(&self, record: &MoveRecord) -> bool {
         let failure = record.outcome(|host| self.is_reachable(host)).1;
         record.is_confirmed() && failure.is_some_and(|it| it.vm_outcome != VmOutcome::Stayed)
+    }
+
+    /// The VM of a move in which a QEMU has ended, if Nova has yet to tell this leader how that move ended.
+    fn server_that_may_be_deleted(&self, id: MigrationId) -> Option<String> {
+        let Migration { vm, source, destination, failure, .. } = self.migration(id).ok()?;
+        let is_followed =
+            self.asked_of_nova().any(|it| it.each_ref() == [&vm, &source, &destination]);
+        (is_followed && failure?.kind == FailureKind::GuestExited).then_some(vm)
+    }
+
+    /// Decides on one of [`RolloutIntent::ended_servers`](super::RolloutIntent::ended_servers), if `vm` is one.
+    pub(super) fn judge_ended_server(&mut self, vm: &str, is_deleted: bool) {
+        if self.rollout.as_ref().is_some_and(|it| it.ended_servers.contains(vm)) {
+            if !is_deleted {
+                self.count_failure();
+            }
+            _ = self.amend_rollout(|it| _ = it.ended_servers.remove(vm));
+        }
     }
 
     /// Stores an order for a move that others have started, once both its hosts report it.
@@ -149,6 +170,9 @@ impl Fleet {
             self.hosts.get_mut(name).map(|host| host.listed.insert(id));
         }
         self.infer_counted_doubts();
+        for vm in self.rollout.as_ref().map(|it| it.ended_servers.clone()).unwrap_or_default() {
+            self.judge_ended_server(&vm, false);
+        }
         self.moves.ids().into_iter().for_each(|id| self.retire_if_unlisted(id, false));
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use decant_api::agent::SourceLoss;
-use decant_api::{Migration, MigrationId, Parameters, Phase};
+use decant_api::{Migration, MigrationId, Phase};
 use decant_core::timeout::SourceState;
 
 use super::moves::{MoveRecord, Watch};
@@ -65,10 +65,7 @@ impl Fleet {
         let view = paused(&record.destination)?;
         let (destination, parameters, stalled_s) =
             (view.destination.clone(), view.parameters, view.stalled_s);
-        // An agent of 39a7c91 keeps the timeout by itself, and cannot be told.
-        let can_be_told = (self.hosts.get(&destination).filter(|host| host.reachable))
-            .and_then(|host| host.report.as_ref())
-            .is_some_and(|report| report.parameters_version >= Parameters::TIMED_BY_CONTROLLER);
+        let can_be_told = self.is_reachable(&destination);
         let source = self.source_state(record, stalled_s);
 
         let watch = &mut self.moves.get_mut(id)?.watch;

@@ -179,7 +179,6 @@ impl Fleet {
         let Some(intent) = self.rebalance.as_ref().filter(|it| it.ended_ms.is_none()) else {
             return;
         };
-        // Here and not at its start, since a controller of 39a7c91 may have started it.
         if self.is_rolling() {
             self.end_rebalance(true);
             return;
@@ -208,7 +207,7 @@ impl Fleet {
             // A plan that lacked any of these might end the rebalance too soon.
             && self.untold_ends().next().is_none()
             && !self.awaits_nova()
-            && !self.awaits_earlier_live_migrations()
+            && !self.is_new_to_nova()
             && !backoffs.any(|it| it.is_transient && it.until_ms > self.now_ms)
     }
 

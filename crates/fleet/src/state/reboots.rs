@@ -3,6 +3,8 @@
 //! The start lock, placement, the start of shut-down domains, `uncordon` and the status all ask
 //! [`HostRecord::may_reboot`], so that none of them opens a host that another holds to be closed.
 
+use decant_api::VmState;
+
 use super::{Error, Fleet, HostIntent, HostRecord};
 
 /// Why a host may reboot at any moment, whatever runs on it.
@@ -66,7 +68,7 @@ impl Fleet {
             Some(_) => host.is_empty() || host.was_drained() == Some(true),
             None if !host.has_drain() => return host.has_lock_part(true).then_some(false),
             // While a drain has VMs left, an operator may have to restart one.
-            None if host.occupants().next().is_some() => {
+            None if host.live_copies().any(|it| it.state != VmState::Incoming) => {
                 return (host.refuses_starts() == Some(true)).then_some(false);
             }
             None => host.is_empty(),

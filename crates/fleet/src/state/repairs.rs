@@ -92,19 +92,26 @@ impl Fleet {
 
     /// Whether a move took its VM from `host`, or else left that host its home. `None` in any doubt.
     fn has_left(&self, host: &str, id: MigrationId) -> Option<bool> {
-        let Some(record) = self.moves.get(id) else {
-            let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
-            return outcome.failure.is_none().then_some(true);
+        let (has_left, attempt) = match self.moves.get(id) {
+            Some(record) if record.attempt.destination == host => return self.has_returned(record),
+            Some(record) => {
+                let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
+                (record.has_left_its_source()?, Some((&attempt.vm, attempt.epoch)))
+            }
+            None => {
+                let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
+                (
+                    outcome.has_left_its_source()?,
+                    outcome.summary.as_ref().map(|it| (&it.vm, it.epoch)),
+                )
+            }
         };
-        if record.attempt.destination == host {
-            return self.has_returned(record);
-        }
-        let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
         let is_elsewhere = |copy: &Vm| copy.host != host && copy.state != VmState::Failed;
         // Autostart must not come back to a host that the VM has left since, by whatever means.
-        let is_home = self.moves.last_epoch(&attempt.vm) == attempt.epoch
-            && !self.copies_of(&attempt.vm).any(is_elsewhere);
-        record.has_left_its_source().filter(|&has_left| has_left || is_home)
+        let is_home = |(vm, epoch): (&String, u64)| {
+            self.moves.last_epoch(vm) == epoch && !self.copies_of(vm).any(is_elsewhere)
+        };
+        (has_left || attempt.is_some_and(is_home)).then_some(has_left)
     }
 
     /// Whether a move has failed in its handover, and its source has had the VM again since. Only then is

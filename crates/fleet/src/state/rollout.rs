@@ -67,6 +67,7 @@ impl Fleet {
             started_ms: now_ms,
             ended_ms: None,
             failures: 0,
+            ended_servers: BTreeSet::new(),
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
             patched_and_removed: BTreeSet::new(),
             has_install_hook: self.hooks.installs,
@@ -532,7 +533,10 @@ impl Fleet {
     }
 
     /// Changes the rollout, if it has not ended.
-    fn amend_rollout(&mut self, change: impl FnOnce(&mut RolloutIntent)) -> Result<(), Error> {
+    pub(super) fn amend_rollout(
+        &mut self,
+        change: impl FnOnce(&mut RolloutIntent),
+    ) -> Result<(), Error> {
         let rollout = self.rollout.as_ref().filter(|rollout| rollout.ended_ms.is_none());
         let mut rollout = rollout.ok_or(Error::NoRollout)?.clone();
         change(&mut rollout);

@@ -9,8 +9,8 @@ use decant_api::rebalance::Stranded;
 use decant_api::{FailureKind, Vm, VmOutcome, VmState, word};
 
 use super::registry::is_entry_of;
-use super::{Bookmark, Fleet};
-use crate::planner::{Key, Origins};
+use super::{Bookmark, Fleet, HostRecord};
+use crate::planner::{Key, Mobility, Origins};
 
 /// A VM, a source and a destination.
 pub(super) type Route = [String; 3];
@@ -21,26 +21,37 @@ impl Fleet {
     pub(super) fn add_not_back(&self, origins: &Origins, stranded: &mut Stranded) -> Vec<Route> {
         let (moving, cut_off) = self.moving_and_cut_off();
         let mut settling = Vec::new();
-        for vm in self.best_copies(self.suspect_names(|host| !host.reachable)) {
+        for vm in
+            self.best_copies(self.suspect_names(|host| !host.reachable || host.is_in_motion()))
+        {
             let (Vm { spec, host, state, reason, .. }, name) = (vm.as_ref(), &vm.spec.name);
             let traces = self.entries_of(name).map(|it| it.1).chain(self.copies_of(name));
             let traces = traces.filter(|it| is_entry_of(it, spec)).map(|it| &it.host);
             let origin = [host].into_iter().chain(traces).find_map(|it| origins.of_spec(spec, it));
             let Some(origin) = origin else { continue };
             let runs = matches!(state, VmState::Running | VmState::Paused);
+            let is_at_rest = |it: &HostRecord| {
+                it.reachable && it.occupant(name).is_none_or(|(_, it)| it != Mobility::Leaving)
+            };
+            let is_settling = || {
+                (!runs || self.hosts.get(host).is_some_and(|it| it.departing.contains(name)))
+                    && self.copies_of(name).all(|it| self.is_reachable(&it.host))
+                    && self.is_settling(name)
+            };
             let why = match cut_off.get(name) {
-                _ if runs && self.is_reachable(host) || moving.iter().any(|it| it[0] == *name) => {
+                _ if runs && self.hosts.get(host).is_some_and(is_at_rest)
+                    || moving.iter().any(|it| it[0] == *name) =>
+                {
                     continue;
                 }
                 Some(why) => why.clone(),
-                None if runs && origin == Key::of(host) => continue,
-                None if runs => format!("its host `{host}` does not answer"),
-                None if self.is_settling(name)
-                    && self.copies_of(name).all(|it| self.is_reachable(&it.host)) =>
-                {
+                None if is_settling() => {
                     settling.push([name, host, host].map(String::clone));
                     continue;
                 }
+                None if runs && origin == Key::of(host) => continue,
+                None if runs && self.is_reachable(host) => "Nova is busy with it".into(),
+                None if runs => format!("its host `{host}` does not answer"),
                 None => {
                     let reason = reason.as_ref().map_or(String::new(), |it| format!(": {it}"));
                     format!("it is listed as {} on host `{host}`{reason}", word(state))

@@ -86,7 +86,6 @@ pub(super) fn validate(
         free_disk,
         untidy,
         engine_refusals,
-        parameters_version,
         ..
     } = &mut delta.report;
     untidy.truncate(MAX_VMS);
@@ -123,9 +122,6 @@ pub(super) fn validate(
             return Err(ReportError::UnknownState(vm.spec.name.clone()));
         }
         vm.reason.iter_mut().for_each(make_printable);
-        if *parameters_version < Parameters::TIMED_BY_CONTROLLER {
-            vm.spec.parameters.renew_default_timeout();
-        }
     }
     migrations.iter_mut().try_for_each(|view| validate_migration(view, reporter))
 }

@@ -50,6 +50,8 @@ pub struct Cloud {
     pub cell_outage: usize,
     /// A migration that fails has no failed step, as when libvirt has refused it.
     pub fails_in_libvirt: bool,
+    /// The records of the migrations under way name no destination yet.
+    pub is_scheduling: bool,
     pub forbids_switches: bool,
     /// Someone disables the service of `c`, just after the next list of all has been made.
     pub is_c_about_to_be_disabled: bool,
@@ -94,7 +96,7 @@ impl Cloud {
         let mut report = Report {
             host: host.into(),
             capacity_mib: 10,
-            verifies_disks: true,
+            parameters_version: decant_api::Parameters::VERSION,
             vmms: vec!["libvirt".into()],
             cloud: Some("it has `proxy_socket` set".into()),
             vms: self
@@ -190,6 +192,14 @@ impl Cloud {
                 let mut resize = running("1", SystemTime::UNIX_EPOCH);
                 resize["status"] = "finished".into();
                 all.extend(self.has_resize.then_some(resize));
+                if query.get("status").is_some_and(|it| it == "accepted") {
+                    let moving = self.servers.iter().filter(|it| it.1.moving_to.is_some());
+                    all = Vec::from_iter(moving.filter(|_| self.is_scheduling).map(|(id, _)| {
+                        let mut it = running(id, SystemTime::now());
+                        it["status"] = "accepted".into();
+                        it
+                    }));
+                }
                 // Two migrations a page.
                 all.iter_mut().enumerate().for_each(|(at, it)| it["uuid"] = at.to_string().into());
                 let first = query.get("marker").map_or(0, |it| it.parse::<usize>().unwrap() + 1);

@@ -316,6 +316,18 @@ async fn a_drain_waits_only_for_the_servers_that_were_being_placed_when_it_began
     site.await_drained().await;
 }
 
+#[tokio::test]
+async fn a_migration_whose_record_names_no_destination_yet_may_be_bound_for_any_host() {
+    let (cloud, nova, _directory) = client().await;
+    cloud.lock().is_slow = true;
+    cloud.lock().servers.get_mut("2").unwrap().moving_to = Some("b".into());
+    cloud.lock().is_scheduling = true;
+    let expected = nova.servers_being_placed().await.unwrap();
+    assert_eq!(nova.servers_at("c.example", &expected).await.unwrap().len(), 1);
+    cloud.lock().is_scheduling = false;
+    assert_eq!(nova.servers_at("c.example", &expected).await.unwrap(), []);
+}
+
 fn move_to_b() -> LiveMigration {
     LiveMigration {
         vm: decant_api::VmSpec::new("instance-1", 1, "libvirt"),

@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
+use decant_api::agent::FailedCheck;
 use decant_api::controller::{
     AddHost, Consolidate, Consolidation, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm,
     StartDrain, StartVm,
@@ -161,6 +162,9 @@ routes! {
     /// Show what a drain would do
     DRAIN_PLAN = GET "/v2/hosts/{name}/drain" as OPERATOR_READ,
         fn drain_plan(name: &str) gives DrainPlan;
+    /// Have other hosts try a host's migration address, and say why if none reaches it
+    CHECK_MIGRATION_ADDRESS = GET "/v2/hosts/{name}/migration-address" as OPERATOR_READ,
+        fn check_migration_address(name: &str) lists FailedCheck;
     /// Watch a host
     WATCH_HOST = GET "/v2/hosts/{name}/watch" as OPERATOR_READ,
         fn watch_host(name: &str) streams Host;

@@ -60,11 +60,6 @@ pub struct Settings {
     // changing the planner or the rehearsal. See journal/one-leader.md.
     #[arg(long)]
     dry_run: bool,
-    /// Have the stand-ins report as often, and as much, as agents of 39a7c91 do
-    // Shows what a fleet costs before its agents are upgraded. Off because that lasts one night.
-    // Use it after changing how reports are taken in. See journal/one-leader.md.
-    #[arg(long)]
-    released_agents: bool,
     /// Run the rollout to its end, and kill the leader once more when nine tenths are patched
     // Shows what a night's history of moves costs. Off because it takes ten times as long. Use it
     // after changing what is kept of a move. See journal/one-leader.md.
@@ -94,7 +89,7 @@ struct Run {
 
 /// Call it once, in a sandbox.
 pub fn run(settings: Settings, options: Options) -> Result<Report> {
-    let Settings { hosts, vms, speed, seed, released_agents, .. } = settings;
+    let Settings { hosts, vms, speed, seed, .. } = settings;
     progress(format_args!("starting {hosts} stand-ins of {vms} VMs each"));
     let hooks = Path::new(DIRECTORY).join("hooks");
     fs::write(&hooks, "")?;
@@ -109,7 +104,7 @@ pub fn run(settings: Settings, options: Options) -> Result<Report> {
     let _in_runtime = runtime.enter();
 
     let zone = Zone::draw(hosts, vms.into(), speed.into(), seed);
-    runtime.spawn(routes::serve(zone.clone(), &trust, released_agents)?);
+    runtime.spawn(routes::serve(zone.clone(), &trust)?);
     runtime.spawn(zone.clone().keep_moving());
     let patched = zone.clone();
     let reboot = move |host: &str| {

@@ -30,15 +30,11 @@ use crate::testbed::Trust;
 /// About the length of a cloud's domain XML.
 const XML_BYTES: usize = 6000;
 
-/// Serves for ever. `as_released` has every stand-in pace its reports as an agent of 39a7c91 does.
+/// Serves for ever.
 ///
 /// One listener serves all, so that a host costs this process one descriptor.
-pub fn serve(
-    zone: Arc<Zone>,
-    trust: &Trust,
-    as_released: bool,
-) -> Result<impl Future<Output = ()> + use<>> {
-    let router = router(as_released).with_state(zone.clone());
+pub fn serve(zone: Arc<Zone>, trust: &Trust) -> Result<impl Future<Output = ()> + use<>> {
+    let router = router().with_state(zone.clone());
     let server = |host: &StandIn| {
         Ok(Server::new(trust.identity(&Principal::Host(host.name.clone()))?, router.clone()))
     };
@@ -69,9 +65,8 @@ async fn ignore(mut socket: TcpStream) {
     _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
 }
 
-fn router(as_released: bool) -> Router<Arc<Zone>> {
+fn router() -> Router<Arc<Zone>> {
     let follow = async move |at: Addressee, Query(pace): Query<Pace>| {
-        let pace = if as_released { Pace::default() } else { pace };
         let (reporter, mut sent) = (at.clone(), Report::default());
         let bare =
             deltas(at.host().changes.subscribe(), pace, move || reporter.host().bare_report());

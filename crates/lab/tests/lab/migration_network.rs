@@ -90,7 +90,7 @@ fn a_dry_run_finds_a_migration_address_that_is_nobodys_or_another_hosts() {
 }
 
 #[test]
-fn a_patched_host_fails_its_checks_while_it_lacks_its_migration_address() {
+fn a_host_fails_the_doctor_and_a_rollouts_checks_while_it_lacks_its_migration_address() {
     in_sandbox(|options| {
         let rig = &start_hosts(Options { patch_hook: vec!["true".into()], ..options })?;
         for (host, ip) in ADDRESSES {
@@ -102,6 +102,9 @@ fn a_patched_host_fails_its_checks_while_it_lacks_its_migration_address() {
         });
         let rollout = "rollout start b --no-reboot --no-doctor";
         rig.run("b", "ip address flush dev fast")?;
+        let (code, said) = decant(rig, "doctor")?;
+        let cause = "cannot reach host `b` at its migration address";
+        ensure!(code == Some(1) && said.contains(cause), "{code:?}: {said}");
         let (code, said) = decant(rig, &format!("{rollout} --check-timeout 1s"))?;
         let cause = "left cordoned: it failed its checks: host `a`: it cannot reach host `b`";
         ensure!(code == Some(1) && said.contains(cause), "{code:?}: {said}");

@@ -15,6 +15,7 @@ use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use decant_api::agent::FailedCheck;
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
 };
@@ -54,6 +55,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) 
         .on(route::HOST_MIGRATIONS, host_migrations)
         .on(route::CORDON, |at, name| amend(at, name, Fleet::cordon))
         .on(route::UNCORDON, uncordon)
+        .on(route::CHECK_MIGRATION_ADDRESS, check_migration_address)
         .on(route::DRAIN_PLAN, drain_plan)
         .on(route::DRAIN, drain)
         .on(route::START_VM, start_vm)
@@ -142,6 +144,17 @@ async fn host_migrations(
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
     Ok(Json(leader.rehearse_drain(&name).await?))
+}
+
+async fn check_migration_address(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+) -> Reply<Vec<FailedCheck>> {
+    leader.read(|fleet| fleet.host(&name))?;
+    let cause = leader.check_migration_address(&name).await.err();
+    let failed =
+        cause.map(|it| FailedCheck { check: "migration address".into(), detail: it.to_string() });
+    Ok(Json(Vec::from_iter(failed)))
 }
 
 async fn add_host(
@@ -241,14 +254,7 @@ async fn destroy_failed_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
 ) -> Result<(), ErrorResponse> {
-    let (target, discards) = leader.update(|fleet| fleet.destroy_failed_vm(&name))?;
-    for (host, discard) in discards {
-        // The outcome is judged by what is left, as above.
-        let _ = leader
-            .command(&host, async |agent| agent.resolve_vm(target.name(), &discard).await)
-            .await;
-    }
-    leader.update(|fleet| fleet.confirm_destroyed(&target))?;
+    leader.destroy_failed_vm(&name).await?;
     leader.saved().await
 }
 

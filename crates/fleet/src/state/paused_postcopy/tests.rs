@@ -1,4 +1,4 @@
-use decant_api::agent::{Attempt, Report};
+use decant_api::agent::Attempt;
 use decant_api::{VmOutcome, VmState};
 
 use super::*;
@@ -141,29 +141,6 @@ fn removing_the_source_ends_the_guest_at_once_but_a_source_that_was_never_added_
         (Script::without_the_vm(), Attempt { source: "c".into(), ..attempt });
     script.says("b", Some((VmState::Postcopy, 2)), stalled(&stranger, AN_HOUR_S));
     assert_eq!(verdict(&mut script, |_| {}), None);
-}
-
-#[test]
-fn a_destination_of_39a7c91_is_left_to_its_own_timer() {
-    let (mut script, attempt) = paused_postcopy();
-    let report = script.report("b", Some((VmState::Postcopy, 2)), stalled(&attempt, 2));
-    script.fleet.handle_report(Report { parameters_version: 1, ..report });
-    script.reboots("a");
-    assert_eq!(verdict(&mut script, |_| {}), None);
-}
-
-#[test]
-fn a_vm_that_leaves_an_agent_of_39a7c91_gets_todays_default_timeout_for_that_releases() {
-    for (parameters_version, expected_ms) in [(1, 600_000), (Parameters::VERSION, 30_000)] {
-        let mut script = Script::new();
-        let mut report = script.report("a", Some((VmState::Running, 1)), None);
-        report.vms[0].spec.parameters.postcopy_timeout_ms = Some(30_000);
-        script.fleet.handle_report(Report { parameters_version, ..report });
-        script.drain("a");
-        let Attempt { parameters, vm, .. } = script.expect_move();
-        let timeouts = [parameters, vm.parameters].map(|it| it.postcopy_timeout_ms);
-        assert_eq!(timeouts, [Some(expected_ms); 2]);
-    }
 }
 
 /// Its commit was lost, so the guest is paused on the source and runs nowhere.

@@ -1,0 +1,9 @@
+# RC3. A guest that stayed has its only disk left set aside
+
+**Found by** the tester of the record on etcd. The source lost power in the pause. Before it was back, the destination rebooted and the controller restarted.
+
+**Cause.** The source asks the controller what became of the VM. Only the destination's own report could answer that it never left.
+
+**Fix.** The stored outcome answers too. One that is `lost` now stores whether the guest never ran on the destination.
+
+**Test.** `a_source_that_asks_is_told_that_its_vm_never_left_though_only_the_store_knows`.
