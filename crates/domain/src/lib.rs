@@ -17,6 +17,7 @@ mod copy;
 pub mod definition;
 mod destination;
 mod disks;
+mod interfaces;
 mod job;
 mod leases;
 mod metadata;
@@ -102,7 +103,8 @@ pub struct Libvirt {
     /// The QEMU binaries that an arriving domain may name.
     pub emulators: Vec<PathBuf>,
     /// The networks, bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
-    pub interfaces: Vec<String>,
+    /// Without a list, an untrusted host's domain may name only those that are plainly for guests.
+    pub interfaces: Option<Vec<String>>,
     /// Consents to starting XML that is not known to be safe. Its value is not used.
     pub fallback_uri: Option<String>,
     /// Where QEMU's own stream goes, if that is not to be through the agents.
@@ -149,11 +151,7 @@ impl Default for Libvirt {
             emulators: ["/usr/bin/qemu-system-x86_64", "/usr/bin/kvm", "/usr/libexec/qemu-kvm"]
                 .map(PathBuf::from)
                 .into(),
-            // A narrower list keeps a hostile source's domain off other networks; the gain was not
-            // measured. Off because no default can tell the guests' bridges from others. Set it if
-            // the host has a bridge that guests must not join. See
-            // journal/bug-k38-another-vms-disk-or-tap.md.
-            interfaces: vec!["*".into()],
+            interfaces: None,
             // Moves the domains whose XML is not known to be safe. Off because other hosts' XML then
             // reaches this host's libvirtd unchecked. Set it if a dry run shows such domains. See
             // journal/one-move.md.
@@ -301,7 +299,7 @@ impl Libvirt {
             devices,
             storage_servers,
             emulators,
-            interfaces,
+            interfaces: interfaces.as_deref().unwrap_or(&["*".into()]),
             libraries: &LIBRARIES,
         }
         .vet(xml)

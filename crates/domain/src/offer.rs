@@ -108,7 +108,11 @@ impl Accepted {
         }
         let list = |mut it: Connection| Inventory::of_host(&mut it, |it| it.name != domain.name);
         let wanted = Wanted { domain, taps: parsed.taps().collect(), files: [&files, &defined] };
-        for other in libvirt.connect().and_then(list).map_err(|error| error.to_string())? {
+        let others = libvirt.connect().and_then(list).map_err(|error| error.to_string())?;
+        for text in definition.iter().chain([&xml]) {
+            libvirt.check_default_interfaces(&parse(text)?, &others)?;
+        }
+        for other in others {
             if let Some(taken) = wanted.taken_from(&other, &libvirt.directories) {
                 let name = other.domain.name;
                 return Err(format!("{taken} belongs to `{name}` on this host").into());
@@ -250,19 +254,6 @@ fn parse(text: &str) -> Result<DomainXml<'_>, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "any bridge is allowed")]
-    fn known_issue_k38_a_domain_may_join_any_bridge_until_interfaces_is_set() {
-        let joins = |libvirt: Libvirt| {
-            let xml = "<domain type='qemu'><name>web</name><devices><interface type='bridge'>\
-                       <source bridge='management'/><model type='virtio'/></interface></devices></domain>";
-            libvirt.vet(&parse(xml).unwrap()).for_engine(false)
-        };
-        let listed = Libvirt { interfaces: vec!["br0".into()], ..Libvirt::default() };
-        assert!(joins(listed).unwrap_err().contains("management"));
-        assert!(joins(Libvirt::default()).is_err(), "any bridge is allowed");
-    }
 
     #[test]
     fn an_arriving_domain_takes_no_tap_and_no_written_file_of_another() {

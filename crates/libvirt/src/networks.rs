@@ -8,6 +8,11 @@ impl DomainXml<'_> {
         self.all("devices/interface/source").filter_map(|source| source.attribute("network"))
     }
 
+    /// Every bridge that its NICs name.
+    pub fn bridges(&self) -> impl Iterator<Item = &str> {
+        self.all("devices/interface/source").filter_map(|source| source.attribute("bridge"))
+    }
+
     /// The bridges and macvtap parents that its other NICs name. A running domain's XML also shows the
     /// device behind a network of libvirt's, but each host has its own for that.
     pub fn network_devices(&self) -> impl Iterator<Item = &str> {

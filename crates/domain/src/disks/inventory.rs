@@ -18,6 +18,7 @@ pub(crate) struct Inventory {
     pub overwritten: Vec<PathBuf>,
     pub disks: Vec<Disk>,
     pub taps: Vec<String>,
+    pub bridges: Vec<String>,
 }
 
 impl Inventory {
@@ -65,13 +66,15 @@ impl Inventory {
                 }));
             }
         }
-        Self { is_active, disks, taps: xml.taps().map(String::from).collect(), ..this }
+        let taps = xml.taps().map(String::from).collect();
+        Self { is_active, disks, taps, bridges: xml.bridges().map(String::from).collect(), ..this }
     }
 
     /// Of a domain that libvirt does not list yet, and whose arrival will overwrite these files.
     pub fn of_files(domain: Domain, overwritten: Vec<PathBuf>) -> Self {
         let files = overwritten.iter().cloned().map(written).collect();
-        Self { domain, is_active: true, files, overwritten, disks: Vec::new(), taps: Vec::new() }
+        let (disks, taps, bridges) = Default::default();
+        Self { domain, is_active: true, files, overwritten, disks, taps, bridges }
     }
 }
 

@@ -115,6 +115,7 @@ impl Rig {
             local_directories = [LOCAL_DIRECTORY]
             // Each host's daemon serves the same file of the shared storage.
             vouched_servers = ["/run/*"]
+            interfaces = ["*"]
             fallback_uri = "qemu+tcp://{host}/system"
             fallback_plaintext = true
         };
