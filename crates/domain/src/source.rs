@@ -33,6 +33,7 @@ use crate::disks::bitmap_storage::{spares, store_again};
 use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
+use crate::disks::network::samples::{self, Sampler};
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::owners::DiskOwner;
@@ -69,6 +70,8 @@ pub struct Departure {
     disks: Disks,
     /// Empty in a later agent.
     servers: ServerWatch,
+    /// Empty in a later agent too.
+    sampler: Sampler,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
     /// Is told the stamp of that definition at the pause.
@@ -224,7 +227,12 @@ impl Departure {
         } else {
             Disks::Drain
         };
-        Self::start(copy, Some(job), saver, (disks, Mirror::new(mirrored)), Some(offer))
+        let is_copied = |disk: &Disk| {
+            copied.contains(&&*disk.target) || offer.stream.iter().any(|it| qemu::copies(it, disk))
+        };
+        let sampler =
+            Sampler::start(&mut job, &copy.domain, is_copied).map_err(|it| failed(&it))?;
+        Self::start(copy, Some(job), saver, (disks, Mirror::new(mirrored), sampler), Some(offer))
     }
 
     /// Has `note` called, before the commit, with the stamp of the definition that the move may remove.
@@ -252,14 +260,20 @@ impl Departure {
         if copy.side() == Side::Source(Pause::Saved) && !is_still_paused {
             copy.set_side(Side::Source(Pause::Broken))?;
         }
-        Self::start(copy, None, None, (Disks::Drain, Mirror::new(Vec::new())), None)
+        Self::start(
+            copy,
+            None,
+            None,
+            (Disks::Drain, Mirror::new(Vec::new()), Sampler::default()),
+            None,
+        )
     }
 
     fn start(
         copy: DomainCopy,
         job: Option<Job>,
         saver: Option<Saver>,
-        (disks, mirror): (Disks, Mirror),
+        (disks, mirror, sampler): (Disks, Mirror, Sampler),
         offer: Option<&Offer>,
     ) -> Result<Arc<Self>, Error> {
         let offered_definition = offer.and_then(|offer| offer.definition.clone());
@@ -283,6 +297,7 @@ impl Departure {
             relay,
             disks,
             servers,
+            sampler,
             offered_definition,
             on_stamp,
         };
@@ -510,6 +525,17 @@ impl Departure {
         Ok(reply)
     }
 
+    fn stop_sampling(&self) -> Result<(), Error> {
+        let qemu = (&self.copy.domain, self.copy.process()?);
+        if self.sampler.is_empty() && !samples::has_server(qemu.1) {
+            return Ok(());
+        }
+        let mut connection = self.copy.connect("resume")?;
+        self.sampler.stop(&mut connection, qemu.0);
+        samples::stop_leftover_server(&mut connection, qemu);
+        Ok(())
+    }
+
     fn relay(&self) -> Result<&dyn Relay, Error> {
         let relay = self.relay.get().map(Arc::as_ref);
         relay.ok_or_else(|| Error::failed("reach its destination", "its move has not started"))
@@ -596,6 +622,9 @@ impl Vmm for Departure {
                 .map_err(|error| self.copy.blame(ACTION, error))?,
             (None, sending) => sending.as_ref().and_then(Sending::take_state).ok_or_else(ended)?,
         };
+        let qemu = (&self.copy.domain, self.copy.process()?);
+        let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, qemu)).transpose();
+        let note = note.map_err(|error| self.copy.blame("hand its disks over", error))?;
         self.set_pause(Pause::Saved)?;
         // The move's guard ends the job before it reads the record. If it has, the guest may be running
         // here, and this state goes nowhere.
@@ -604,7 +633,9 @@ impl Vmm for Departure {
             return Err(self.copy.blame(ACTION, "its job in libvirt has ended"));
         }
         let is_suspended = self.copy.record().is_suspended;
-        Ok(if is_suspended { suspension::mark(&stream, self.copy.is_streamed()) } else { stream })
+        let is_streamed = self.copy.is_streamed();
+        let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
+        Ok(note.map(|it| samples::with_note(&state, &it, is_streamed)).unwrap_or(state))
     }
 
     fn load(&self, _: &[u8]) -> Result<(), Error> {
@@ -755,7 +786,9 @@ impl Mover for Departure {
     fn conclude(&self, end: End) -> Result<(), Error> {
         self.saver.lock().take();
         if end == End::Runs {
-            self.resume().or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) })?;
+            self.resume()
+                .and_then(|()| self.stop_sampling())
+                .or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) })?;
         }
         suspension::end(&self.copy.domain);
         if end == End::Runs {

@@ -39,6 +39,8 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::network::destination::while_probing;
+use crate::disks::network::samples::samples_in;
+use crate::disks::proven_files::ProvenFiles;
 use crate::disks::space::Booking;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
@@ -198,6 +200,12 @@ impl Vmm for Arrival {
     fn load(&self, state: &[u8]) -> Result<(), Error> {
         if suspension::is_marked(state, self.copy.is_streamed()) {
             self.copy.change(|record| Record { stays_paused: true, ..record })?;
+        }
+        let samples = samples_in(state, self.copy.is_streamed());
+        let samples = samples.map_err(|error| Error::failed("load the state", error))?;
+        if !samples.is_empty() {
+            let proven = self.copy.record().proven.map(|it| ProvenFiles { samples, ..it });
+            self.copy.change(|record| Record { proven, ..record })?;
         }
         let mut waiting = self.waiting.lock();
         let load = || {

@@ -447,6 +447,7 @@ impl ArrivingDisks {
             uuid: self.domain.uuid.0,
             images,
             nodes,
+            samples: Vec::new(),
             bitmaps: self.bitmaps.clone(),
             broken_bitmaps: has_unlocked_qcow2.then(|| self.broken_bitmaps.clone()),
             others,

@@ -19,6 +19,7 @@ use crate::disks::error::DiskError;
 use crate::disks::guest_state::GuestState;
 use crate::disks::left_behind::forget_arrival;
 use crate::disks::network::destination::{ProvenNode, check_nodes};
+use crate::disks::network::samples::{self, Sample};
 use crate::disks::own_files::{OwnFiles, rename};
 use crate::disks::space::Booking;
 
@@ -31,6 +32,9 @@ pub struct ProvenFiles {
     /// The proven images that are on the network.
     #[serde(default)]
     pub(crate) nodes: Vec<ProvenNode>,
+    /// What the source has read of them in the pause.
+    #[serde(default)]
+    pub(crate) samples: Vec<Sample>,
     /// The bitmaps that the shared images must have.
     #[serde(default)]
     pub(crate) bitmaps: Vec<String>,
@@ -130,6 +134,7 @@ impl ProvenFiles {
         pid: i32,
     ) -> Result<(), DiskError> {
         check_nodes(&self.nodes, libvirt, (domain, pid))?;
+        samples::compare(&self.samples, libvirt, (domain, pid))?;
         check_loaded((&self.bitmaps, self.broken_bitmaps.as_deref()), libvirt, domain)
     }
 
@@ -199,6 +204,7 @@ mod tests {
             uuid: [0; 16],
             images: images.into(),
             nodes: vec![],
+            samples: vec![],
             bitmaps: vec![],
             broken_bitmaps: None,
             others: vec![],

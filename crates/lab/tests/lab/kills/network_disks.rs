@@ -371,25 +371,44 @@ fn a_shareable_disk_moves_to_the_host_of_its_other_user() {
     });
 }
 
-/// No look from a host tells these disks from the guest's own.
+/// Gives each of two guests a disk that no look from a host tells from its own: `web`'s RBD image loses
+/// its name to a clone, and `b` translates the address of `db`'s target.
+fn boot_with_doubles(rig: &Rig, carrier: MigrationEngine) -> Result<[Guest; 2]> {
+    let guests = [boot(rig, "web", Rbd, Decant)?, boot(rig, "db", Iscsi, carrier)?];
+    rig.storage()?.script("rbd rename vms/web vms/old; rbd cp --no-progress vms/old vms/web")?;
+    let chain = format!("type nat hook output priority 0; tcp dport 3260 dnat to {SECOND};");
+    rig.script("b", &format!("nft 'table ip lab {{ chain out {{ {chain} }}; }}'"))?;
+    guests.iter().try_for_each(|it| it.await_tick(rig).and_then(|()| it.await_tick(rig)))?;
+    Ok(guests)
+}
+
 #[test]
-fn known_issue_a_guest_moves_onto_a_disk_that_has_taken_its_name_or_its_address() {
+fn a_disk_that_has_taken_the_name_or_the_address_of_the_guests_is_not_resumed_on() {
     in_sandbox(|options| {
-        let Table { rig, .. } = &table(Victim::Controller, options)?;
-        let guests = [boot(rig, "web", Rbd, Decant)?, boot(rig, "db", Iscsi, Decant)?];
-        rig.storage()?.script("rbd rename vms/web vms/old")?;
-        rig.storage()?.serve(Rbd, "web", MIB)?;
+        let table @ Table { rig, .. } = &table(Victim::Controller, options)?;
         StorageServer::start(&rig.testbed, ("other", SECOND), None)?.serve(Iscsi, "db", MIB)?;
-        let chain = format!("type nat hook output priority 0; tcp dport 3260 dnat to {SECOND};");
-        rig.script("b", &format!("nft 'table ip lab {{ chain out {{ {chain} }}; }}'"))?;
-        guests.iter().try_for_each(|guest| {
+        boot_with_doubles(rig, Libvirt)?.iter().try_for_each(|guest| {
             rig.settle(&guest.name)?;
-            let (has_moved, said) = decant(rig, &format!("vm migrate {} --to b", guest.name))?;
-            ensure!(has_moved, "the issue may be fixed: {said}");
-            rig.retry("the guest to read the other disk", || {
-                ensure!(fs::read_to_string(&guest.console)?.contains("DISK is wrong"));
-                Ok(())
-            })
+            table.order(&guest.name, "b");
+            let failure = last_move(rig, guest)?.failure.context("it has moved")?;
+            ensure!(failure.message.contains("holds other data here"), "{failure:?}");
+            guest.check_at_rest(rig)
+        })
+    });
+}
+
+#[test]
+fn known_issue_a_call_that_is_passed_on_moves_a_guest_onto_a_disk_that_has_taken_its_address() {
+    in_sandbox(|options| {
+        let rig = &Rig::start_proxied(2, 10.0, options)?;
+        connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
+        StorageServer::start(&rig.testbed, ("other", SECOND), None)?.serve(Iscsi, "db", MIB)?;
+        let [_, guest] = boot_with_doubles(rig, Decant)?;
+        let xml = rig.virsh("a", "dumpxml --migratable db")?;
+        call_proxy(rig, "db", "--listen-address 0.0.0.0", xml).context("the issue may be fixed")?;
+        rig.retry("the guest to read the other disk", || {
+            ensure!(fs::read_to_string(&guest.console)?.contains("DISK is wrong"));
+            Ok(())
         })
     });
 }
