@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority
+# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority|kept-address
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -53,7 +53,7 @@ n9)
     [ -z "$found" ] || bug "$found" ;;
 several)
     stand_in ssh '[ "$1" != -n ] || shift; [ "$1" != down ] || exit 255; shift; cd; bash -c "$*"'
-    stand_in decant '[ "$1" = host ] || exec real-decant "$@"; echo "$*" >>~/added'
+    stand_in decant '[ "$1" = host ] || exec real-decant "$@"; [ "$2" != add ] || echo "$*" >>~/added'
     ! enroll --storage '/srv/my "vms"' --local-storage /var/lib/libvirt/images --rack r1 down 2>said && grep -q 'not set up.*: down\.' said || bug "the bad host is not named"
     [ "$(cat ~/added)" = 'host add a a:7401 --rack r1' ] || bug "the good host was not added, or the bad one was"
     python3 -c 'import sys, tomllib; t = tomllib.load(open(sys.argv[1], "rb"))["vmm"]["libvirt"]
@@ -76,6 +76,11 @@ follower)
     stand_in decant '[ "$1" = host ] || exec real-decant "$@"; echo "$DECANT_CONTROLLER" >~/asked'
     DECANT_CONTROLLER=127.0.0.1:7400,127.0.0.2:7400 enroll || setup_failed "enroll failed"
     [ "$(cat ~/asked)" = 127.0.0.1:7400,127.0.0.2:7400 ] || bug "only this machine's controller is asked" ;;
+kept-address)
+    printf 'NAME STATE VMS USED CAPACITY RACK ADDRESS\nab ready 0 0 B 1 GiB - 192.0.2.9:7401\na ready 0 0 B 1 GiB r:1 192.0.2.10:7501\n' >known
+    stand_in decant '[ "$1" = host ] || exec real-decant "$@"; [ "$2" = add ] && echo "$*" >>~/added || cat ~/known'
+    enroll || setup_failed "enroll failed"
+    [ "$(cat ~/added)" = 'host add a 192.0.2.10:7501' ] || bug "its address was replaced" ;;
 no-authority)
     mkdir /etc/decant/controller; touch /etc/decant/controller/ca.pem
     ! enroll && [ ! -e ~/certs ] && [ ! -e /etc/decant/host ] || bug "a second authority was made" ;;
