@@ -33,7 +33,7 @@ def test():
         wait(lambda: nova.said, 90, "the call's end")
         return ["the guest has ended, and its caller hears of a success"] * (nova.said == "success")
     a.slow(None)
-    wait(lambda: a.state() == "undefined", 120, "the move's end")
+    wait(lambda: a.state() == "shut off (migrated)", 120, "the move's end")
     if sys.argv[1] == "forgotten":
         a.kill("agent"), a.start("agent")
         wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 90, "the escort's end")

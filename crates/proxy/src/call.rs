@@ -29,6 +29,8 @@ pub enum Call {
     /// `MigratePerform3Params` or `MigratePerform3`: an order, or why decant cannot serve it; and
     /// what the agent must check if libvirt is to serve it.
     Perform(Handle, Result<Box<Order>, String>, Option<Box<Unserved>>),
+    /// `MigrateConfirm3Params` or `MigrateConfirm3`, of a guest that has left and is to be undefined.
+    ConfirmAndUndefine(Handle),
     /// `GetJobStats`, of the job under way.
     JobStats(Uuid),
     /// `GetJobStats`, of the last job.
@@ -94,6 +96,15 @@ impl Call {
                 Ok(Self::begin(handle, from.u64()? as u32))
             }
             216 => Self::decode_old_perform(from).map(Some),
+            218 | 307 => {
+                // Both end with the low word of their flags, and whether they cancel.
+                let (handle, rest) = (Handle::decode(from)?, from.clone().rest());
+                let mut end = Decoder::new(&rest[rest.len().saturating_sub(CONFIRMS_FLAGS)..]);
+                let (flags, is_cancelled) = (end.u32()?, end.u32()? != 0);
+                let undefines =
+                    flags & (flags::UNDEFINE_SOURCE | STARTS_NO_GUEST) == flags::UNDEFINE_SOURCE;
+                Ok((undefines && !is_cancelled).then_some(Self::ConfirmAndUndefine(handle)))
+            }
             298 => Ok(Some(match (Domain::decode(from)?.uuid, from.u32()?) {
                 (domain, 0) => Self::JobStats(domain),
                 (domain, _) => Self::LastJobStats(domain),
@@ -198,6 +209,17 @@ pub(crate) fn amend(
     let body = parameters.iter().fold(body, |to, (_, bytes)| to.fixed(bytes));
     call.body = body.bytes(cookie).u32(flags).finish();
     Ok(())
+}
+
+/// How many bytes before the end of their call the flags are.
+pub(crate) const PERFORMS_FLAGS: usize = 4;
+pub(crate) const CONFIRMS_FLAGS: usize = 8;
+
+/// Leaves the source's definition to the agent, which first has the destination sync its own.
+pub(crate) fn keep_definition(call: &mut Message, flags_from_end: usize) {
+    let start = call.body.len() - flags_from_end;
+    let mask = (!flags::UNDEFINE_SOURCE).to_be_bytes();
+    call.body[start..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte &= mask);
 }
 
 /// What `decode` gives, and the bytes that it has read.

@@ -46,6 +46,8 @@ struct State {
     is_abandoned: bool,
     /// Whether the job's caller has had it switch to postcopy.
     was_switched: bool,
+    /// Whether QEMU's stream has been told to end, with as long a pause as that takes.
+    is_forced: bool,
     /// Whether the job's caller has polled it, and is expected to again.
     is_polled: bool,
     /// See [`Job::retire`].
@@ -247,6 +249,14 @@ impl Job {
 
     pub fn on_switched(&self) {
         self.state.lock().was_switched = true;
+    }
+
+    pub fn set_forced(&self, is_forced: bool) {
+        self.state.lock().is_forced = is_forced;
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.state.lock().is_forced
     }
 
     pub fn has_completed(&self) -> bool {

@@ -183,6 +183,7 @@ impl Session {
             | Call::Resume(it) => self.jobs.find(it.domain.uuid),
             Call::Suspend(uuid) => self.own_job(*uuid).filter(|it| !it.is_past()),
             Call::Begin(_)
+            | Call::ConfirmAndUndefine(_)
             | Call::LastJobStats(_)
             | Call::Subscribe { .. }
             | Call::Unsubscribe(_) => None,
@@ -200,6 +201,7 @@ impl Session {
                 self.pass_on(&message, &[])
             }
             (Call::Begin(handle), _) => self.begin(handle, message),
+            (Call::ConfirmAndUndefine(handle), _) => self.confirm(handle, message),
             (Call::Perform(handle, order, unserved), None) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
                     match order {
@@ -223,7 +225,7 @@ impl Session {
                 &handle.clone(),
                 (message, slot),
                 move |this, call, _| match job.allows_postcopy {
-                    true => this.start_postcopy(&handle, &job, call),
+                    true => this.start_postcopy(&handle, job, call),
                     false => {
                         let why = "switching to post-copy requires migration to be started with \
                                    VIR_MIGRATE_POSTCOPY flag";
@@ -235,6 +237,10 @@ impl Session {
                 if let Some(job) = self.monitored_job(handle.domain.uuid) =>
             {
                 self.abort_own(job, message)
+            }
+            // As in a postcopy, a cloud's next step of the downtime changes nothing.
+            (Call::Steer(handle, Steer::MaxDowntime(_)), Some(job)) if job.is_forced() => {
+                self.start_postcopy(&handle, job, message)
             }
             (Call::Steer(_, steer), Some(job)) => {
                 self.ask(message, move |this, reply| match reply.status {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
-use decant_libvirt::{Connection, Domain, JobStats, Lifecycle, State, flags};
+use decant_libvirt::{Connection, Domain, JobStats, Lifecycle, State};
 use serde_json::json;
 
 use super::{Autostart, Error, Here, Record};
@@ -160,45 +160,33 @@ impl SourceCopy {
         Ok(store_again(connection, domain)?)
     }
 
-    /// Ends the sent copy. Its definition goes too if the caller asked, and the guest `is_elsewhere`.
+    /// Ends the sent copy, whose guest is known to be elsewhere or not.
     pub fn end(&mut self, is_elsewhere: bool) -> Result<(), Error> {
-        let stamp = self.latest_stamp()?;
-        let Self { libvirt, domain, record, .. } = self;
+        let Self { libvirt, domain, .. } = self;
         if is_elsewhere {
             note_completion(domain);
         }
-        let undefines =
-            is_elsewhere && record.undefines && definition::lock_unchanged(domain, Some(stamp))?;
-        let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
-        let ended =
-            Job::begin_again(libvirt, domain).and_then(|mut it| it.confirm(domain, flags, false));
-        definition::unlock(domain)?;
-        Ok(ended?)
+        Ok(Job::begin_again(libvirt, domain)?.confirm(domain, JOB, false)?)
     }
 
-    /// Leaves the definition as the caller asked, once the destination has the guest.
+    /// Takes autostart from the definition of a guest that has left, and removes that if it `is_replaced`.
     ///
     /// One with the same text may have come back with the guest, and be its only one by now. So unless it
     /// `is_spare`, only the very file that the call found is removed.
-    pub fn retire_definition(&mut self, is_spare: bool) -> Result<(), Error> {
+    pub fn retire_definition(&mut self, is_replaced: bool, is_spare: bool) -> Result<(), Error> {
         let latest = self.latest_stamp()?;
         let Self { connection, domain, record, .. } = self;
         note_completion(domain);
         if record.autostart && definition::is_unchanged(domain, Some(latest))? {
             definition::set_autostart(connection, domain, false)?;
         }
-        if record.undefines {
+        if is_replaced {
             let stamp = if is_spare { latest } else { record.stamp };
             definition::undefine_inactive(connection, domain, Some(stamp))?;
         }
         // The start blocker would keep the caller from undefining the domain.
         self.libvirt.tidy_disks();
         Ok(())
-    }
-
-    /// Whether the definition that the call found has been written again, unchanged.
-    pub fn is_rewritten(&mut self) -> Result<bool, Error> {
-        Ok(self.latest_stamp()? != self.record.stamp)
     }
 
     /// Of the last writing of the definition that the call found. See [`Record::digest`].

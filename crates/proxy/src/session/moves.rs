@@ -98,16 +98,21 @@ impl Session {
     }
 
     /// QEMU's stream has no postcopy, so it ends its precopy with as long a pause as it takes.
-    pub(super) fn start_postcopy(self: &Arc<Self>, handle: &Handle, job: &Job, call: Message) {
+    pub(super) fn start_postcopy(self: &Arc<Self>, handle: &Handle, job: Arc<Job>, call: Message) {
         const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
         const QEMUS_MOST_MS: u64 = 2_000_000;
         if !job.status().is_some_and(|it| it.progress.is_streamed) {
-            return self.steer(job, Steer::StartPostcopy, &call);
+            return self.steer(&job, Steer::StartPostcopy, &call);
         }
         let (procedure, body) = (call.procedure, handle.domain.encode().u64(QEMUS_MOST_MS).u32(0));
+        let was_forced = job.is_forced();
+        job.set_forced(true);
         self.ask(
             Message { procedure: SET_MAX_DOWNTIME, body: body.finish(), ..call },
-            move |this, reply| this.caller.send(&Message { procedure, ..reply }, &[]),
+            move |this, reply| {
+                job.set_forced(was_forced || reply.status == 0);
+                this.caller.send(&Message { procedure, ..reply }, &[])
+            },
         );
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
 use decant_api::proxy::{Ending, Unserved};
@@ -18,6 +19,9 @@ use crate::source_events::SourceEvents;
 /// `MigrateConfirm3Params`.
 const CONFIRM: Procedure = Procedure::remote(307);
 
+/// How long a caller's Confirm waits for the agent to remove the definition. A later agent does it too.
+const UNDEFINE_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Session {
     /// Sees to it that the caller's Prepare harms nothing, since no agent hears of the move before it.
     pub(super) fn begin(self: &Arc<Self>, handle: Handle, call: Message) {
@@ -33,6 +37,28 @@ impl Session {
             }
             _ => this.caller.send(&reply, &[]),
         })
+    }
+
+    /// Ends a move that is not peer to peer. See [`call::keep_definition`].
+    pub(super) fn confirm(self: &Arc<Self>, handle: Handle, mut call: Message) {
+        call::keep_definition(&mut call, call::CONFIRMS_FLAGS);
+        self.ask(call, move |this, reply| match (reply.status, Reserved::new("confirm")) {
+            (0, Ok(thread)) => this.run_on(thread, move |this| {
+                this.await_undefined(&handle);
+                this.caller.send(&reply, &[])
+            }),
+            _ => this.caller.send(&reply, &[]),
+        })
+    }
+
+    fn await_undefined(&self, handle: &Handle) {
+        let Some(Ok(mut libvirtd)) = self.jobs.libvirtd.as_deref().map(Connection::open) else {
+            return;
+        };
+        let deadline = Instant::now() + UNDEFINE_TIMEOUT;
+        while libvirtd.is_persistent(&handle.domain).unwrap_or(false) && Instant::now() < deadline {
+            std::thread::sleep(UNDEFINE_TIMEOUT / 500);
+        }
     }
 
     /// Passes an offline migration on, unless libvirt would delete a TPM's state that it does not copy.
@@ -103,6 +129,9 @@ impl Session {
                 return refuse(call, why);
             }
         };
+        if is_peer_to_peer {
+            call::keep_definition(&mut call, call::PERFORMS_FLAGS);
+        }
         let Ok(thread) = Reserved::new("passage") else {
             return refuse(call, "decant's proxy cannot start a thread".into());
         };

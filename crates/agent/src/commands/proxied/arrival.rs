@@ -158,9 +158,12 @@ impl Agent {
         let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
         let state = peers.virsh.state(&uri, &uuid.to_string()).map_err(internal)?;
         let has_no_qemu = state.as_ref().is_none_or(|it| it.starts_with("shut off"));
+        let is_defined =
+            state.is_some() && peers.virsh.is_defined(&uri, &uuid.to_string()).map_err(internal)?;
+        // The source may remove its own definition on this word.
+        definition::sync().map_err(internal)?;
         Ok(DomainState {
-            is_defined: state.is_some()
-                && peers.virsh.is_defined(&uri, &uuid.to_string()).map_err(internal)?,
+            is_defined,
             state,
             never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
         })

@@ -25,8 +25,6 @@ enum StepError {
     Source(#[from] Error),
     #[error(transparent)]
     Destination(#[from] PeerError),
-    #[error(transparent)]
-    DestinationsLibvirt(#[from] grant::VirshError),
 }
 
 struct Runner {
@@ -131,7 +129,7 @@ impl Runner {
             let autostart = copy.autostart()?;
             open.status.lock().passage.on_autostart(autostart);
         }
-        let decision = open.status.lock().passage.decide(here, there, self.began.elapsed());
+        let mut decision = open.status.lock().passage.decide(here, there, self.began.elapsed());
         if there == There::Waits && matches!(decision.0, Action::Wait | Action::Hold) {
             self.warn(STALE);
         }
@@ -150,10 +148,13 @@ impl Runner {
             }
             Action::HandOver => {
                 self.hand_over(false)?;
-                let is_spare = matches!(there, There::Runs | There::Waits)
-                    && copy.is_rewritten()?
-                    && (!record.persists || self.is_defined_there()?);
-                copy.retire_definition(is_spare)?;
+                let is_replaced = self.is_definition_replaced().unwrap_or_else(|error| {
+                    self.warn(&format!("its definition stays here for now: {error}"));
+                    decision.0 = Action::Wait;
+                    false
+                });
+                let is_spare = matches!(there, There::Runs | There::Waits);
+                copy.retire_definition(is_replaced, is_spare)?;
             }
         }
         if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
@@ -214,14 +215,12 @@ impl Runner {
         }
     }
 
-    fn is_defined_there(&self) -> Result<bool, StepError> {
-        let Record { uuid, uri, host, destination, .. } = &self.open.record;
-        let peers = &self.passages.peers;
+    /// Whether the caller wants this host's definition gone, and the destination has synced any of its own.
+    fn is_definition_replaced(&self) -> Result<bool, PeerError> {
+        let Record { uuid, host, destination, undefines, persists, .. } = &self.open.record;
         let ask = async |peer: AgentClient| peer.domain_state(uuid).await;
-        Ok(match uri {
-            Some(uri) => peers.virsh.is_defined(uri, uuid)?,
-            None => peers.ask(destination, host, None, ask)?.is_defined,
-        })
+        Ok(*undefines
+            && (!persists || self.passages.peers.ask(destination, host, None, ask)?.is_defined))
     }
 
     /// Has the destination stop waiting for a guest that has stayed, and discard any paused copy.
