@@ -7,3 +7,6 @@
 **Fix.** The stored outcome answers too. One that is `lost` now stores whether the guest never ran on the destination.
 
 **Test.** `a_source_that_asks_is_told_that_its_vm_never_left_though_only_the_store_knows`.
+
+**Beside it,** the same tester read that the answer ignored the warning `not-defined`, so that a source could drop the only definition. The outcome now stores that, and such a source gets no answer
+(`a_source_is_not_told_to_drop_a_definition_that_the_destination_has_refused`). A lost VM that is listed on its source now names the host on which it last ran.

@@ -409,6 +409,24 @@ fn a_source_that_asks_is_told_that_its_vm_never_left_though_only_the_store_knows
 }
 
 #[test]
+fn a_source_is_not_told_to_drop_a_definition_that_the_destination_has_refused() {
+    for is_refused in [false, true] {
+        let mut script = with_a_domain(Some(MigrationEngine::Decant));
+        let attempt = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap().attempt;
+        let mut end = super::script::going(&attempt, Phase::Completed);
+        let kind = decant_api::WarningKind::NotDefined;
+        end.warning = is_refused.then(|| decant_api::Warning { kind, message: "why".into() });
+        for view in [Some(end), None] {
+            script = script.with_a_new_controller();
+            script.says("b", None, view);
+            let untidy = vec![attempt.id];
+            script.fleet.handle_report(Report { untidy, ..script.report("a", None, None) });
+            assert_eq!(script.step().is_empty(), is_refused);
+        }
+    }
+}
+
+#[test]
 fn a_domain_that_others_send_to_a_drained_host_does_not_lift_its_start_lock() {
     for (state, lifts) in [(VmState::Incoming, false), (VmState::Running, true)] {
         let mut script = Script::without_the_vm();

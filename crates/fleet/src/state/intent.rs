@@ -110,6 +110,9 @@ pub struct Outcome {
     /// The VM was lost with its source, and never ran on the destination. So the source's files are its newest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_lost_on_source: bool,
+    /// The domain runs on the destination with no definition there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_definition: bool,
     /// The registry was brought up to date first. A leader of f0f1ece6 waits for the destination's report.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_registered: bool,
@@ -253,6 +256,7 @@ impl MoveOrder {
             is_hearsay: false,
             is_untold: true,
             is_lost_on_source: false,
+            lacks_definition: false,
             is_registered: false,
             age: self.age,
         }
@@ -333,10 +337,10 @@ impl Outcome {
         Migration { phase: final_phase(failure.as_ref()), failure, ..shown }
     }
 
-    /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
+    /// Whether the VM has arrived with its definition, or else never ran on the destination. `None` unless that is known.
     pub(super) fn has_left_its_source(&self) -> Option<bool> {
         match self.vm_outcome() {
-            None => Some(true),
+            None => (!self.lacks_definition).then_some(true),
             Some(it) => (it == VmOutcome::Stayed || self.is_lost_on_source).then_some(false),
         }
     }

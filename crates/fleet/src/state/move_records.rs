@@ -420,6 +420,7 @@ impl MoveRecords {
             summary: Some(Summary::of(&record.merged(&is_reachable))),
             is_hearsay: record.is_hearsay(),
             is_untold: true,
+            lacks_definition: record.lacks_definition(),
             is_registered: false,
             age: Age { begun: Some(record.begun), retired: self.retired.place_of(id) },
         })

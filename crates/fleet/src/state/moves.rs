@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use decant_api::{Failure, FailureKind, Mark, Migration, Milestone, Phase, Stats, VmOutcome};
+use decant_api::{
+    Failure, FailureKind, Mark, Migration, Milestone, Phase, Stats, VmOutcome, WarningKind,
+};
 use decant_core::timeout::SourceWatch;
 
 use super::downtime;
@@ -66,13 +68,15 @@ pub(super) struct MoveRecord {
     pub begun: u64,
 }
 
-/// Why the planner wants a move cancelled, to send its VM elsewhere.
+/// Why the controller wants a move cancelled, to send its VM elsewhere.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum Redirect {
     #[error("the controller cancelled it, to send the VM down a faster path")]
     SlowPath,
     #[error("the controller cancelled it, to send the VM to a host that answers")]
     SilentHost,
+    #[error("the controller cancelled it, since its destination has scheduled a shutdown")]
+    ScheduledShutdown,
 }
 
 /// The controller's watch over the source of one paused postcopy.
@@ -238,6 +242,7 @@ impl MoveRecord {
             summary,
             downtime_us: self.downtime_us(),
             is_hearsay: self.is_hearsay(),
+            lacks_definition: self.lacks_definition(),
             ..old.clone()
         };
         let has_changed = new != *old;
@@ -250,28 +255,37 @@ impl MoveRecord {
         self.settled.as_ref().filter(|_| !self.is_hearsay())
     }
 
-    /// Whether the VM has arrived, or else never ran on the destination. `None` unless that is known.
+    /// Whether the VM has arrived with its definition, or else never ran on the destination. `None` unless that is known.
     pub fn has_left_its_source(&self) -> Option<bool> {
         let stayed = || self.settled.as_ref()?.has_left_its_source().filter(|has_left| !has_left);
         let Some(destination) = &self.destination else { return stayed() };
         let was_sent = self.source.as_ref().is_some_and(|view| view.phase == Phase::Completed);
         match destination.failure.as_ref().map(|failure| failure.vm_outcome) {
-            None if destination.phase == Phase::Completed => Some(true),
+            None if destination.phase == Phase::Completed => {
+                (!self.lacks_definition()).then_some(true)
+            }
             Some(VmOutcome::Stayed) if !was_sent => Some(false),
             Some(VmOutcome::InDoubt) => stayed(),
             _ => None,
         }
     }
 
-    /// Whether the guest is known to have run on the destination, so that the source's copy is stale.
+    /// Whether the destination's libvirt has refused the domain's definition, so that only the source has one.
+    pub fn lacks_definition(&self) -> bool {
+        let mut warnings = self.source.iter().chain(&self.destination).flat_map(|it| &it.warning);
+        warnings.any(|it| it.kind == WarningKind::NotDefined)
+            || self.settled.as_ref().is_some_and(|it| it.lacks_definition)
+    }
+
+    /// Whether either host has said that the guest ran on the destination.
     pub fn has_resumed(&self) -> bool {
-        match self.trusted_outcome() {
-            Some(outcome) => outcome.vm_outcome() != Some(VmOutcome::Stayed),
-            None => {
-                self.resumed_us.is_some()
-                    || self.source.as_ref().is_some_and(Migration::has_resumed)
-            }
-        }
+        self.resumed_us.is_some() || self.source.as_ref().is_some_and(Migration::has_resumed)
+    }
+
+    /// Whether the source's copy is known to be one that must never run again.
+    pub fn is_source_stale(&self) -> bool {
+        let is_gone = |it: &Outcome| it.vm_outcome() != Some(VmOutcome::Stayed);
+        self.trusted_outcome().map_or_else(|| self.has_resumed(), is_gone)
     }
 
     /// The downtime: the source's measurement, unless there is none or it [is late](downtime::is_late).

@@ -93,12 +93,22 @@ impl Fleet {
             Some(VmOutcome::Lost) if is_alive(last) => (
                 source,
                 VmState::Failed,
-                format!("it was lost in its move to host `{destination}`"),
+                self.why_lost_after_resume(name, epoch)
+                    .unwrap_or(format!("it was lost in its move to host `{destination}`")),
             ),
             Some(_) => return,
         };
         let entry = Vm { host: host.clone(), epoch, state, reason: Some(reason), ..last.clone() };
         self.put_entry(key.clone(), entry);
+    }
+
+    /// Says where a lost VM's newest local disks are, if its move of this epoch had resumed it.
+    fn why_lost_after_resume(&self, vm: &str, epoch: u64) -> Option<String> {
+        let last = self.moves.of_vm(vm).find(|it| it.attempt.epoch == epoch && it.has_resumed())?;
+        Some(format!(
+            "it was lost in its move to host `{}`, where it last ran",
+            last.attempt.destination
+        ))
     }
 
     /// Records that a host's VMs run there no more, whatever is added under its name.
@@ -242,7 +252,10 @@ impl Fleet {
             }
             _ if vm.state == VmState::Failed => return vm,
             Some(host) if host.has_yet_to_tell_of(&vm) => return vm,
-            Some(_) => format!("it was last seen on host `{name}`, which no longer has it"),
+            Some(_) => (self
+                .why_lost_after_resume(&vm.spec.name, vm.epoch)
+                .filter(|_| vm.state == VmState::Held))
+            .unwrap_or(format!("it was last seen on host `{name}`, which no longer has it")),
             None => format!("it was last seen on host `{name}`, which was removed"),
         };
         let may_live = vm.spec.vmm == LIBVIRT && may_hide_a_domain();

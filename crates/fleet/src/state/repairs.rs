@@ -143,7 +143,9 @@ impl Fleet {
             Some(view) => view.phase == Phase::Completed,
             None => it.trusted_outcome().is_some_and(|outcome| outcome.failure.is_none()),
         });
-        copy.spec.domain().is_some() && (has_arrived || self.is_complete_elsewhere(copy))
+        copy.spec.domain().is_some()
+            && !self.handover_of(copy).is_some_and(MoveRecord::lacks_definition)
+            && (has_arrived || self.is_complete_elsewhere(copy))
     }
 
     fn is_complete_elsewhere(&self, copy: &Vm) -> bool {

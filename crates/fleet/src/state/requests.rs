@@ -418,7 +418,8 @@ impl Fleet {
     pub fn resolve_vm(&self, vm: &str, request: ResolveVm) -> Result<(Vm, Resolve), Error> {
         let held = self.select_held(vm)?;
         self.check_resolvable(held, request.resume)?;
-        if let Some(it) = self.handover_of(held).filter(|it| request.resume && it.has_resumed()) {
+        if let Some(it) = self.handover_of(held).filter(|it| request.resume && it.is_source_stale())
+        {
             return Err(Error::Stale { vm: vm.into(), host: it.attempt.destination.clone() });
         }
         Ok((

@@ -304,7 +304,7 @@ fn a_held_copy_is_never_resumed_once_either_host_has_told_any_leader_that_the_gu
         }
         script.says("b", Some((Postcopy, 2)), Some(arrival.clone()));
         let mut script = script.with_a_new_controller();
-        script.says("a", Some((Held, 2)), Some(end));
+        script.says("a", Some((Held, 2)), Some(end.clone()));
         match is_removed {
             true => script.fleet.remove_host("b").unwrap(),
             false => script.reboots("b"),
@@ -314,6 +314,9 @@ fn a_held_copy_is_never_resumed_once_either_host_has_told_any_leader_that_the_gu
         assert_eq!(script.fleet.migration(attempt.id).unwrap().timeline, arrival.timeline);
         script.fleet.resolve_vm("vm", ResolveVm { resume: false }).unwrap();
         assert_eq!(script.step(), release(false)[..usize::from(!is_removed)]);
+        script.says("a", None, Some(end));
+        let reason = script.fleet.vms().remove(0).reason.unwrap();
+        assert!(reason.contains("host `b`, where it last ran"), "{reason}");
     }
 }
 
@@ -344,6 +347,20 @@ fn a_vm_is_shown_as_failed_only_once_the_next_leader_would_agree() {
         let saved = script.fleet.take_changes().0.into_iter().take(count as usize);
         saved.for_each(|change| script.store.apply(change));
         assert_ne!(listed_by_a_deaf_leader(script).state, Running);
+    }
+}
+
+#[test]
+fn a_move_to_a_host_that_schedules_its_shutdown_is_cancelled_while_it_is_in_precopy() {
+    for phase in [Phase::Active, Phase::PostcopyActive] {
+        let (mut script, attempt) = Script::draining();
+        script.says("a", Some((Leaving, 2)), Some(going(&attempt, phase)));
+        let report = script.report("b", Some((Incoming, 2)), Some(going(&attempt, phase)));
+        script.fleet.handle_report(Report { is_shutdown_scheduled: true, ..report });
+        let cancel = Order::Repair { host: "a".into(), repair: Repair::Cancel(attempt.id) };
+        let orders = [script.step(), script.step()].concat();
+        assert_eq!(orders, Vec::from_iter((phase == Phase::Active).then_some(cancel)));
+        assert!(script.fleet.host("b").unwrap().may_reboot.is_some());
     }
 }
 

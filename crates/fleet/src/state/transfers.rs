@@ -78,7 +78,8 @@ impl Fleet {
         }
     }
 
-    /// Marks the moves that the plan redirects. [`Self::order_repairs`] cancels them.
+    /// Marks the moves that the plan redirects, and those to a host that is about to shut down.
+    /// [`Self::order_repairs`] cancels them.
     pub(super) fn mark_redirects(&mut self) {
         let vms = std::mem::take(&mut self.plan.redirects);
         self.moves.for_each_open(|record| {
@@ -89,6 +90,14 @@ impl Fleet {
                     _ => Redirect::SilentHost,
                 };
                 (record.redirect, self.needs_step) = (Some(redirect), true);
+            }
+            let report =
+                self.hosts.get(&record.attempt.destination).and_then(|it| it.report.as_ref());
+            if report.is_some_and(|it| it.is_shutdown_scheduled)
+                && record.is_in_precopy()
+                && record.redirect.is_none()
+            {
+                (record.redirect, self.needs_step) = (Some(Redirect::ScheduledShutdown), true);
             }
         });
     }

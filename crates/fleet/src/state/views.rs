@@ -8,6 +8,7 @@ use decant_api::{Migration, MigrationId, Phase, Vm, VmState};
 use super::intent::final_phase;
 use super::moves::MoveRecord;
 use super::names::is_alive;
+use super::returns::Wait;
 use super::{Error, Fleet, HostRecord, Intent};
 use crate::planner::Service;
 
@@ -155,6 +156,7 @@ impl Fleet {
         let (vms, used_mib) = registered.copied().unwrap_or((host.live.0, host.used_mib()));
         let stored_capacity =
             host.report.is_none().then(|| host.intent.capacity_mib.unwrap_or(used_mib));
+        let is_shutdown_scheduled = host.report.as_ref().is_some_and(|it| it.is_shutdown_scheduled);
         controller::Host {
             name: name.into(),
             address: host.intent.address,
@@ -192,7 +194,10 @@ impl Fleet {
             to_restart: host.unstarted().map(|(_, name)| name.clone()).collect(),
             drain: host.has_drain().then(|| self.drain_progress(name, host)),
             drain_id: self.drain_id(host),
-            may_reboot: host.may_reboot().map(|it| it.to_string()),
+            may_reboot: host
+                .may_reboot()
+                .map(|it| it.to_string())
+                .or(is_shutdown_scheduled.then(|| Wait::Shutdown.to_string())),
             needs_confirm: self.is_witness(name),
         }
     }
