@@ -26,7 +26,9 @@ else
     await 60 listed web failed || fail "it is not listed as failed"
     decant migration show web | grep 'what to do'
     await 60 decant vm destroy web --if-failed || fail "vm destroy"
+    v b undefine web || bug "the host with its newest disk has no definition"
 fi
 sleep 5; for h in a b; do echo "on $h it is: $(state $h web)"; done
+[ -n "$1" ] || [ -z "$(state b web)" ] || bug "its destination defines it again"
 if runs a web || v a start web; then bug "it has started on the disk that it left"; fi
 fine "it did not start on the older disk"

@@ -1,12 +1,13 @@
 #!/bin/bash
 # The source's libvirtd dies in the pause, before the commit, and stays away. The guest must run on.
-# agent: the agent dies with it.
+# agent: the agent dies with it. frozen: libvirtd is only stopped.
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = '$W/a.sock'" host a; host b; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" 2>/dev/null &
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
+signal=KILL; [ "$1" != frozen ] || signal=STOP
 victims=${LIBVIRTD[a]}; [ "$1" != agent ] || victims+=" ${AGENT[a]}"
-echo "xen-save-devices-state: kill -9 $victims" >"$W/steps"
+echo "xen-save-devices-state: kill -$signal $victims" >"$W/steps"
 decant vm migrate web --to b --no-wait; await 60 test ! -s "$W/steps" || fail "no pause"
 await 15 advances a web || bug "the guest is paused until its libvirtd is back"
 start_libvirtd a; [ "$1" != agent ] || start_agent a

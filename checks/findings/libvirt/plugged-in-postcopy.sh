@@ -2,6 +2,7 @@
 # plugged-in-postcopy.sh resume|libvirtd: a vhost-user disk is plugged in and started in postcopy, at a moment when no job bars that: between the
 # resume and the job, or after libvirtd's restart while the agent is down. Its backend must not get the RAM's file, which holds pages that are
 # not final. It must get that file after the last page, as must a disk that is plugged in later, and the guest must run on.
+# With a second argument `monitor`, QEMU must answer meanwhile.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; [ "$1" != resume ] || TABLE="socket = '$W/relay.sock'"; host b; MACHINE=pc-i440fx-10.0 FILL=96 boot a web "" "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
 # backend TARGET SLOT: starts one, and writes the script $W/plug for its disk.
@@ -39,6 +40,7 @@ await 180 eval 'has_ram || is_waiting' || fail "the disk was never started"
 has_ram; was_mapped=$?
 await 60 eval 'decant vm list | grep -q "^web .* b .*postcopy"' || fail "the postcopy has ended too soon"
 [ $was_mapped != 0 ] && ! has_ram || bug "the backend has mapped pages that are not final"
+[ "$2" != monitor ] || on b timeout 5 virsh -q qemu-monitor-command web --hmp 'info status' || bug "the device holds up QEMU until the last page"
 throttle a 10gbit; await 120 listed web 'b *running' || bug "the move does not end"
 await 30 advances b web && ! grep -q BAD "$W"/?/var/log/libvirt/qemu/web.console || bug "the guest has come to harm"
 await 60 test -e "$W/plugged" && await 60 has_ram || bug "the disk that was plugged in has no RAM after the move"

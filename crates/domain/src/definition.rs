@@ -13,13 +13,13 @@ use rustix::fs::getxattr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::start_blocker;
 use decant_vmm::Error;
 
 pub(crate) const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 /// Has a link to the definition of each domain that starts when the host boots.
 const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
-pub(crate) const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
 const REFUSED_CHECKPOINT_DIR: &str = "/var/lib/libvirt/decant/refused-checkpoints";
 
@@ -161,10 +161,6 @@ pub(crate) fn file_of(domain: &Domain) -> PathBuf {
     xml_file(DEFINITION_DIR, domain)
 }
 
-pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
-    Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
-}
-
 pub(crate) fn draft_of(domain: &Domain) -> PathBuf {
     xml_file(DEFINITION_DIR, domain).with_added_extension("new")
 }
@@ -295,7 +291,7 @@ fn undefine_locked(
             tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
             return Ok(false);
         }
-        match crate::start_blocker::undefine(connection, domain) {
+        match start_blocker::undefine(connection, domain) {
             Err(error) if error.is_invalid() => {
                 tracing::warn!(vm = domain.name, %error, "keeping a definition that libvirt will not remove");
                 return Ok(false);
@@ -365,7 +361,7 @@ pub fn restore_checkpoints(
 
 /// Refuses a destination at which the domain's next start would restore memory from an earlier stay.
 pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
-    let image = managed_save_of(domain);
+    let image = start_blocker::managed_save_of(domain);
     match image.is_file() {
         true => Err(format!(
             "this host has an old managed save image of `{}`, which its next start would restore; \

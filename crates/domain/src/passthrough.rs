@@ -16,7 +16,7 @@
 mod arrival_stage;
 mod machine;
 mod reception;
-mod record;
+pub(crate) mod record;
 mod source_copy;
 
 pub use self::arrival_stage::ArrivalStage;

@@ -4,12 +4,16 @@
 //! nor remove that, so every start fails, `libvirt-guests`' at a boot too. It outlasts a power
 //! cut, and needs neither the agent nor a hook. See `journal/bug-f5-start-on-a-stale-disk.md`.
 
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use decant_libvirt::{Connection, Domain, Error};
 
-use crate::definition::{MANAGED_SAVE_DIR, managed_save_of};
-use crate::disks::own_files::sync_directory;
+const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+
+pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
+    Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
+}
 
 /// Raises the blocker, unless it is up. It is not synced.
 pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
@@ -27,7 +31,11 @@ pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
 /// As [`raise`], for a blocker that must outlast a power cut.
 pub(crate) fn raise_synced(domain: &Domain) -> io::Result<()> {
     let path = managed_save_of(domain);
-    if path.is_dir() { Ok(()) } else { raise(domain).and_then(|()| sync_directory(&path)) }
+    if path.is_dir() {
+        Ok(())
+    } else {
+        raise(domain).and_then(|()| fs::File::open(MANAGED_SAVE_DIR)?.sync_all())
+    }
 }
 
 /// Says whether the blocker was up.

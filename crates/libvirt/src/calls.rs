@@ -179,12 +179,22 @@ impl Connection {
 
     /// Removes a definition. Its NVRAM file and its TPM's state stay, since another host may share them.
     pub fn undefine(&mut self, domain: &Domain) -> Result<(), Error> {
+        self.undefine_with(domain, 0)
+    }
+
+    /// The same, and forgets the domain's snapshots. Their images stay.
+    pub fn undefine_with_snapshots(&mut self, domain: &Domain) -> Result<(), Error> {
+        const SNAPSHOTS_METADATA: u32 = 2;
+        self.undefine_with(domain, SNAPSHOTS_METADATA)
+    }
+
+    fn undefine_with(&mut self, domain: &Domain, flags: u32) -> Result<(), Error> {
         const KEEP_NVRAM: u32 = 8;
         // They have gone with the domain.
         const CHECKPOINTS_METADATA: u32 = 16;
         const KEEP_TPM: u32 = 64;
         const INVALID_ARGUMENT: i32 = 8;
-        let flags = KEEP_NVRAM | CHECKPOINTS_METADATA;
+        let flags = flags | KEEP_NVRAM | CHECKPOINTS_METADATA;
         match self.call(UNDEFINE_FLAGS, domain.encode().u32(flags | KEEP_TPM)) {
             // Before libvirt 8.9, which could not share a TPM's state either.
             Err(Error::Refused { code: INVALID_ARGUMENT, .. }) => {

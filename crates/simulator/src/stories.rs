@@ -246,3 +246,29 @@ fn a_postcopy_ends_on_slow_urgent_connections_alone() {
         assert!(run_with_seed(scenario, seed).has_moved(), "{seed}");
     }
 }
+
+/// A domain with all its pages, whose destination refuses to resume it for 20 s. A round trip
+/// outlasts a tick, in which a source finds that its guest has died.
+fn run_with_refusals(faults: Vec<Fault>) -> World {
+    let mut scenario = Scenario { is_domain: true, latency: ms(25), faults, ..postcopy(&[]) };
+    (scenario.parameters.postcopy, scenario.is_busy) = (decant_api::Postcopy::Never, false);
+    let mut world =
+        World::in_environment(Environment::with(scenario, Rng::seed_from_u64(1), false));
+    world.destination.host.refusals = 20;
+    world.env.checker.may_stay = true;
+    world.run();
+    assert_eq!(world.env.checker.broken, None);
+    world
+}
+
+#[test]
+fn a_guest_that_cannot_resume_goes_back_only_to_a_source_that_still_has_it() {
+    let world = run_with_refusals(Vec::new());
+    assert!(world.has_stayed() && world.destination.host.refusals == 18);
+    let reboot = Kind::Reboot(Side::Source, crate::faults::Records::Kept);
+    for kind in [Kind::KillVmm(Side::Source), reboot] {
+        let fault = Fault { trigger: Trigger::Action(11), delay: ms(26), kind, length: seconds(5) };
+        let there = run_with_refusals(vec![fault]).destination.host;
+        assert!(there.has_run && there.is_alive(), "{kind:?}");
+    }
+}

@@ -32,7 +32,7 @@ const COMPLETION: Duration = ms(20_000);
 pub struct World {
     pub env: Environment,
     source: SourceHost,
-    destination: DestinationHost,
+    pub(crate) destination: DestinationHost,
     controller: Controller,
     pub faults_fired: u32,
     /// Until when each side's agent is down or frozen.

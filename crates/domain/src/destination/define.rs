@@ -62,8 +62,11 @@ impl Definer {
         };
         if let Some(refusal) = refusal {
             let path = definition::keep_refused(domain, offered).map_err(failed)?;
-            fleeting::withdraw(connection, domain).map_err(failed)?;
-            self.copy.change(|record| Record { is_defined: false, ..record })?;
+            if fleeting::is_fleeting(domain) {
+                fleeting::withdraw(connection, domain).map_err(failed)?;
+            }
+            // A copy that has failed has no record any more.
+            _ = self.copy.change(|record| Record { is_defined: false, ..record });
             return Ok(Some(format!(
                 "the destination could not define it ({refusal}); mend that, and run \
                  `virsh define {}` there",
@@ -79,8 +82,8 @@ impl Definer {
         Ok(None)
     }
 
-    /// Takes the definition back, once the move's QEMU has ended. One that someone has changed, or has
-    /// started the domain from, stays.
+    /// Takes the definition back, once the move's QEMU has ended. Any change to it is set aside.
+    /// It stays only if someone has started the domain from it.
     pub fn withdraw(&self, connection: &mut Connection) -> Result<(), Error> {
         let (domain, record) = (&self.copy.domain, self.copy.record());
         if record.is_defined && connection.is_active(domain).map_err(failed)? {
@@ -89,19 +92,22 @@ impl Definer {
                 None => Err(failed("libvirt has yet to clear up after its QEMU")),
             };
         }
-        if fleeting::is_fleeting(domain) {
+        let old = record.replaced_definition.filter(|it| it.exists());
+        if fleeting::is_expected(domain) {
             self.set_aside_any_other(connection)?;
-        }
-        fleeting::withdraw(connection, domain).map_err(failed)?;
-        if let Some(path) = record.replaced_definition.filter(|it| it.exists()) {
-            let old = fs::read_to_string(&path).map_err(failed)?;
-            let now = connection.definition(domain).map_err(failed)?;
-            if now.is_some_and(|now| now == old || self.is_offered(&now)) {
-                connection.define(&old).map_err(failed)?;
+            fleeting::withdraw(connection, domain).map_err(failed)?;
+        } else if let Some(offered) =
+            self.belongings.definition.clone().filter(|_| record.is_defined)
+        {
+            let xml = old.as_ref().map_or(Ok(offered), fs::read_to_string).map_err(failed)?;
+            if connection.definition(domain).map_err(failed)?.is_some_and(|now| now != xml) {
+                self.set_aside_any_other(connection)?;
+                connection.define(&xml).map_err(failed)?;
                 definition::sync()?;
-                fs::remove_file(path).map_err(failed)?;
             }
+            old.iter().try_for_each(fs::remove_file).map_err(failed)?;
         }
+        _ = self.copy.change(|record| Record { is_defined: false, ..record });
         Ok(())
     }
 
@@ -135,7 +141,8 @@ impl Definer {
             }
             defined => defined.map_err(failed)?,
         }
-        self.copy.change(|record| Record { is_defined: true, ..record }).map(|()| None)
+        _ = self.copy.change(|record| Record { is_defined: true, ..record });
+        Ok(None)
     }
 
     fn is_offered(&self, xml: &str) -> bool {

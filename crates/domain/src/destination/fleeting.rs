@@ -2,8 +2,7 @@
 //!
 //! libvirt writes a definition to a draft, and renames that. If the draft is a link into `/run`, so is the
 //! definition. Then nothing waits for a disk in the pause, and a power cut leaves no definition that a
-//! second copy could start from. Any later change by libvirt replaces the link with a file, so a
-//! definition that is still a link is the move's own.
+//! second copy could start from. Any later change by libvirt replaces the link with a file.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -77,19 +76,28 @@ pub(super) fn make_lasting(domain: &Domain) -> io::Result<()> {
         let (text, mut room) = (fs::read(file_of(domain))?, open_room(domain)?);
         room.write_all(&text)?;
         room.set_len(text.len() as u64).and_then(|()| room.sync_all())?;
-        unless_edited(domain, || fs::rename(room_of(domain.uuid), file_of(domain)))?;
+        // The lock keeps an edit from being overwritten.
+        definition::lock(domain).map_err(io::Error::other)?;
+        let renamed =
+            is_fleeting(domain).then(|| fs::rename(room_of(domain.uuid), file_of(domain)));
+        definition::unlock(domain).map_err(io::Error::other).and(renamed.unwrap_or(Ok(())))?;
     }
     forget(domain)
 }
 
-/// Removes a fleeting definition, and leaves any other as it is.
+/// Whether the host had no definition before [`expect`], and the move has yet to keep or withdraw its own.
+pub(super) fn is_expected(domain: &Domain) -> bool {
+    directory_of(domain.uuid).exists()
+}
+
+/// Removes the domain's definition, fleeting or not.
 pub(super) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
-    if is_fleeting(domain) {
-        unless_edited(domain, || match connection.is_persistent(domain) {
-            Ok(true) => start_blocker::undefine(connection, domain).map_err(io::Error::other),
-            Ok(false) => fs::remove_file(file_of(domain)),
-            Err(error) => Err(io::Error::other(error)),
-        })?;
+    if connection.is_persistent(domain).map_err(io::Error::other)? {
+        start_blocker::lower(domain);
+        connection.undefine_with_snapshots(domain).map_err(io::Error::other)?;
+        definition::sync().map_err(io::Error::other)?;
+    } else if is_fleeting(domain) {
+        fs::remove_file(file_of(domain))?;
     }
     forget(domain)
 }
@@ -107,7 +115,8 @@ pub(crate) fn clear_up(connection: &mut Connection) -> io::Result<()> {
         let domains = connection.all_domains().map_err(io::Error::other)?;
         match domains.iter().find(|it| it.uuid == uuid) {
             Some(it) if connection.is_active(it).map_err(io::Error::other)? => make_lasting(it)?,
-            Some(it) => withdraw(connection, it)?,
+            Some(it) if is_fleeting(it) => withdraw(connection, it)?,
+            Some(it) => forget(it)?,
             None => _ = fs::remove_dir_all(directory_of(uuid)),
         }
     }
@@ -127,12 +136,6 @@ pub(crate) fn clear_up(connection: &mut Connection) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-fn unless_edited(domain: &Domain, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    definition::lock(domain).map_err(io::Error::other)?;
-    let changed = if is_fleeting(domain) { change() } else { Ok(()) };
-    definition::unlock(domain).map_err(io::Error::other).and(changed)
 }
 
 fn forget(domain: &Domain) -> io::Result<()> {

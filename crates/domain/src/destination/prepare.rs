@@ -25,7 +25,7 @@ use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
 use crate::record::{Record, Side};
-use crate::workarounds::tpm_placeholder;
+use crate::workarounds::{definition_probe, tpm_placeholder};
 use crate::{Libvirt, find_qemu};
 
 /// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
@@ -184,8 +184,13 @@ impl Arrival {
             return Ok(Some(refusal));
         }
         let admitting = local.admit(libvirt, offer).map_err(failed)?;
-        let untested = Accepted::new(&admitting, domain, offer).and_then(|it| it.foresee());
-        Ok(untested.map_err(failed)?.map(|why| Error::Untested(why).to_string()))
+        let accepted = Accepted::new(&admitting, domain, offer).map_err(failed)?;
+        crate::definition::check_no_managed_save(domain.0).map_err(failed)?;
+        if let Some(xml) = &accepted.offer.definition {
+            let mut connection = libvirt.connect().map_err(failed)?;
+            definition_probe::check_accepted(&mut connection, xml).map_err(failed)?;
+        }
+        Ok(accepted.foresee().map_err(failed)?.map(|why| Error::Untested(why).to_string()))
     }
 }
 

@@ -35,6 +35,8 @@ const DIRECTORIES: [&str; 2] =
     ["/var/lib/libvirt/decant/departures", "/run/libvirt/decant-departures"];
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
+/// Is only ever in the second directory: see [`note_completion`].
+const CALLERS: &str = "callers";
 const ASIDE: &str = "aside";
 const ARRIVING: &str = "arriving";
 
@@ -91,7 +93,7 @@ struct OldClaim {
 /// Records which files a move of the domain would leave behind, in place of any earlier move's.
 pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Result<()> {
     let _tidying = TIDYING.lock();
-    for state in [LEAVING, GONE, ASIDE] {
+    for state in [LEAVING, GONE, CALLERS, ASIDE] {
         records(domain.uuid, state).iter().for_each(|it| _ = fs::remove_file(it));
     }
     if originals.is_empty() {
@@ -114,12 +116,15 @@ pub(crate) fn note_handover(domain: &Domain, may_run_elsewhere: bool) -> io::Res
 }
 
 /// The move has completed. Call it before the source's QEMU is ended.
+///
+/// Files that the proxy's caller sees to are then left to it, unless the host loses power first. In that
+/// case the definition may still be there, and the caller has heard of no success.
 pub(crate) fn note_completion(domain: &Domain) {
     if let Some(path) = find(domain.uuid, GONE)
         && read::<Original>(&path).is_ok_and(|all| all.iter().any(|it| it.is_callers))
     {
-        _ = fs::remove_file(path);
-        start_blocker::lower(domain);
+        let [_, fleeting] = records(domain.uuid, CALLERS);
+        _ = write(&fleeting, &[(); 0]);
     }
 }
 
@@ -181,7 +186,9 @@ impl Libvirt {
         let tidied = (own.remove_partial_copies(Booking::is_written))
             .and(self.finish_departures(&own))
             .and(start_blocker::lower_all(self, |it| {
-                is_claimed(it) || find(it.uuid, GONE).is_some()
+                is_claimed(it)
+                    || crate::passthrough::record::Record::is_open(it)
+                    || find(it.uuid, GONE).is_some()
             }))
             .and(self.convert_old_claims(&own));
         if let Err(error) = tidied {
@@ -213,6 +220,10 @@ impl Libvirt {
                 note_handover(domain, false)?;
             }
             return Ok(());
+        }
+        if let Some(note) = find(uuid, CALLERS) {
+            crate::definition::sync().map_err(io::Error::other)?;
+            return fs::remove_file(record).and_then(|()| fs::remove_file(note));
         }
         let note = record.with_extension(ASIDE);
         let mut asides = read::<Aside>(&note).unwrap_or_default();

@@ -147,6 +147,8 @@ pub struct Passage {
     /// Whether the destination has answered at every turn since the job was last seen.
     is_prompt: bool,
     is_held: bool,
+    /// Whether the guest has been paused here, as it is before any other host can run it.
+    was_paused: bool,
     /// Whether a restart of libvirtd, or a [`Action::Keep`] that failed midway, may have turned autostart off.
     may_be_off_unasked: bool,
     /// Whether libvirtd has said that the domain would not start with this host.
@@ -172,6 +174,7 @@ impl Passage {
             may_be_queued: terms.is_peer_to_peer,
             is_prompt: true,
             is_held: false,
+            was_paused: false,
             may_be_off_unasked: false,
             was_autostart_denied: false,
             seen: None,
@@ -208,6 +211,7 @@ impl Passage {
 
     /// One of the domain's events on this host.
     pub fn on_event(&mut self, event: Lifecycle) {
+        self.was_paused |= event == Lifecycle::Used;
         self.exit = match (self.exit, event) {
             (Exit::Awaited, Lifecycle::Left) => Exit::Left,
             (Exit::Awaited, Lifecycle::Ended) => Exit::Died,
@@ -257,6 +261,7 @@ impl Passage {
     /// Notes what a look at the source's copy has shown.
     pub fn on_look(&mut self, here: Here, now: Duration) {
         self.seen = Some(here);
+        self.was_paused |= matches!(here, Here::Postcopy | Here::PostcopyPaused | Here::Sent);
         self.may_be_queued &= here == Here::Intact;
         if here.has_job() {
             (self.idle_since, self.is_prompt) = (None, true);
@@ -272,6 +277,12 @@ impl Passage {
             Here::Ended | Here::Migrated => !self.is_confirmed(),
             _ => false,
         }
+    }
+
+    /// Whether the guest has ended here, and never ran on the destination. Its disks are then put back, even
+    /// while its autostart is in doubt.
+    pub fn has_ended_here(&self, here: Here, there: There) -> bool {
+        here == Here::Ended && self.for_ended_copy(here, there) == Action::Keep
     }
 
     /// Says what to do. `here` was looked at after `there`. Call [`Self::on_done`] once that is done.
@@ -377,7 +388,8 @@ impl Passage {
             // The guest may have moved on. Autostart would then boot a second copy.
             _ if self.has_left(here) || here == Here::Migrated => Action::Forget,
             There::NeverRan | There::EndedUnused => Action::Keep,
-            There::Absent if self.is_prompt => Action::Keep,
+            // A destination that has rebooted has forgotten a guest that ran there.
+            There::Absent if self.is_prompt && !self.was_paused => Action::Keep,
             _ => self.for_autostart_in_doubt(),
         }
     }

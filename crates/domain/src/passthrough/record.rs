@@ -89,6 +89,12 @@ impl Record {
         directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
     }
 
+    /// Whether a call that was passed on may yet move the domain's QEMU.
+    pub(crate) fn is_open(domain: &Domain) -> bool {
+        let Ok(Some(qemu)) = crate::DomainQemu::find(domain) else { return false };
+        Self::load_all().iter().any(|it| it.qemu == qemu.identity)
+    }
+
     /// Removes the domain's record.
     pub fn remove(&self) {
         _ = fs::remove_file(self.path());

@@ -139,6 +139,11 @@ impl SourceCopy {
         Ok(())
     }
 
+    /// Undoes [`Self::guard_disks`].
+    pub fn put_back_disks(&self) -> Result<(), Error> {
+        Ok(self.libvirt.put_back_disks(&self.domain)?)
+    }
+
     /// Undoes both guards, and resumes a guest that the migration has paused.
     pub fn keep(&mut self, here: Here, owes_autostart: bool) -> Result<(), Error> {
         let Self { libvirt, connection, domain, record } = self;

@@ -133,6 +133,9 @@ impl Runner {
         if there == There::Waits && matches!(decision.0, Action::Wait | Action::Hold) {
             self.warn(STALE);
         }
+        if decision.0 != Action::Keep && open.passage().has_ended_here(here, there) {
+            copy.put_back_disks()?;
+        }
         match decision.0 {
             Action::Wait
                 if here == Here::Ended && !matches!(there, There::Waits | There::Arriving) =>

@@ -75,7 +75,7 @@ pub enum Failure {
     Stalled(Duration),
     #[error(
         "the guest writes to them faster than they are copied; allow throttling, which needs \
-         QEMU 8.2 for disks, or more bandwidth, or say `virsh suspend` during the move"
+         QEMU 8.2 for disks, or more bandwidth, or say `virsh suspend` during the move, and `resume` after it"
     )]
     Outpaced,
 }

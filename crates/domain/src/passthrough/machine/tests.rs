@@ -279,6 +279,7 @@ fn a_domain_that_is_off_and_was_seen_without_autostart_gets_that_back_only_once_
     passage.on_autostart(Autostart::Off);
     for there in [NeverRan, EndedUnused, Absent, Silent] {
         assert_eq!(step(&mut passage, Ended, there, NOW).0, Wait, "{there:?}");
+        assert!(passage.has_ended_here(Ended, there), "it needs its disks to be started");
     }
     assert_eq!(step(&mut passage, Restarted, Absent, NOW).0, Keep);
     assert!(passage.owes_autostart());
@@ -291,4 +292,13 @@ fn autostart_that_someone_has_turned_off_stays_off() {
     passage.on_autostart(Autostart::Off);
     assert_eq!(step(&mut passage, Intact, Silent, NOW).0, Keep);
     assert!(!passage.owes_autostart());
+}
+
+#[test]
+fn an_ended_copy_that_was_in_postcopy_gets_nothing_back_for_its_absence_elsewhere() {
+    let [mut unpaused, mut seen, mut told] = [Passage::new(BLOCKED); 3];
+    seen.on_look(PostcopyPaused, NOW);
+    told.on_event(Lifecycle::Used);
+    let actions = [&mut unpaused, &mut seen, &mut told].map(|it| it.decide(Ended, Absent, NOW).0);
+    assert_eq!(actions, [Keep, Wait, Wait]);
 }
