@@ -21,7 +21,7 @@ pub struct Status {
     pub failure: Option<(VmOutcome, Cause)>,
     /// Whether the commit has been made, or may have been. It is then too late to cancel.
     pub is_committed: bool,
-    /// Whether the destination fetches pages from a source that has given up on it.
+    /// Whether the destination may yet fetch pages from a source that has given up on it.
     pub is_held_copy_needed: bool,
     /// Set while the migration makes no progress.
     pub stall: Option<Stall>,

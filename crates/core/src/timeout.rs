@@ -82,10 +82,6 @@ impl IdleTimer {
         timeout.is_some_and(|timeout| self.silence > timeout + TIME_TO_BE_HEARD)
     }
 
-    pub fn heard_at(&self) -> Option<Instant> {
-        self.heard_at
-    }
-
     /// The time without progress, as of the last tick.
     pub fn idle(&self) -> Duration {
         self.idle

@@ -24,6 +24,12 @@ impl Agent {
     pub async fn wind_down(&self, passages: Option<Arc<Passages>>) {
         self.is_stopping.store(true, Ordering::Relaxed);
         passages.iter().for_each(Passages::keep_aborting);
+        for held in self.engine.moves().iter().filter(|it| it.is_held_copy_needed()) {
+            tracing::warn!(
+                vm = held.migration().vm,
+                "waiting for a held copy's destination, or for `decant vm resolve`"
+            );
+        }
         let mut needed = Instant::now();
         loop {
             // Again and again, since a command may have been starting one.

@@ -165,6 +165,8 @@ pub struct Source {
     preempted: Duration,
     /// What the runner was last told. `None` once the throttle has ended.
     is_throttle_lifted: Option<bool>,
+    /// See [`stop_waiting`](Self::stop_waiting).
+    is_destination_gone: bool,
     is_pushing: bool,
     is_urgent: bool,
 }
@@ -222,6 +224,7 @@ impl Source {
             ended_at: None,
             preempted: Duration::ZERO,
             is_throttle_lifted: Some(false),
+            is_destination_gone: false,
             is_pushing: false,
             is_urgent: false,
         }
@@ -274,6 +277,7 @@ impl Source {
     /// Lets the postcopy timeout expire now, since the destination is gone for good, or has ended the move.
     pub fn stop_waiting(&mut self, now: Instant) {
         if self.handover.step() == Step::Committed {
+            self.is_destination_gone = true;
             self.handle(Input::IdleTimeout(Cause::DestinationGone), now);
         }
     }
@@ -529,12 +533,11 @@ impl Source {
         self.downtime_goal().min(MAX_PAUSE_TIMEOUT)
     }
 
-    /// A destination that comes back to a held copy has the postcopy timeout anew.
+    /// A guest may wait behind a cut of any length, so no silence shows that it needs no more pages.
     fn is_held_copy_needed(&self) -> bool {
         self.handover.is_serving_held()
             && self.handover.carrier() == Carrier::Engine
-            && self.idle.heard_at() > self.ended_at
-            && !self.idle.has_outlasted(&self.parameters)
+            && !self.is_destination_gone
     }
 
     fn idle_timeout(&self, now: Instant) -> Option<Cause> {

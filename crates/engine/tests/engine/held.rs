@@ -135,7 +135,7 @@ fn a_committed_source_that_restarts_without_its_guest_asks_the_destination() {
 }
 
 #[test]
-fn a_held_copy_is_needed_from_its_destinations_return_until_the_last_page() {
+fn a_held_copy_is_needed_through_a_cut_and_until_the_last_page() {
     let mut pair = with_every_page_missing();
     let [resuming, healed, seen] = std::array::from_fn(|_| Flag::default());
     *pair.new.on_resume.lock() = Some(Box::new({
@@ -153,9 +153,8 @@ fn a_held_copy_is_needed_from_its_destinations_return_until_the_last_page() {
         }
         if resuming.is_raised() && !is_healed.is_raised() { Fate::Reset } else { Fate::Pass }
     });
-    assert!(!moves.out.is_held_copy_needed());
+    assert!(moves.out.is_held_copy_needed());
     healed.raise();
-    until("the copy is needed", || moves.out.is_held_copy_needed());
     seen.raise();
     until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
     until("the copy is needed no more", || !moves.out.is_held_copy_needed());
