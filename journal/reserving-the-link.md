@@ -30,7 +30,7 @@ The others stop, and say when their sockets are empty. A clean ping does not sho
 
 - A move needs two hosts. It takes them only once both have offered, and offers go in the order of the moves' IDs, so none waits for another in a circle.
 - Rounds go on while the link clears, or a throttled guest would undo its convergence.
-- Everything has a bound: 5 s to clear, 2 s for the last rounds, 2 s for the pause. After that the others get the link for as long.
+- Everything has a bound: 5 s to clear, 2 s for the last rounds, and for the pause [its goal](bug-co3-reservation-ends-in-the-pause.md). After that the others get the link for as long.
 - A guest in postcopy is never stopped. One that starts its postcopy in another's pause can still lengthen that.
 
 ## Results

@@ -149,7 +149,11 @@ impl Incoming {
             (ToDestination::Allocate(spans), Some(arrival)) => arrival.allocate_ahead(spans),
             // A source that gives up must not kill a guest whose last page has just been placed.
             (ToDestination::Step(..), Some(arrival)) => arrival.report_if_whole(),
-            (&ToDestination::Claim(claim), _) => self.link.on_claim(self.this.id(), claim),
+            (&ToDestination::Claim(claim), _) => self.link.on_claim(
+                self.this.id(),
+                claim,
+                self.this.attempt().parameters.max_downtime_ms,
+            ),
             _ => {}
         }
         let is_ping = message == ToDestination::Ping;

@@ -10,13 +10,15 @@ use std::time::{Duration, Instant};
 use decant_api::MigrationId;
 use decant_protocol::message::{Claim, Grant};
 
+use super::reservation::MAX_STOP;
+
 /// A claim counts for this long after its migration's last ping.
 const LEASE: Duration = Duration::from_secs(1);
 
 /// A migration may still be sending this long after its last ping, since a full queue drops pings.
 const MAX_PING_GAP: Duration = Duration::from_secs(3);
 
-/// No migration keeps the link for longer, whatever it claims.
+/// No migration keeps the link for longer than this and its downtime goal, whatever it claims.
 const MAX_RESERVATION: Duration = Duration::from_secs(10);
 
 /// A migration waits this long for one that is ahead of it to take a free link.
@@ -32,6 +34,9 @@ pub struct Arbiter {
 #[derive(Debug, Default)]
 struct Member {
     claim: Claim,
+    downtime_goal: Duration,
+    /// Every answer since this time has told it to stop.
+    stopped_since: Option<Instant>,
     pinged_at: Option<Instant>,
     /// The answer to its last ping.
     grant: Option<Grant>,
@@ -64,6 +69,10 @@ impl Arbiter {
         self.members.entry(id).or_default();
     }
 
+    pub fn set_downtime_goal(&mut self, id: MigrationId, goal: Duration) {
+        self.members.entry(id).and_modify(|member| member.downtime_goal = goal);
+    }
+
     pub fn leave(&mut self, id: MigrationId) {
         self.members.remove(&id);
         self.holder.take_if(|(holder, _)| *holder == id);
@@ -79,6 +88,11 @@ impl Arbiter {
         self.members.get_mut(&id)?.pinged_at = Some(now);
         let grant = self.decide(id, now);
         let member = self.members.get_mut(&id)?;
+        // A source takes an order that has stood for `MAX_STOP` for a stuck one. One gap renews it.
+        let is_stale = member.stopped_since.is_some_and(|since| now + LEASE >= since + MAX_STOP);
+        let grant = grant.filter(|_| !is_stale);
+        member.stopped_since =
+            (grant == Some(Grant::Stop)).then(|| member.stopped_since.unwrap_or(now));
         let earlier = std::mem::replace(&mut member.grant, grant);
         member.knows_to_stop = [earlier, grant] == [Some(Grant::Stop); 2];
         let defers = grant.is_none() && member.is_claimant(now) || grant == Some(Grant::Offered);
@@ -91,8 +105,9 @@ impl Arbiter {
         let is_shared = self.members.len() > 1;
         let member = self.members.get_mut(&id).expect("the holder is a member");
         let is_renewed = member.claim == Claim::Reserved && member.has_pinged(LEASE, now);
-        if !is_renewed || now >= since + MAX_RESERVATION {
-            member.rests_until = is_shared.then(|| now + MAX_RESERVATION.min(now - since));
+        let limit = MAX_RESERVATION + member.downtime_goal;
+        if !is_renewed || now - since >= limit {
+            member.rests_until = is_shared.then(|| now + limit.min(now - since));
             self.holder = None;
         }
     }

@@ -128,8 +128,10 @@ impl Link {
         Membership(self.clone(), migration)
     }
 
-    pub fn on_claim(&self, migration: MigrationId, claim: Claim) {
-        self.0.arbiter.lock().on_claim(migration, claim);
+    pub fn on_claim(&self, migration: MigrationId, claim: Claim, max_downtime_ms: u64) {
+        let mut arbiter = self.0.arbiter.lock();
+        arbiter.set_downtime_goal(migration, Duration::from_millis(max_downtime_ms));
+        arbiter.on_claim(migration, claim);
     }
 
     /// Answers a migration's claim. Call it for each of its pings.
@@ -295,13 +297,14 @@ impl Flow {
     }
 
     /// The same for the claim, which this also tells to this host's arbiter.
-    pub fn poll_claim(&self) -> Option<Claim> {
+    pub fn poll_claim(&self, max_downtime_ms: u64) -> Option<Claim> {
         let (claim, now) = self.with(|scheduler, now| (scheduler.claim(self.id, now), now));
         let mut told = self.told_claim.lock();
         if told.is_none() && claim == Claim::default() {
             return None;
         }
-        retell(&mut told, claim, now).inspect(|&it| self.link.on_claim(self.membership.1, it))
+        retell(&mut told, claim, now)
+            .inspect(|&it| self.link.on_claim(self.membership.1, it, max_downtime_ms))
     }
 
     /// Unless the destination `has_arbiter`, this host's decides alone.

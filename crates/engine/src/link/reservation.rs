@@ -18,7 +18,7 @@ const MAX_CLEARING: Duration = Duration::from_secs(5);
 /// stuck, once TCP has had this long to retransmit.
 const MAX_IDLE_CLEARING: Duration = Duration::from_secs(1);
 
-/// The last rounds may keep the cleared link for this long, and so may the pause.
+/// The last rounds may keep the cleared link for this long.
 const MAX_USE: Duration = Duration::from_secs(2);
 
 /// A switchover is decided at least this long before the reservation would end.
@@ -28,7 +28,7 @@ const TIME_TO_PAUSE: Duration = Duration::from_millis(250);
 const STOP_LEASE: Duration = Duration::from_secs(2);
 
 /// No peer stops a migration for longer at a time, or for more than half of all its time that way.
-const MAX_STOP: Duration = Duration::from_secs(20);
+pub const MAX_STOP: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, Default)]
 enum Stage {
@@ -48,6 +48,8 @@ enum Stage {
 #[derive(Debug, Default)]
 pub struct Reservation {
     stage: Stage,
+    /// The switchover came on a cleared link, so only the arbiters end the reservation before the commit.
+    is_pausing: bool,
     /// When the latest pong came, and the queueing delay that its ping met.
     pong: Option<(Instant, Duration)>,
     /// Every pong has said to stop since this time.
@@ -62,15 +64,15 @@ impl Reservation {
     }
 
     /// Keeps a cleared link for the pause, and gives up any other claim.
-    pub fn on_switchover(&mut self, now: Instant) {
-        self.stage = match self.stage {
-            Stage::Clear { .. } => Stage::Clear { until: now + MAX_USE },
-            _ => Stage::Unwanted,
-        };
+    pub fn on_switchover(&mut self) {
+        match self.stage {
+            Stage::Clear { .. } => self.is_pausing = true,
+            _ => self.release(),
+        }
     }
 
     pub fn release(&mut self) {
-        self.stage = Stage::Unwanted;
+        (self.stage, self.is_pausing) = (Stage::Unwanted, false);
     }
 
     /// Takes the answers of both hosts' arbiters to a ping that met a `queue`.
@@ -96,7 +98,7 @@ impl Reservation {
                     false => Stage::Clearing { since, idle },
                 }
             }
-            Stage::Clear { until } if now >= until => Stage::Unwanted,
+            Stage::Clear { until } if now >= until && !self.is_pausing => Stage::Unwanted,
             Stage::Clear { .. } => self.stage,
         };
     }
@@ -131,7 +133,7 @@ impl Reservation {
 
     /// Whether they have, and a pause may begin.
     pub fn is_cleared(&self, now: Instant) -> bool {
-        matches!(self.stage, Stage::Clear { until } if now + TIME_TO_PAUSE < until)
+        matches!(self.stage, Stage::Clear { until } if self.is_pausing || now + TIME_TO_PAUSE < until)
     }
 
     pub fn queue(&self) -> Duration {

@@ -149,7 +149,8 @@ impl Flow {
     }
 
     fn is_in_long_postcopy(&self, now: Instant) -> bool {
-        self.is_urgent && now >= self.brief_until
+        // Pacing would lengthen a pause that was forecast on the cleared link.
+        self.is_urgent && now >= self.brief_until && !self.reservation.is_cleared(now)
     }
 }
 
@@ -276,7 +277,7 @@ impl Scheduler {
         let until = self.handover_step(id, now);
         let keeps_link = self.flows[&id].is_converging && self.needs_link(&self.flows[&id]);
         let flow = self.flow(id);
-        flow.reservation.on_switchover(now);
+        flow.reservation.on_switchover();
         flow.path_reserved_until = until;
         flow.link_reserved_until = if keeps_link { until } else { now };
         flow.brief_until = if is_brief { now + BRIEF_HANDOVER } else { now };
@@ -554,6 +555,8 @@ impl Scheduler {
             () if flow.is_in_long_postcopy(now) => Demand::ShortQueues,
             () if flow.is_urgent && flow.is_sending(LONG_LINGER, now) => Demand::Handover,
             () if flow.is_queued => Demand::Idle,
+            // A share of the link that it may not use would be lost to the guest that is paused.
+            () if flow.is_stopped(now) && self.has_empty_sockets(flow) => Demand::Idle,
             // On a slow link the sockets go on sending long after their last frame was written.
             () if !flow.is_sending(IDLE_LINK, now) && self.has_empty_sockets(flow) => Demand::Idle,
             () if self.path_of(id).is_starved(now) => Demand::ShortQueues,

@@ -165,7 +165,8 @@ impl Session {
                 }
                 // On a stalled stream a claim could arrive after a later one.
                 if id == self.control
-                    && let Some(claim) = dialer.flow.poll_claim()
+                    && let Some(claim) =
+                        dialer.flow.poll_claim(dialer.this.attempt().parameters.max_downtime_ms)
                     && features.contains(RESERVATIONS)
                 {
                     sender.tell(&ToDestination::Claim(claim));

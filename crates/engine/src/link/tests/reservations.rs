@@ -140,3 +140,28 @@ fn a_move_that_never_stops_is_waited_for_only_briefly_while_it_leaves_the_link_i
     });
     assert_eq!(waits, [Some(1000), Some(5000)]);
 }
+
+#[test]
+fn a_long_pause_keeps_the_link_for_all_of_its_downtime_goal() {
+    let (mut arbiter, mut now) = (Arbiter::default(), Instant::now());
+    let [mut pausing, mut other] = [(); 2].map(|()| Reservation::default());
+    (0..2).for_each(|id| arbiter.join(MigrationId(id)));
+    arbiter.set_downtime_goal(MigrationId(0), Duration::from_secs(30));
+    pausing.request();
+    let mut intrusions = 0;
+    for step in 0..30_000 / PING_MS {
+        now += Duration::from_millis(PING_MS);
+        for (id, reservation) in [(MigrationId(0), &mut pausing), (MigrationId(1), &mut other)] {
+            arbiter.on_claim(id, reservation.claim(true, now));
+            reservation.on_pong([arbiter.on_ping(id, now); 2], Duration::ZERO, now);
+        }
+        if step == 10 {
+            pausing.on_switchover();
+        }
+        if step >= 10 {
+            assert!(pausing.is_cleared(now), "it ended after {} ms", step * PING_MS);
+            intrusions += u32::from(!other.must_stop(now));
+        }
+    }
+    assert_eq!(intrusions, 1, "only the ping that renews the order lets the other move send");
+}
