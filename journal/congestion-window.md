@@ -1,0 +1,31 @@
+# One congestion window for all of a move's streams
+
+**Problem.** On a slow link, retransmission fed on itself ([CO4](bug-co4-slow-link-after-a-fast-move.md), [CO5](bug-co5-many-sources-on-a-slow-link.md)). TCP limits each connection, but each of 16 sockets took two or three frames of at least 32 KiB, or of 1 MiB after a fast move.
+That is seconds of such a link. Batches timed out, and were sent again on replacements, which took as much again.
+
+**Choice.** A session may have in flight what was acknowledged in the last 50 ms and two RTTs, and always two batches (`core/src/source/pool/window.rs`). It starts at 128 KiB, and doubles in each round trip.
+Frames shrink with it, down to one page. On a fast link it is soon more than the sockets take, and limits nothing. A batch that times out while TCP still delivers it doubles the timeout, and starts no search.
+
+Counting TCP's progress as the move's was weighed, and not built. It would hide the flood, and a move whose acknowledgements are all lost would never end.
+
+## What was tried
+
+Each row is one run of `outsider/many-sources-on-a-slow-link.py`, at a load of 60 to 110 on 32 cores. Its guests have 128 MiB in all, and take 65 s in turn.
+
+| | failed, of 16 | time, s | sent, MiB | streams replaced | longest fault, s |
+| --- | --- | --- | --- | --- | --- |
+| No window (the tester's four runs) | 2 to 5 | 110 to 149 | | 1,006 to 1,690 | 2.6 to 3.2 |
+| 100 ms and four least RTTs; at least two frames of 32 KiB | 0 | 103 | 234 | 569 | 1.4 |
+| 50 ms; frames down to a page | 0 | 99 | 221 | 99 | 0.7 |
+| Two RTTs | 0 | 65 | 144 | 68 | 0.6 |
+
+Sixteen moves with two short frames each still overflowed a queue of 375 kB. And a move that starts behind a queue takes it for the path's least RTT, so four times that made the queue grow.
+
+## Wrong guesses
+
+- **"A late acknowledgement means a slow link."** In the emulated machine the hosts are slow. The window fell to a page, and a test that had passed never ended. Now only the bytes that TCP has yet to deliver narrow it. That test then still failed in one run of two, so the window also falls below its first size only after a stall in the network.
+- **"The least RTT will do."** By reading, a queue of over 50 ms that other traffic keeps would starve a move, as it does TCP Vegas. So the latest RTT counts, and the least only for 3 s after a stall.
+- **"The window can bind every connection."** The simulator's story of one working connection among dead ones failed three times. A batch that is stuck on a replacement must not count. A search must try every idle connection, and the replacement that ends it must be trusted.
+  And with short queues the guest faults faster, which showed an older waste: each answer was sent twice on the only connection.
+
+**Cost.** A fast move takes some eight round trips to reach full frames. On a long path the window opens a little more slowly than TCP's own; that was not measured, since this kernel has no `netem`. [The timings](cost-of-the-fixes.md) have the rest.
