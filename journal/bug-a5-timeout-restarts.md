@@ -9,3 +9,6 @@
 **Fix.** The count is stored with the move, every 2 s. A new leader still gives the source 2 s to be heard. The destination's own count is another matter: it is its agent's. See [the design](what-the-store-knows.md).
 
 **Test.** `the_timeout_goes_on_across_leaders_…` in `fleet/src/state/paused_postcopy/tests.rs`.
+
+**Still open.** While no controller leads, a guest whose source is dead waits: `outsider/dead-source-without-a-leader.py`. Its destination then hears neither the source nor a controller, which is just what one hears whose own link is down while both hosts live.
+So no rule of the destination's can end the first guest and spare the second, which `a_source_that_the_controller_hears_is_waited_for_past_the_timeout` demands. The wait ends once a controller leads again.
