@@ -148,6 +148,7 @@ def late(a, b):
     sh(f"qemu-img create -qf qcow2 {disk} 16M; chmod 666 {disk}; cp -a {disk} {other}")
     define(a, "type='raw'", "type='qcow2'")
     moment = None
+    sh(f"install -D packaging/libvirt-hook {b.dir}/etc/libvirt/hooks/qemu.d/decant"), b.signal("libvirtd", signal.SIGHUP)
 
     def on_message(message, send, _):
         if (message.procedure, message.kind) == (moment, CALL):

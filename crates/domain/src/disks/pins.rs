@@ -33,6 +33,14 @@ impl Pins {
         _ = fs::remove_file(&list);
         symlink(&this.0, list).map(|()| this)
     }
+
+    /// Has libvirt's hook preload that library, if the list has an image.
+    pub fn ask_for(&self, library: &str) -> io::Result<()> {
+        match self.0.join("0").is_symlink() {
+            true => symlink(library, self.0.join("library")),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Drop for Pins {

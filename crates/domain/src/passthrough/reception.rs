@@ -51,8 +51,9 @@ impl Reception {
         let offer = Offer { xml, definition, stream: Some(Stream::default()), ..Offer::default() };
         admit(libvirt, (&domain, memory_mib), &offer, &mut disks)?;
         disks.leave_to_libvirt();
-        let _pins = Pins::write(&domain, disks.files()).map_err(failed)?;
-        Ok(Self { domain, disks, _pins, has_seen_qemu: false })
+        let pins = Pins::write(&domain, disks.files()).map_err(failed)?;
+        pins.ask_for(libvirt.confinement().map_err(failed)?.library()).map_err(failed)?;
+        Ok(Self { domain, disks, _pins: pins, has_seen_qemu: false })
     }
 
     /// Ends a waiting QEMU whose guest would get other storage than was proven, so that the guest stays

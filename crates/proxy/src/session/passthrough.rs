@@ -8,7 +8,7 @@ use decant_api::MigrationId;
 use decant_api::proxy::{Ending, Unserved};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
-use decant_libvirt::{Connection, DomainXml, XmlView};
+use decant_libvirt::{Connection, DomainXml};
 use decant_threads::Reserved;
 
 use super::Session;
@@ -116,8 +116,11 @@ impl Session {
         };
         let given_xml = unserved.destination_xml.clone();
         let consent = self.jobs.agent.ask_consent(id, unserved).and_then(|(terms, connection)| {
-            let xml = is_peer_to_peer.then(|| self.xml_with_held_images(handle, given_xml));
-            let xml = xml.transpose().map_err(|it| it.to_string())?.flatten();
+            // An XML that the proxy read for itself would be stale if a snapshot got libvirt's job first.
+            // So a call without one is left to the destination's hook.
+            let given = given_xml.filter(|_| is_peer_to_peer).zip(self.library());
+            let xml = given
+                .and_then(|(xml, library)| DomainXml::parse(&xml).ok()?.with_held_images(library));
             call::amend(&mut call, terms, xml)
                 .map(|()| (terms, connection))
                 .map_err(|it| it.to_string())
@@ -186,19 +189,6 @@ impl Session {
     /// security module confines its domains.
     fn library(&self) -> Option<&'static str> {
         self.jobs.libraries.iter().copied().rfind(|it| Path::new(it).exists())
-    }
-
-    /// See [`DomainXml::with_held_images`]. The caller may have `given` an XML for the destination.
-    fn xml_with_held_images(
-        &self,
-        handle: &Handle,
-        given: Option<String>,
-    ) -> Result<Option<String>, decant_libvirt::Error> {
-        let Some((library, socket)) = self.library().zip(self.jobs.libvirtd.as_ref()) else {
-            return Ok(None);
-        };
-        let own = || Connection::open(socket)?.xml(&handle.domain, XmlView::Live);
-        Ok(DomainXml::parse(&given.map_or_else(own, Ok)?)?.with_held_images(library))
     }
 
     /// Ends the job that the caller's Begin has opened. A failed Perform does, so no Confirm will come.
