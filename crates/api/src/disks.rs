@@ -279,7 +279,7 @@ pub struct Base {
 }
 
 /// What a destination has found at an image's path.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
     /// Set unless it is the source's image.
     pub difference: Option<String>,
@@ -287,6 +287,9 @@ pub struct Finding {
     pub may_miss_growth: bool,
     /// Whether it is a qcow2 file that the VM writes to, and whose locks do not reach this host.
     pub is_unlocked: bool,
+    /// Whether it is the place of a copy on the network, and has been found blank.
+    #[serde(default)]
+    pub is_blank: bool,
 }
 
 impl VmSpec {

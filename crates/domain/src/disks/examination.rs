@@ -15,6 +15,7 @@ use crate::disks::flattening::flatten;
 use crate::disks::marking::{
     Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
 };
+use crate::disks::network::destination::renamed;
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Located, Order};
 use crate::disks::text;
@@ -158,11 +159,7 @@ impl Libvirt {
                     None => return Err(format!("{} is no image of the domain here", served.there)),
                 };
                 self.verify_served(&ServedImage { there, ..served.clone() })?;
-                return Ok(Finding {
-                    difference: None,
-                    may_miss_growth: false,
-                    is_unlocked: false,
-                });
+                return Ok(Finding { is_blank: served.copy.is_some(), ..Finding::default() });
             }
             let path = locate(&mut libvirt, image)?;
             if arriving.is_some() && !allowed.contains(&path) {
@@ -172,13 +169,12 @@ impl Libvirt {
             check_no_writer(&storage, &mut libvirt, arriving, &path, expected)?;
             let (file, stat) = find_image(&storage, &path).map_err(text)?;
             Ok(Finding {
-                difference: None,
                 may_miss_growth: can_grow_on_fuse(&storage, file, &stat).map_err(text)?,
                 is_unlocked: is_unlocked(&storage, &path, expected)?,
+                ..Finding::default()
             })
         };
-        let refusal =
-            |why| Finding { difference: Some(why), may_miss_growth: false, is_unlocked: false };
+        let refusal = |why| Finding { difference: Some(why), ..Finding::default() };
         Ok(images.iter().map(|it| examine(it).unwrap_or_else(refusal)).collect())
     }
 }
@@ -215,6 +211,18 @@ impl Examined {
     fn note(&mut self, marked: &mut Marked, finding: Finding) -> Result<bool, String> {
         let Marked { image, path, handling } = marked;
         let is_file = !matches!(image.expected, Expected::Device { .. });
+        // A destination of the last release passes any image on a server that is vouched for.
+        if let (None, Expected::Served(ServedImage { name, there, copy, .. })) =
+            (&finding.difference, &image.expected)
+        {
+            if copy.is_some() && !finding.is_blank {
+                return Err(format!(
+                    "the destination has not checked that {there} is blank; upgrade decant there"
+                ));
+            } else if there.to_string() != *name {
+                return Err(renamed(name, there));
+            }
+        }
         match finding.difference {
             None if image.only_defined => {}
             None => {

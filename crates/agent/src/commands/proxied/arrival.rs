@@ -84,12 +84,7 @@ impl Agent {
                 {
                     Ok(_reservation) => Claim::Files { _reservation },
                     Err(why) => {
-                        let difference = Some(why);
-                        return Ok(vec![Finding {
-                            difference,
-                            may_miss_growth: false,
-                            is_unlocked: false,
-                        }]);
+                        return Ok(vec![Finding { difference: Some(why), ..Finding::default() }]);
                     }
                 },
             };
