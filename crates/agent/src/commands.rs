@@ -197,7 +197,10 @@ impl Agent {
             let engines = self.engines.lock();
             (engines.can_fall_back, engines.refusals())
         };
-        let facts = self.facts.lock().clone();
+        let mut facts = self.facts.lock().clone();
+        if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {
+            facts.definitions.get_or_insert_default().drain_blocker.get_or_insert(why);
+        }
         Report {
             host: self.config.name.clone(),
             version: Some(env!("CARGO_PKG_VERSION").into()),

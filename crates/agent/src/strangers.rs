@@ -175,12 +175,6 @@ impl Strangers {
         let forgotten: Vec<_> =
             domains.iter().filter(|it| self.is_forgotten(it)).cloned().collect();
         let processes = self.processes.lock().names.clone();
-        let served = self.storage_client.lock().as_ref().map(|Client { protocol, address, .. }| {
-            format!(
-                "it serves {protocol} to {address}, whose guests would lose that storage; move it \
-                 elsewhere, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
-            )
-        });
         let silence = self.libvirt.as_ref().map(|_| now - *self.answered.lock());
         match silence {
             Some(silence) if silence > SILENCE_TIMEOUT => Some(Doubt::Lasting(
@@ -201,7 +195,6 @@ impl Strangers {
                  `ignored_guests` if a reboot may",
                 quoted(&processes)
             ))),
-            _ if served.is_some() => served.map(Doubt::Lasting),
             _ if self.is_confined && !self.ignored.iter().any(|it| it == OUTSIDE) => {
                 Some(Doubt::Lasting(format!(
                     "its agent cannot see a guest outside its container; give it the host's PID \
@@ -238,6 +231,17 @@ impl Strangers {
         names.sort();
         names.dedup();
         *last = Processes { at: Instant::now(), has_new: found != last.found, found, names };
+    }
+
+    /// Why a reboot would harm the guests of another host. That is no [`Doubt`], which would keep any
+    /// VM of the fleet from being started.
+    pub fn drain_blocker(&self) -> Option<String> {
+        self.storage_client.lock().as_ref().map(|Client { protocol, address, .. }| {
+            format!(
+                "it serves {protocol} to {address}, whose guests would lose that storage; move it \
+                 elsewhere, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
+            )
+        })
     }
 
     /// An address in `vouched_servers` fails over.

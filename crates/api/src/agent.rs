@@ -138,7 +138,7 @@ pub struct Definitions {
     pub shut_off: Vec<String>,
     /// Those that run, and would be gone after a shutdown.
     pub transient: Vec<String>,
-    /// Why one that does not run keeps the host from being drained, and what to do.
+    /// Why one that does not run, or storage that it serves, keeps the host from being drained, and what to do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drain_blocker: Option<String>,
 }
