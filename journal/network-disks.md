@@ -14,7 +14,7 @@ What a server calls a disk does not help. Two `tgt` servers give their first LUN
 | The server's identifier and the size | Passes two different disks, as above. |
 | A marker, as for files | No harmless place exists on a LUN or an export. RBD has image metadata, but the agent would need Ceph's tools and the guests' key, and libvirt does not give out a private secret. |
 | Both QEMUs among an RBD image's watchers | Needs that key too, and serves only RBD. |
-| Comparing blocks through both QEMUs | It must wait for the pause, and adds reads to it. A clone of an idle disk passes. Not built. |
+| Comparing blocks through both QEMUs | It must wait for the pause, and adds reads to it. A clone of an idle disk passes. [Added later](bug-f14-network-disk-of-the-same-name.md). |
 | **The same name, asked of the same machine** | Chosen. It needs no key and no tool, and a dry run can make most of it. |
 
 The source's side is not what its XML resolves to, but where its QEMU's sockets lead. They are read with `pidfd_getfd` and `getpeername`, since `/proc/net/tcp` walks the whole kernel's table and one look falls in the pause.
@@ -24,7 +24,7 @@ A client of Ceph may be connected to any monitor, also to one that the XML lacks
 
 The size can be asked only after Finish, because libvirt keeps an arriving QEMU's monitor to itself. A wrong size thus costs a pause, and the guest resumes on its source.
 
-What still passes: two routed networks with the same addresses, with a disk of one name and size in each. `virsh migrate` moves the guest there too.
+That alone passes two routed networks with the same addresses, with a disk of one name and size in each.
 
 A kernel's iSCSI session already counted only with its target and portal. A portal that was given by name now counts by its address, and the same test of the machine applies.
 

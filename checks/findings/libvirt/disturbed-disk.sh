@@ -2,6 +2,7 @@
 # disturbed-disk.sh CASE: a guest's disk is disturbed as it moves. The guest must run on, on either host.
 #   locked   another program locks its disk between the commit and Finish
 #   hung     a write to its disk begins to hang just before the pause
+#   copied   its disk is local, and b's QEMU stands still as the copy begins
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 for h in a b; do
@@ -24,13 +25,17 @@ hung)
     write="qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"aio_write 0 4k\""
     echo "34: touch $W/disk.hang-write; nsenter -t ${INIT[a]} -m virsh qemu-monitor-command --hmp web '$write'; touch $W/struck" >"$W/a.steps"
     heal() { rm "$W/disk.hang-write"; } ;;
+copied)
+    boot a web "$(disk /var/lib/libvirt/images/web.qcow2)"; patience=3
+    echo "blockdev-add nbd: kill -STOP \$(cat $W/b/run/libvirt/qemu/web.pid); touch $W/struck" >"$W/a.steps"
+    heal() { kill -CONT "$(qemu_pid b web)"; } ;;
 *) fail "which?" ;;
 esac
 fleet a b; await 60 listed web || fail "web is not listed"
 { decant vm migrate web --to b --no-wait && await 120 test -e "$W/struck"; } || fail "the move did not get that far"
 # shellcheck disable=SC2317,SC2329 # `await` calls it.
 runs_somewhere() { advances a web || advances b web; }
-await 60 eval '! advances a web' && await 10 runs_somewhere; is_frozen=$?
+await 60 eval '! advances a web' && await "${patience:-10}" runs_somewhere; is_frozen=$?
 heal; await 120 runs_somewhere || fail "the guest does not go on afterwards"
 [ $is_frozen = 0 ] || bug "the guest stood still for as long as its disk was $1"
 fine "the guest ran on"

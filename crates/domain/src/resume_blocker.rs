@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
-use crate::carrier::saver::private_directory;
+use crate::carrier::sockets::private_directory;
 use crate::find_qemu;
 
 /// The names are those of release 0.1, so that either release lowers what the other has raised.

@@ -3,17 +3,17 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use decant_api::agent::Offer;
 use decant_libvirt::{Connection, DomainXml};
 use decant_memory::BlockTracker;
 use serde_json::json;
 
-use crate::QEMU_DIR;
 use crate::carrier::device_stream::{self, Sizes, SmallPages};
 use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
+use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
 use crate::disks::bitmap_storage::NodesWithBitmaps;
 use crate::disks::bitmaps::Bitmap;
@@ -98,18 +98,6 @@ impl Saver {
             device_stream::tail(&self.offered, &self.sizes, &self.pages, &bitmaps, &devices);
         stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
     }
-}
-
-/// The directory that libvirt made for this QEMU alone, and gave it as its home.
-pub fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
-    let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
-    let environment = String::from_utf8_lossy(&environment);
-    let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
-    let is_libvirts =
-        |home: &&Path| home.parent() == Some(QEMU_DIR.as_ref()) && home.file_name().is_some();
-    home.filter(is_libvirts)
-        .map(Into::into)
-        .ok_or_else(|| io::Error::other("QEMU has no directory"))
 }
 
 /// Reads and removes a file that QEMU wrote. A guest that has taken QEMU over could have put a link

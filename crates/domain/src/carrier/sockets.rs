@@ -16,7 +16,7 @@ use decant_vmm::{Process, Relay, Service};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 
 use super::confinement::Confinement;
-use super::saver::private_directory;
+use crate::QEMU_DIR;
 
 /// One host's socket for each of a move's services. Dropping this removes their files.
 #[derive(Default)]
@@ -94,6 +94,18 @@ impl Drop for Sockets {
     fn drop(&mut self) {
         self.0.values().for_each(|path| _ = fs::remove_file(path));
     }
+}
+
+/// The directory that libvirt made for this QEMU alone, and gave it as its home.
+pub fn private_directory(qemu: &Process) -> io::Result<PathBuf> {
+    let environment = fs::read(format!("/proc/{}/environ", qemu.pid()))?;
+    let environment = String::from_utf8_lossy(&environment);
+    let home = environment.split('\0').find_map(|it| it.strip_prefix("HOME=")).map(Path::new);
+    let is_libvirts =
+        |home: &&Path| home.parent() == Some(QEMU_DIR.as_ref()) && home.file_name().is_some();
+    home.filter(is_libvirts)
+        .map(Into::into)
+        .ok_or_else(|| io::Error::other("QEMU has no directory"))
 }
 
 /// No name is longer than `monitor.sock`, for which libvirt has left room.

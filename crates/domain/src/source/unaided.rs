@@ -9,7 +9,7 @@ use decant_vmm::qemu::Monitor;
 use serde_json::json;
 
 use super::Departure;
-use crate::carrier::saver::private_directory;
+use crate::carrier::sockets::private_directory;
 use crate::disks::activation;
 use crate::record::Pause;
 use crate::resume_blocker;

@@ -11,7 +11,7 @@ use decant_libvirt::{Connection, Domain, Error};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::carrier::saver::private_directory;
+use crate::carrier::sockets::private_directory;
 use crate::find_qemu;
 use crate::resume_blocker::give_file;
 

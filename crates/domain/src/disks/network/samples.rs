@@ -16,12 +16,12 @@ use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::Process;
 use decant_vmm::socket::Socket;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::nbd::Client;
 use super::servers::provable;
-use crate::carrier::saver::private_directory;
+use crate::carrier::sockets::private_directory;
 use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
 
@@ -77,7 +77,7 @@ impl Image {
         })
     }
 
-    fn bitmap(&self) -> serde_json::Value {
+    fn bitmap(&self) -> Value {
         json!({ "node": self.node, "name": BITMAP })
     }
 
@@ -230,7 +230,7 @@ pub(crate) fn stop_leftover_server(libvirt: &mut Connection, (domain, qemu): (&D
     if let Ok(socket) = socket_of(qemu)
         && socket.exists()
     {
-        drop(Server { libvirt, domain, qemu, socket });
+        drop(Server { libvirt, domain, qemu, socket, nodes: Vec::new() });
     }
 }
 
@@ -248,6 +248,8 @@ struct Server<'a> {
     domain: &'a Domain,
     qemu: &'a Process,
     socket: PathBuf,
+    /// The block nodes that it has added.
+    nodes: Vec<String>,
 }
 
 impl<'a> Server<'a> {
@@ -258,14 +260,17 @@ impl<'a> Server<'a> {
         let socket = socket_of(qemu)?;
         let address = json!({ "addr": { "type": "unix", "data": { "path": socket } } });
         libvirt.qmp(domain, "nbd-server-start", address)?;
-        Ok(Self { libvirt, domain, qemu, socket })
+        Ok(Self { libvirt, domain, qemu, socket, nodes: Vec::new() })
     }
 
     /// An export activates its node. That writes nothing, since this node is below any format's.
     fn open(&mut self, image: &Image, bitmap: Option<&str>) -> Result<Client, DiskError> {
         let (node, bitmaps) = (&image.node, bitmap.as_slice());
-        let export = json!({ "type": "nbd", "id": node, "node-name": node, "bitmaps": bitmaps });
-        self.libvirt.qmp(self.domain, "block-export-add", export)?;
+        let export = json!({ "type": "nbd", "id": node, "name": node, "node-name": node, "bitmaps": bitmaps });
+        match self.libvirt.qmp(self.domain, "block-export-add", export.clone()) {
+            Err(refusal @ Error::Monitor(_)) => self.export_inactive(export).or(Err(refusal))?,
+            added => added.map(drop)?,
+        }
         let socket = Socket::connect(&self.socket)?;
         // Every domain's QEMU has the same user, and could have replaced the socket.
         if socket.peer()? != self.qemu.pid() {
@@ -275,6 +280,18 @@ impl<'a> Server<'a> {
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
         Client::open(socket, node, bitmap).map_err(|error| image.unreadable(error))
     }
+
+    /// An export forbids resizing, which an active qcow2 node insists on. libvirt's Finish has activated
+    /// that from QEMU 10 on. So the export goes by way of an inactive node, which forbids nothing.
+    fn export_inactive(&mut self, mut export: Value) -> Result<(), Error> {
+        let name = format!("decant-sample-{:08x}", rand::random::<u32>());
+        let file = std::mem::replace(&mut export["node-name"], name.clone().into());
+        let node = json!({ "driver": "raw", "node-name": name, "file": file, "read-only": true, "active": false });
+        self.libvirt.qmp(self.domain, "blockdev-add", node)?;
+        self.nodes.push(name);
+        export["allow-inactive"] = true.into();
+        self.libvirt.qmp(self.domain, "block-export-add", export).map(drop)
+    }
 }
 
 impl Drop for Server<'_> {
@@ -282,6 +299,9 @@ impl Drop for Server<'_> {
         let stopped = self.libvirt.qmp(self.domain, "nbd-server-stop", json!({}));
         if matches!(stopped, Ok(_) | Err(Error::Monitor(_))) {
             _ = fs::remove_file(&self.socket);
+        }
+        for node in &self.nodes {
+            _ = self.libvirt.qmp(self.domain, "blockdev-del", json!({ "node-name": node }));
         }
     }
 }
