@@ -75,3 +75,10 @@ If the RAM was ready by then, the pause followed within milliseconds, and we inf
 | --- | --- | --- |
 | `io-thread-hangs.sh` | Its guest was empty, so the move that it cancels was over in 0.7 s. | The guest fills 8 MiB, which takes a minute. |
 | `boot-that-waits-for-storage.py` | It gave the first boot 0.4 s to reach the storage, and passed if that had not. | It waits until a thread of the host's is blocked there. |
+
+## A forecast that depended on the round
+
+`precopy_follows_the_brownout_goal_…` failed 2 runs of 12 at a load of 70. Its first move has no goal, and had to end with over 200 ms of sending left.
+We had guessed that the guest lacked the processor, but its rounds show its full pace. Each round halved what was left, and on a busy machine the policy ended a round later.
+
+That move now has a slower link, on which the rounds do not shrink. It asserts what it did, and also the reason that only a move with no goal can give.

@@ -126,8 +126,8 @@ fn a_dry_run_changes_nothing_and_ctrl_c_ends_only_the_waiting() {
     let hosts = up.json("host list");
     assert!(hosts[0]["cordoned"] == false && hosts[1]["used_mib"] == 0, "{hosts}");
 
-    // At this cap precopy takes minutes.
-    let mut migrate = up.command("vm migrate vm --bandwidth 1mbit");
+    // At this cap precopy takes minutes, unless postcopy ends it.
+    let mut migrate = up.command("vm migrate vm --bandwidth 1mbit --postcopy never");
     let mut migrate = migrate.stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(migrate.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.any(|line| line == "vm: a -> b active, 32 MiB left"));
@@ -149,8 +149,7 @@ const HOT: &str =
 
 #[test]
 fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
-    let up = Up::with(&two_hosts(0.4, HOT));
-    let moved = |command: &str, to: &str| {
+    let moved = |up: &Up, command: &str, to: &str| {
         up.json(command);
         eventually("it to be tidy", || up.vm() == format!("running on {to}"));
         let figures = up.json("migration show vm")["stats"].take();
@@ -159,17 +158,24 @@ fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
             text(&up.decant("migration show vm")),
         )
     };
-    let (forecast_ms, story) = moved("host drain a --max-brownout none", "b");
+    // On this link the rounds do not shrink, so it makes no difference in which one precopy ends.
+    let slow = Up::with(&two_hosts(0.15, HOT));
+    let (forecast_ms, story) = moved(&slow, "host drain a --max-brownout none", "b");
+    assert!(story.contains("the guest rewrote too much"), "{story}");
     assert!(
         forecast_ms > 200 && story.contains("no limit") && !story.contains("missed"),
         "{story}"
     );
+    slow.json("host uncordon a");
+    let (_, story) = moved(&slow, "vm migrate vm", "a");
+    assert!(story.contains("goal 100"), "{story}");
+    drop(slow);
 
-    up.json("host uncordon a");
-    let (forecast_ms, story) = moved("vm migrate vm", "a");
+    let up = Up::with(&two_hosts(0.4, HOT));
+    let (forecast_ms, story) = moved(&up, "vm migrate vm", "b");
     assert!(forecast_ms <= 100 && story.contains("goal 100"), "{story}");
 
-    let (_, story) = moved("vm migrate vm --bandwidth 150mbit", "b");
+    let (_, story) = moved(&up, "vm migrate vm --bandwidth 150mbit", "a");
     assert!(story.contains("goal missed    the guest writes faster than the link"), "{story}");
 }
 
