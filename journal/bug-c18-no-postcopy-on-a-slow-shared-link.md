@@ -35,3 +35,6 @@ Rounds of one page on the wire never added up to 1 MiB, so after a first round o
 The other has no test of its own: a shaper whose burst is over 1 MiB is believed after five quick rounds of 60 pages, so that pause can miss its goal, like those above.
 
 **Second reader, of the four pages.** Only read, and its tests run. After 64 quick rounds of one page, a burst of 256 KiB is now believed too. At worst that pause misses its goal.
+
+**Still open: a guest that speeds up.** `pauses-on-a-shared-link.py burst` keeps that case. With [the congestion window](congestion-window.md), 6 of its 9 pauses missed 100 ms, the longest with 324.
+Its guest writes the extra pages after it has been asked to pause. They must cross the link before it runs again, so only postcopy or a failed move could keep the goal, and [failing was rejected](reserving-the-link.md#options).
