@@ -10,3 +10,5 @@ To ask only whether a host is silent at that moment would miss one whose silence
 **Cost.** Two writes for each domain that is shut off, where there was one. While a host in service is silent, each such domain is `unknown`.
 
 **Test.** `a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_looked`, and `libvirt/domain-leaves-for-a-silent-host.sh`.
+
+AN5: the tester of this fix found that a host counted as having looked once its agent was back, though its libvirtd was down. Only a scan counts now, and the domain is listed until then.

@@ -443,7 +443,7 @@ impl Move {
             self.0.files.seal();
         }
         let mut state = self.0.state.lock();
-        let before = state.summary();
+        let (before, had_resumed) = (state.summary(), state.record.migration.has_resumed());
         (state.step, state.local) = (status.step, status.local);
         state.is_committed = status.is_committed;
         state.is_held_copy_needed = status.is_held_copy_needed;
@@ -451,7 +451,12 @@ impl Move {
             apply(status, &mut state.record.migration);
         }
         let has_changed = state.summary() != before;
+        let has_just_resumed = !had_resumed && state.record.migration.has_resumed();
         drop(state);
+        if has_just_resumed {
+            // A later agent must know that the source's copy is stale.
+            self.save();
+        }
         if has_changed {
             (self.0.on_change)();
         }

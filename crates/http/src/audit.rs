@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,11 @@ const MAX_REFUSALS: u32 = 20;
 const MAX_CARRIED_OUT: u32 = 10_000;
 const PERIOD: Duration = Duration::from_secs(3600);
 
+pub(crate) const UNRECORDED: &str = "the command was not carried out, since it cannot be recorded: \
+    this daemon's log and its audit spool are both full, closed or stuck";
+
+static LOST_LINES: AtomicU64 = AtomicU64::new(0);
+
 thread_local! {
     static IS_LINE_LOST: Cell<bool> = const { Cell::new(false) };
 }
@@ -42,6 +48,12 @@ thread_local! {
 /// logging could not be written.
 pub fn note_lost_audit_line() {
     IS_LINE_LOST.set(true);
+    LOST_LINES.fetch_add(1, Relaxed);
+}
+
+/// How many of the trail's lines this process has failed to write.
+pub fn lost_audit_lines() -> u64 {
+    LOST_LINES.load(Relaxed)
 }
 
 /// A request's first line in the trail. Each command has an `Arc` of it among its extensions.
@@ -64,9 +76,7 @@ impl AuditEntry {
             tracing::info!(target: AUDIT, who, request, body, "audit: asked");
             !IS_LINE_LOST.get()
         });
-        let cause = "the command was not carried out, since it cannot be recorded: this daemon's log \
-                     and its audit spool are both full, closed or stuck";
-        is_written.then_some(()).ok_or_else(|| Problem::new(ProblemKind::Unavailable, cause))
+        is_written.then_some(()).ok_or_else(|| Problem::new(ProblemKind::Unavailable, UNRECORDED))
     }
 }
 

@@ -46,7 +46,11 @@ impl Failover {
             for index in (first..first + count).map(|index| index % count) {
                 let outcome = self.clients[index].call(method.clone(), path, body).await;
                 match &outcome {
-                    Err(Error::Refused(Problem { kind: ProblemKind::NotLeader, .. })) => {
+                    // A leader that cannot record a command is about to leave the lead.
+                    Err(Error::Refused(Problem { kind, message }))
+                        if *kind == ProblemKind::NotLeader
+                            || message == crate::audit::UNRECORDED =>
+                    {
                         follower = Some(outcome);
                     }
                     Err(Error::Unanswered { sent, .. }) => {

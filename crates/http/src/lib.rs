@@ -21,7 +21,7 @@ mod side_runtime;
 
 use std::time::Duration;
 
-pub use audit::{AUDIT, AuditEntry, audited, note_lost_audit_line};
+pub use audit::{AUDIT, AuditEntry, audited, lost_audit_lines, note_lost_audit_line};
 pub use blocking::blocking;
 pub use client::{Error, Page, RawBody, Watch, innermost};
 pub use connect::{certificate_expiry, probe_port, server_certificate};

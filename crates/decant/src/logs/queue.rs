@@ -16,7 +16,7 @@ use super::spool::Spool;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
 /// Nobody waits for a log whose write has taken this long.
-const STUCK: Duration = Duration::from_secs(1);
+pub const STUCK: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Queue(Arc<(Mutex<State>, Condvar)>);

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -26,14 +26,21 @@ struct Shared {
 
 impl Spool {
     pub fn at(path: PathBuf) -> Self {
-        let has_lines = fs::metadata(&path).is_ok_and(|it| it.len() > 0).into();
-        Self(Arc::new(Shared { path, has_lines, replayed: Mutex::new(0) }))
+        Self(Arc::new(Shared { path, has_lines: false.into(), replayed: Mutex::new(0) }))
+    }
+
+    /// Finds the lines that an earlier daemon has left.
+    pub fn recover(&self) {
+        self.0.has_lines.fetch_or(fs::metadata(&self.0.path).is_ok_and(|it| it.len() > 0), SeqCst);
     }
 
     /// Allocates the file's blocks, so that it takes lines on a full disk too.
     pub fn reserve(&self) -> io::Result<()> {
-        self.0.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        allocate(&self.open()?);
+        // A thread that waits for a frozen file system keeps its process from exiting.
+        if !fs::metadata(&self.0.path).is_ok_and(|it| it.blocks() * 512 >= CAPACITY) {
+            self.0.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            allocate(&self.open()?);
+        }
         Ok(())
     }
 

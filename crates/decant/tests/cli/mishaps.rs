@@ -44,6 +44,16 @@ fn a_command_that_the_log_cannot_take_is_spooled_and_logged_later() {
     assert_eq!((asked.count(), &*spool), (1, ""), "{log}");
 }
 
+/// To open a pipe that nobody reads hangs as a disk does.
+#[test]
+fn an_agent_starts_though_the_disk_of_its_audit_spool_hangs() {
+    let mut site = Site::start();
+    rustix::fs::mkfifoat(rustix::fs::CWD, site.path("agent.audit"), 0o600.into()).unwrap();
+    site.launch_with_log("agent", Stdio::null());
+    site.run("host add a IP:7401");
+    site.expect_soon("host list --json", r#""reachable": true"#);
+}
+
 #[test]
 fn no_command_is_carried_out_while_the_audit_trail_cannot_be_written() {
     let mut site = Site::start();

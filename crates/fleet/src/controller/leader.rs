@@ -53,6 +53,8 @@ pub(super) enum End {
     StaleTerm { term: u64, host: String },
     /// No agent answers, and there are other controllers.
     Isolated,
+    /// This controller refuses commands for want of an audit trail, and there are others.
+    Unaudited,
 }
 
 #[derive(Debug)]
@@ -119,6 +121,7 @@ impl Leader {
             () = self.term.leadership.lost() => End::Store(store::Error::Deposed),
             (term, host) = self.wait_for_stale_term() => End::StaleTerm { term, host },
             () = self.wait_until_isolated(), if self.term.leadership.is_contested() => End::Isolated,
+            () = wait_until_unaudited(), if self.term.leadership.is_contested() => End::Unaudited,
         };
         // A request that is still being served holds this leader, and must not keep the lease.
         self.term.leadership.resign();
@@ -355,6 +358,13 @@ impl Leader {
     fn spawn_on(&self, lane: &Lane, task: impl Future<Output: Send> + Send + 'static) {
         // Each poll locks the token, so each task has its own.
         lane.runtime.spawn(self.term_ended.child_token().run_until_cancelled_owned(task)).detach();
+    }
+}
+
+async fn wait_until_unaudited() {
+    let before = decant_http::lost_audit_lines();
+    while decant_http::lost_audit_lines() == before {
+        tokio::time::sleep(TICK).await;
     }
 }
 

@@ -163,6 +163,12 @@ async fn lead(
                 tracing::warn!("no agent answers; leaving the lead to another controller");
                 tokio::time::sleep(store::LEASE * 2).await;
             }
+            End::Unaudited => {
+                tracing::warn!(
+                    "commands cannot be recorded; leaving the lead to another controller"
+                );
+                tokio::time::sleep(store::LEASE * 2).await;
+            }
             End::Store(error @ (store::Error::Etcd(_) | store::Error::Deposed)) => {
                 tracing::warn!(%error, "lost the lead");
             }

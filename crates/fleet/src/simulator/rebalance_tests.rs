@@ -357,6 +357,11 @@ fn a_consolidation_counts_a_host_as_emptied_only_if_its_vms_live() {
     for loses_a_vm in [false, true] {
         let mut simulator = with_postcopy(&[(9, &[4]), (9, &[4])]);
         let plan = simulator.fleet.consolidate(Default::default()).unwrap();
+        assert_eq!(
+            simulator.fleet.consolidate(Default::default()).unwrap().id,
+            plan.id,
+            "a second joins it"
+        );
         for _ in 0..20 {
             simulator.tick_and_tell();
             if loses_a_vm {

@@ -17,11 +17,18 @@ impl Fleet {
     pub fn consolidate(&mut self, request: Consolidate) -> Result<Consolidation, Error> {
         let (plan, reservations) = self.consolidation(request)?;
         self.end_rebalance(true);
-        let (id, moves_from) = (self.draw_id(), self.bookmark(self.time_of_day_ms()));
-        let part = Box::new(ConsolidationPart { id, moves_from, is_emptied: false });
+        // It joins one that is under way, whose command waits for that ID.
+        let mut under_way = self.hosts.values().filter(|it| it.intent.is_consolidating);
+        let id = under_way.find_map(|it| Some(it.intent.consolidation.as_ref()?.id));
+        let (id, now) =
+            (id.unwrap_or_else(|| self.draw_id()), self.bookmark(self.time_of_day_ms()));
         for name in &plan.hosts {
             self.amend(name, |it| {
-                (it.is_consolidating, it.consolidation) = (true, Some(part.clone()))
+                let earlier = it.consolidation.take().filter(|part| part.id == id);
+                let moves_from = earlier.map_or(now.clone(), |part| part.moves_from);
+                it.consolidation =
+                    Some(ConsolidationPart { id, moves_from, is_emptied: false }.into());
+                it.is_consolidating = true;
             });
         }
         self.plan.reservations = reservations;

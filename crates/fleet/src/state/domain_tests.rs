@@ -72,6 +72,13 @@ fn a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_look
         assert_eq!(script.fleet.vms()[0].host, "b");
         assert!(matches!(script.fleet.destroy_vm("web"), Err(Error::Silent { .. })));
 
+        // Its agent is back before its libvirtd.
+        let mut report = Report { vmms: vec!["libvirt".into()], ..script.report("b", None, None) };
+        report.watermark.busy = 1;
+        script.fleet.handle_report(report);
+        script.step();
+        assert_eq!(script.fleet.vms()[0].host, "b");
+
         let found = Vec::from_iter(has_moved.then(|| domain("b", "1", None, VmState::Running)));
         lists(&mut script, "b", found.clone());
         assert_eq!(script.fleet.vms().len(), found.len());

@@ -9,6 +9,7 @@ use decant_api::{LIBVIRT, Vm, VmOutcome, VmSpec, VmState, word};
 
 use super::names::{MAX_NAMED, either, identity, is_alive, is_same_vm};
 use super::rivals::Certainty;
+use super::vanished::has_vanished;
 use super::views::rank;
 use super::{Fleet, HostRecord, Outcome};
 
@@ -17,6 +18,8 @@ use super::{Fleet, HostRecord, Outcome};
 struct Unseen<'a> {
     /// See [`HostRecord::is_silent_in_service`].
     silent: Vec<&'a String>,
+    /// See [`HostRecord::may_hide_an_arrival`].
+    unscanned: Vec<&'a String>,
     /// See [`HostRecord::is_wordless`].
     wordless: Vec<&'a String>,
     /// Those of the wordless of which the store may have lost orders.
@@ -145,7 +148,9 @@ impl Fleet {
             .filter(|it| is_alive(it) && is_same_vm(&it.spec, &vm.spec));
         holders.traced.extend(copies.map(|copy| &copy.host));
         holders.traced.extend(self.silent_booter(&vm.spec.name));
-        if vm.spec.vmm == LIBVIRT {
+        if has_vanished(vm) {
+            holders.others = &unseen.unscanned;
+        } else if vm.spec.vmm == LIBVIRT {
             holders.others = &unseen.silent;
         } else if !holders.traced.is_empty() {
             holders.others = &unseen.outdated;
@@ -198,7 +203,9 @@ impl Fleet {
     }
 
     fn unseen(&self) -> Unseen<'_> {
-        let mut unseen = Unseen::default();
+        let unscanned = self.hosts.iter().filter(|(_, host)| host.may_hide_an_arrival());
+        let mut unseen =
+            Unseen { unscanned: unscanned.map(|(name, _)| name).collect(), ..Unseen::default() };
         for (name, host) in self.hosts.iter().filter(|(_, host)| !host.reachable) {
             unseen
                 .silent

@@ -237,7 +237,9 @@ impl Fleet {
             LazyCell::new(|| self.hosts.values().any(HostRecord::is_silent_in_service));
         let entries = names.iter().flat_map(|name| self.entries_of(name)).map(|(_, vm)| vm);
         let presume = |vm: &Vm| self.presume_state(vm.clone(), || *may_hide_a_domain);
-        let is_shut_off = |vm: &&Vm| has_vanished(vm) && !*may_hide_a_domain;
+        let may_hide_an_arrival =
+            LazyCell::new(|| self.hosts.values().any(HostRecord::may_hide_an_arrival));
+        let is_shut_off = |vm: &&Vm| has_vanished(vm) && !*may_hide_an_arrival;
         entries.filter(|vm| is_missing(vm) && !is_shut_off(vm)).map(presume).collect()
     }
 
@@ -250,7 +252,7 @@ impl Fleet {
                 let reason = "only an old copy of the store tells of it".into();
                 return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
             }
-            _ if vm.state == VmState::Failed => return vm,
+            _ if vm.state == VmState::Failed || has_vanished(&vm) => return vm,
             Some(host) if host.has_yet_to_tell_of(&vm) => return vm,
             Some(_) => (self
                 .why_lost_after_resume(&vm.spec.name, vm.epoch)

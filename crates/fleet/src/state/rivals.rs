@@ -14,7 +14,7 @@ use super::names::identity;
 pub(super) const REPORT_AGE_US: u64 = 3_000_000;
 /// A libvirtd that hangs must not keep the alarm off for ever, nor must an agent that is too old
 /// to say when it has scanned.
-pub(super) const SCAN_TIMEOUT_MS: u64 = 30_000;
+const SCAN_TIMEOUT_MS: u64 = 30_000;
 
 /// The copies of one domain, of which at least one is said to run.
 #[derive(Debug)]

@@ -1,11 +1,10 @@
 //! Domains that vanish from a host that stays up.
 //!
 //! Others may have shut such a domain off, which is no loss, or moved it to any host. So its entry stays
-//! until every host has looked for it, and is listed only while one that could have it is silent.
+//! until every host has looked for it, and is listed only while one that could have it cannot tell.
 
 use decant_api::{LIBVIRT, Vm, VmState};
 
-use super::rivals::SCAN_TIMEOUT_MS;
 use super::{Fleet, HostRecord};
 
 /// The reason that marks such an entry. It is stored, so never change it.
@@ -13,6 +12,14 @@ const VANISHED: &str = "others have shut it off or moved it";
 
 pub(super) fn has_vanished(entry: &Vm) -> bool {
     entry.state == VmState::Unknown && entry.reason.as_deref() == Some(VANISHED)
+}
+
+impl HostRecord {
+    /// Whether the host is silent, or its agent cannot ask libvirt what others have moved there.
+    pub(super) fn may_hide_an_arrival(&self) -> bool {
+        let has_libvirt = self.report.iter().flat_map(|it| &it.vmms).any(|it| it == LIBVIRT);
+        (!self.reachable || has_libvirt) && self.may_hide_a_domain(0)
+    }
 }
 
 impl Fleet {
@@ -49,12 +56,9 @@ impl Fleet {
             return;
         }
         let now_ms = self.now_ms;
-        let looked_ms = |host: &HostRecord| match host.scanned_ms {
-            _ if host.is_silent_in_service() => None,
-            Some(at_ms) if host.reachable => {
-                Some(at_ms.max(now_ms.saturating_sub(SCAN_TIMEOUT_MS)))
-            }
-            _ => Some(now_ms),
+        let looked_ms = |host: &HostRecord| match host.scanned_ms.filter(|_| host.reachable) {
+            None if host.may_hide_an_arrival() => None,
+            scanned_ms => scanned_ms.or(Some(now_ms)),
         };
         let all_looked_ms = self.hosts.values().map(looked_ms).min().unwrap_or(Some(now_ms));
         let is_nowhere = |_: &_, since_ms: &mut Option<u64>| {

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use decant_api::VmState;
+use decant_api::agent::Resolve;
 use decant_api::controller::{MigrateVm, ResolveVm};
+use decant_http::AgentClient;
 use decant_lab::guest::wire::Event;
 use decant_lab::guest::{self, Meters};
 use decant_lab::history::Harm;
@@ -13,6 +15,7 @@ use decant_lab::sandbox::DIRECTORY;
 use decant_lab::testbed::Testbed;
 use decant_lab::verdict::{Violation, violations};
 use decant_lab::workload::Fleet;
+use decant_trust::Principal;
 
 use crate::support::{BUSY, boot, eventually, fleet, migrate, sandboxed, two_hosts};
 
@@ -118,7 +121,8 @@ fn a_hole_is_checked_and_stays_a_hole() {
     });
 }
 
-/// An operator vouches, wrongly, that a held VM never ran on its destination.
+/// An operator vouches, wrongly, that a held VM never ran on its destination. The controller
+/// refuses if word of the resume left that host in time, so the agent is told directly too.
 #[test]
 fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
     sandboxed(|| {
@@ -135,8 +139,16 @@ fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
             testbed.runtime.block_on(testbed.api.remove_host("b")).is_ok()
         });
         let release = ResolveVm { resume: true };
+        eventually("the controller's answer", || {
+            let answer = testbed.runtime.block_on(testbed.api.resolve_vm("vm", &release));
+            answer.is_ok() || answer.is_err_and(|it| it.to_string().contains("is stale"))
+        });
+        let identity = testbed.trust.identity(&Principal::controller()).unwrap();
+        let agent = AgentClient::new("a", testbed.host("a").address, identity.as_ref());
+        let epoch = testbed.log.read().reports["a"].vms[0].epoch;
+        let resolve = Resolve { epoch, resume: true, is_elsewhere: false };
         eventually("the release", || {
-            testbed.insist(async |api| api.resolve_vm("vm", &release).await).is_ok()
+            testbed.runtime.block_on(agent.resolve_vm("vm", &resolve)).is_ok()
         });
         eventually("the old copy to run", || testbed.log.read().running("vm").is_some());
         assert!(verdict(&testbed).iter().any(|violation| violation.promise == 6));
