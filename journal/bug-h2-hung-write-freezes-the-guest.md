@@ -23,3 +23,6 @@ The node never reconnected, in spite of `reconnect-delay`, so every later write 
 So that turns a stall into I/O errors or a lost write, unless the server holds each later request back until the hung one has ended. Every request of every guest would also cross a socket, and no libvirt domain would gain. It was not built.
 
 **Second reader.** The tests were read and rerun under load, and pass. No new attack was run. The argument that no fix is possible was read later: it holds only for images that QEMU opens itself, and now says so.
+
+**The freeze in precopy** under Linux AIO is that of the engine's own drain. Sending such domains by QEMU's stream would only put it off to the pause, which waits for the same request, so they stay with the engine.
+`libvirt/disturbed-disk.sh hung` shows the freeze in a whole move, and is expected to fail.

@@ -35,3 +35,5 @@ It now leaves out a descriptor whose locks forbid writes and allow none, as a ba
 
 **Second reader, of the backing file.** No fault found. Under QEMU 10.0.13 and 11.1.4, 13 kinds of writable disk (raw, qcow2, LUKS, shareable, sliced, and behind filters) were stopped, migrated, saved, made inactive and resumed. None showed a backing file's locks after any step.
 A read-only disk does, and is never claimed. Nor is a block device; that was only read. `claim-keepers.sh snapshot` passed 5 runs of 5, and fails at b335acc.
+
+`libvirt/disturbed-disk.sh locked` shows what is still open in a domain's move, and is expected to fail. The guest runs again once the other program lets go.

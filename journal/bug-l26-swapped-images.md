@@ -47,3 +47,6 @@ Both are mended. The look before the pause now waits only for the images that th
 A copied disk whose file was replaced ends no move. `libvirt/replaced-local-disk.sh` is in `make test`; `libvirt/slow-last-look.sh` judges by time, so only `make findings` runs it. Slow storage under a written image still adds to the pause.
 
 **A tester** of the fix ran `replaced-local-disk.sh`, `slow-last-look.sh` (a pause of 126 ms) and `swapped-in-move.sh` with `engine` and `fallback slow` once each, and they pass. Plain `fallback`, which swaps just before the precopy ends, showed the swap that is still open. The rest was only read.
+
+**Neither later proof ends the rest.** [The library that holds QEMU to its images](bug-l6-guest-moved-onto-another-disk.md) is not in a source that libvirt has booted. [Comparing blocks](bug-f14-network-disk-of-the-same-name.md) would come after that source has opened the swapped paths, and would lengthen every domain's pause.
+Renaming a running VM's images is outside the fault model.
