@@ -8,6 +8,7 @@ output() { echo "<channel type='file'><source path='$1'/><target type='virtio' n
 log=/var/log/libvirt/qemu/audit; unmade=/var/lib/libvirt/images/unmade
 define b odd "$(output $log)$(output $unmade)" "<metadata><app:x xmlns:app='urn:app'><y xsi:type='z'/></app:x></metadata>"
 v b desc odd --config $'\e[1modd' >/dev/null || fail desc
+define b named; v b domrename named $'named\e[A' >/dev/null || fail domrename
 echo history >"$W/b$log"
 boot a web "$(output $log)" "$BY_LIBVIRT"; boot a db "$(disk $unmade)"; boot a mail "$(disk /var/lib/libvirt/images/mail)"
 fleet a b

@@ -6,7 +6,7 @@
 host a; host b; truncate -s 16M "$W/data"
 if [ "$1" = serves ]; then
     on a qemu-nbd --fork -t --shared 0 -f raw -x data -b 10.9.0.2 "$W/data" >>"$W/nbd.log" 2>&1 || fail qemu-nbd
-    boot b web "$(nbd_disk vda data 10.9.0.2)"; fleet a b; await 60 listed web || fail "web is not listed"
+    fleet a b; boot b web "$(nbd_disk vda data 10.9.0.2)"
     ! timeout 120 decant host drain a >"$W/outcome" 2>&1 || bug "a host that serves a guest's disk is called drained"
     grep "serves NBD" "$W/outcome" || bug "the drain does not say why: $(cat "$W/outcome")"
     fine "it is not called drained"

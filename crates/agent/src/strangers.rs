@@ -224,7 +224,7 @@ impl Strangers {
 
     /// A process counts at its second sighting, since a VMM that is starting does not yet show whose it is.
     fn look_at_processes(&self) {
-        *self.storage_client.lock() = self.find_storage_client();
+        self.look_at_storage_clients();
         let (found, mut last) = (self.find_processes(), self.processes.lock());
         let lasting = found.iter().filter(|it| last.found.contains(it));
         let mut names: Vec<_> = lasting.map(|(_, name)| name.clone()).collect();
@@ -242,6 +242,11 @@ impl Strangers {
                  elsewhere, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
             )
         })
+    }
+
+    /// Brings [`Self::drain_blocker`] up to date.
+    pub fn look_at_storage_clients(&self) {
+        *self.storage_client.lock() = self.find_storage_client();
     }
 
     /// An address in `vouched_servers` fails over.

@@ -235,7 +235,8 @@ pub fn without_notes(mut xml: String) -> String {
             xml.drain(start..start + length + end_tag.len());
         }
     }
-    xml
+    // A name or a path may hold a control character too.
+    xml.replace(|it: char| it.is_ascii_control() && !"\t\n\r".contains(it), "\u{fffd}")
 }
 
 /// The address in a `<source>` that is no file, if each host would find something of its own there.

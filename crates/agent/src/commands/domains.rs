@@ -175,6 +175,8 @@ impl Agent {
             }
             let inactive = connection.inactive_domains().map_err(internal)?;
             let blocker = suspended::drain_blocker(&mut connection, &inactive).map_err(internal)?;
+            self.strangers.look_at_storage_clients();
+            let blocker = blocker.or_else(|| self.strangers.drain_blocker());
             blocker.map_or(Ok(()), |why| Err(Problem::new(ProblemKind::Conflict, why)))
         })
     }

@@ -15,6 +15,7 @@ use decant_libvirt::files::{NamedFile, Role};
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::Storage;
+use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 
 use crate::Libvirt;
@@ -40,6 +41,8 @@ impl Bounds {
     /// What a header that peers can write has put below a disk, if that is out of bounds. The `defined`
     /// disks are the operator's word.
     fn stray(&self, disk: &Disk, defined: &[Disk]) -> Option<String> {
+        // A disk that an operator has attached since is none of its source's making.
+        disk.sources().find(|it| matches!(it, Source::File(path) | Source::Device(path) if self.images.contains(path)))?;
         let real = |path: &PathBuf| fs::canonicalize(path).ok();
         let roots = Vec::from_iter(self.directories.iter().filter_map(real));
         let is_shared = |path| real(path).is_some_and(|it| is_within(&it, &roots));
@@ -95,6 +98,10 @@ impl Libvirt {
         let steps = Vec::from_iter(path.ancestors().filter(|it| is_within(it, &self.directories)));
         for step in steps.into_iter().rev() {
             let found = storage.find(step).and_then(|it| storage.cached_stat(it));
+            // A file may be mounted by itself. A link in its place would be on its directory's mount.
+            if found.as_ref().is_ok_and(|it| it.kind == FileType::RegularFile) {
+                break;
+            }
             match found.and_then(|it| storage.mount_of(&it)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => break,
                 Err(error) => return Err(format!("cannot use {}: {error}", step.display())),
@@ -181,7 +188,10 @@ mod tests {
         for name in ["shared/top", "shared/base", "own", "vetted", "secret"] {
             fs::write(at(name), "").unwrap();
         }
-        let bounds = Bounds { directories: vec![at("shared")], images: [at("vetted")].into() };
+        let bounds = Bounds {
+            directories: vec![at("shared")],
+            images: ["shared/top", "own", "vetted"].map(at).into(),
+        };
         let file = |name| format!("<source file='{}'/>", at(name).display());
         let below = |source: String| format!("<backingStore>{source}</backingStore>");
         let data = format!("><dataStore>{}</dataStore></source>", file("secret"));
@@ -190,6 +200,7 @@ mod tests {
             (file("shared/top") + &below(file("shared/base")), false),
             (file("shared/top") + &below(file("vetted")), false),
             (file("own") + &below(file("secret")), false),
+            (file("shared/base") + &below(file("secret")), false),
             (file("shared/top") + &below(file("shared/../secret")), true),
             (file("own") + &below(file("shared/base") + &below(file("secret"))), true),
             (file("shared/top").replace("/>", &data), true),
