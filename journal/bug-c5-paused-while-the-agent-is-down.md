@@ -50,6 +50,11 @@ A domain's agent was thawed, or restarted, at each of six calls of its guard, wi
 **Second reader, running both.** An agent was killed with `Saved` in its record, as if between those two writes. Both times the guest ran on, was whole under the next agent, and then moved.
 Without the mend, `agent-stays-down.sh STOP` failed in only 3 of 5 runs, so the thawed agent does not always write `Saved`. Without `on_commit_refused`, the model check fails.
 
+## A dead libvirtd
+
+A domain also stayed paused until its source's libvirtd was back. QEMU's monitor is free meanwhile, so the agent or its guard now resumes the guest there, and does the rest later (`libvirt/paused-without-libvirtd.sh`).
+Under a lock manager it runs without its leases until then. A libvirtd that is only frozen keeps the monitor: the same resume was run against one, and QEMU never greeted it. That is still open (`frozen`).
+
 ## What is left is stock libvirt's too
 
 The guard has a cgroup of its own, so one `systemctl kill` or `freeze` no longer reaches both. It takes two kills, within one pause.

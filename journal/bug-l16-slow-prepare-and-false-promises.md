@@ -19,6 +19,7 @@ A host reports whether it can fall back, and which domains the engine cannot bri
 *Cost:* two new fields in the report, which older peers ignore. *Test:* `a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine`, and `promised-in-vain.sh block-job`, `device` and `destination`.
 
 **Still open.** What a destination learns only from Prepare is no part of a dry run: see [W9](bug-w9-nested-guests.md). `libvirt/refused-in-prepare.sh` shows it, with a hook of the operator's that refuses.
+A dry run now also tries the definition, and looks for an old managed save image (`definition-refused-ahead.sh dry-run`). It still calls no Prepare, which relabels the disks, takes the RAM and runs hooks that act.
 
 **Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.
 

@@ -37,6 +37,9 @@ One gap, mended above: a call that failed was not made again (`libvirt/late-virt
 **Under Debian 12 it is not only the first starts.** The soak (seed 3) hung a libvirtd 9.0 that had started dozens of domains. Its child waited in `g_object_unref`, below `virDomainLockProcessStart`, so for another of GLib's locks,
 which the agent's call does not help with. The guests there ran on. The judge called a definition lost, since `virsh list` did not answer, but its file was there.
 
-**Stock libvirt hangs on the same steps,** so this is outside the fault model. `arrival-hangs-libvirtd.sh` keeps one thread of libvirtd inside `g_object_unref` while another forks for an arriving QEMU.
+**The agent now ends such a child,** whoever ordered the start, within 10 s (`workarounds/stuck_child.rs`). It has libvirtd's program and one thread, and waits on a futex, so nothing can ever wake it. That one start fails, and the next works.
+Only a host with no agent still hangs.
+
+**Stock libvirt hangs on the same steps.** `arrival-hangs-libvirtd.sh` keeps one thread of libvirtd inside `g_object_unref` while another forks for an arriving QEMU.
 The child and `virsh list` then hang, after decant's move and after `virsh migrate` alike, on Debian 12 and 13. Without virtlockd the domain arrives. A first try held GLib's read-write locks, and hung nothing: this lock is a mutex.
 Only Debian 12 has hung without that help. An agent's calls give libvirtd more objects to free, so they may make it likelier, which was not measured.

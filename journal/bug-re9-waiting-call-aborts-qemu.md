@@ -7,5 +7,6 @@
 **Cause.** The call ran between the job's end and the resume. A QEMU before 10.0 asserts that its disks are active.
 
 **Fix.** Such a source activates them within the job. A destination does so before it records that the guest may run, so an abort before that leaves the guest on its source.
+The guard of a frozen agent ended the job first, and so still let the call in. It now activates the disks before that, and QEMU's stream has libvirtd keep its job from the start.
 
-**Test.** `checks/findings/libvirt/dump-kills-arrival.sh` and `waiting-call-kills-source.sh`.
+**Test.** `checks/findings/libvirt/dump-kills-arrival.sh` and `waiting-call-kills-source.sh`, also with `frozen`.

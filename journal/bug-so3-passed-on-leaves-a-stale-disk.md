@@ -6,4 +6,8 @@
 
 **Cause.** The source notes that the guest may run elsewhere only when a poll finds it sent, or in postcopy. While libvirt's job is open the poll says only that it migrates, though Finish may have resumed it.
 
+**Fix.** The note is made, and [the start blocker](bug-f5-start-on-a-stale-disk.md) raised, before libvirtd has the call.
+
+**Cost.** `virsh destroy` and `start` during such a call is refused until the agent has seen the copy end.
+
 **Test.** `checks/findings/proxy/stale-after-power-cut.py`.

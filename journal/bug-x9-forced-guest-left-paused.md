@@ -8,7 +8,7 @@
 
 **Fix.** The job is cancelled ([X4](bug-x4-declined-job-in-the-way.md)), which resumes it. If the job was lost with libvirtd or the agent, a guest that is still `paused (migrating)` is resumed under a new one. Other pauses are left alone.
 
-**Cost.** None.
+That now holds only for a suspend by the move's own caller: see [A13](bug-a13-suspend-undone.md).
 
 **Test.** `checks/findings/libvirt/suspended-in-precopy.sh`. `proxy/left-paused.py` is the first case.
 

@@ -21,7 +21,7 @@ The replay of pivots, the early definition, the comparison of definitions and th
 | Define between Finish and the resume | The same gap, shorter. |
 | Define at Prepare | A dead agent leaves a definition that can be started, while the source runs on. |
 | Have Finish define it, as in `virsh migrate --persistent` | An `fsync` in the pause, and [the stray definition after a power cut](define-after-the-resume.md), which could not be told from an operator's. |
-| **The same, through a link into `/run`** | No `fsync`. It outlives libvirtd, and not the power. libvirt's next write replaces the link, so the undo knows what is its own. |
+| **The same, through a link into `/run`** | No `fsync`. It outlives libvirtd, and not the power. A guest that is given back takes it along, and any change to it is set aside. |
 
 The link becomes a file at the last page, in room that was taken before Finish. A definition that libvirt refuses now fails Finish, and the guest stays.
 
@@ -35,7 +35,7 @@ The link becomes a file at the last page, in room that was taken before Finish. 
 | **A word as the guest's lock state** | Prepare takes it from the cookie, any resume uses it up, and it is in the status file. |
 
 A libvirtd that dies in a resume may leave that *seal* intact. So it counts only when a live libvirtd says that the guest is paused, and from then on the events count. They are read after the kill, which closes the race with a resume.
-sanlock has a state of its own, so no seal. There a new agent resumes a paused guest that passes its checks, and keeps one that fails them. A QEMU that has ended with no proof either way leaves the source's copy held.
+sanlock has a state of its own, so no seal. There a new agent resumes a paused guest that passes its checks, and keeps one that fails them. A QEMU that has ended with no proof either way leaves the source's copy held, and the domain defined on both hosts.
 
 **Cost.** Finish parses the definition, in the pause. A guest whose destination's libvirtd dies just after Finish waits for it. A guest that arrives paused keeps the seal until it is resumed,
 and until then `virsh migrate` to a host with another lock manager is refused.

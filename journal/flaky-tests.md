@@ -82,3 +82,8 @@ If the RAM was ready by then, the pause followed within milliseconds, and we inf
 We had guessed that the guest lacked the processor, but its rounds show its full pace. Each round halved what was left, and on a busy machine the policy ended a round later.
 
 That move now has a slower link, on which the rounds do not shrink. It asserts what it did, and also the reason that only a move with no goal can give.
+
+## Two races at a lost guest's end
+
+The table of kills failed with "an older copy runs on a": a late call for the guest that one row had lost sprang the next row's trap. A trap now waits for a call that names its own domain.
+`lost-with-local-disk.sh link` found no failed VM: a survey had listed the source's copy while libvirt cleared up after its QEMU. A busy domain whose QEMU has ended is no longer listed.

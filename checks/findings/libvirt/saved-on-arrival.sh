@@ -21,5 +21,6 @@ sleep 3; v b restore /var/lib/libvirt/web.sav; sleep 2
 for h in a b; do echo "$h: $(state $h web); $(v $h dominfo web 2>&1 | grep 'Autostart:' | xargs); checkpoints: $(v $h checkpoint-list web --name 2>/dev/null | xargs)"; done
 v b resume web >/dev/null 2>&1
 if grep -q 'the VM is dead' "$W/outcome" && advances b web; then bug "the move says that the VM is dead, and leaves it with two definitions and no autostart; it was saved whole, and runs on"; fi
+! grep -q 'shut off' "$W/outcome" || bug "a guest that was saved is said to be shut off"
 await 30 eval 'advances b web || advances a web' || bug "the guest is lost"
 fine "the answer is true"

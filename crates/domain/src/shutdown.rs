@@ -34,8 +34,9 @@ impl ShutdownWatch {
         let events = events.as_mut()?;
         // libvirtd's main loop sends the events that it has before it reads the second call.
         (0..2).for_each(|_| _ = events.state(domain));
-        let [has_seen, has_ended] =
-            [Lifecycle::Resumed, Lifecycle::Ended].map(|it| events.history().contains(&it));
+        let has = |event| events.history().contains(&event);
+        let (has_seen, has_ended) =
+            (has(Lifecycle::Resumed) || has(Lifecycle::Started), has(Lifecycle::Ended));
         (has_seen || has_ended || !events.is_closed()).then_some(has_seen)
     }
 

@@ -43,9 +43,22 @@ pub(crate) fn lower(domain: &Domain) -> bool {
     fs::remove_dir(managed_save_of(domain)).is_ok()
 }
 
+/// Call it once a blocker is down. A libvirtd that has started meanwhile still takes it for an image.
+pub(crate) fn clear_flag(connection: &mut Connection, domain: &Domain) {
+    let path = managed_save_of(domain);
+    if connection.has_managed_save(domain).unwrap_or(false)
+        && fs::File::create_new(&path).is_ok()
+        && let Err(error) = connection.remove_managed_save(domain)
+    {
+        tracing::warn!(vm = domain.name, %error, "libvirt shows a managed save that is none");
+        _ = fs::remove_file(path);
+    }
+}
+
 /// Removes the domain's definition, which libvirt refuses while the blocker is up.
 pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let was_up = lower(domain);
+    clear_flag(connection, domain);
     connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))
 }
 
@@ -63,10 +76,11 @@ pub(crate) fn lower_all(
     };
     let images = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten().map(|it| it.path());
     for path in images.filter(|it| it.extension() == Some("save".as_ref()) && it.is_dir()) {
-        let domains = libvirt.connect().and_then(|mut it| it.all_domains());
-        let domains = domains.map_err(io::Error::other)?;
-        if !domains.iter().any(|it| managed_save_of(it) == path && is_needed(it)) {
-            _ = fs::remove_dir(path);
+        let mut connection = libvirt.connect().map_err(io::Error::other)?;
+        let domains = connection.all_domains().map_err(io::Error::other)?;
+        let domain = domains.iter().find(|it| managed_save_of(it) == path);
+        if !domain.is_some_and(is_needed) && fs::remove_dir(path).is_ok() {
+            domain.inspect(|it| clear_flag(&mut connection, it));
         }
     }
     Ok(())

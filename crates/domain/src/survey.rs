@@ -228,6 +228,10 @@ impl Survey {
         };
         // It is still listed, so that its host is not taken for empty.
         let Some(xml) = xml else {
+            // libvirt is only clearing up after its QEMU. To list it would pass for a living copy.
+            if activity != Activity::Starting && matches!(find_qemu(domain), Ok(None)) {
+                return Ok(None);
+            }
             return self
                 .unreadable(domain, name, activity, DomainSettings::why_for_now(BUSY))
                 .map(Some);

@@ -17,6 +17,7 @@ pub mod disks;
 pub mod files;
 mod guest_state;
 mod labels;
+mod managed_save;
 pub mod message;
 pub mod network_disks;
 mod networks;

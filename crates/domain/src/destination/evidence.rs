@@ -8,12 +8,14 @@ pub(super) struct Evidence {
     pub has_finish_begun: bool,
     /// Whether the migration's job is still open, which keeps every other call out.
     pub is_incoming: bool,
-    /// Whether libvirt's events show a resume. Only those with no gap can show that there was none.
+    /// Whether libvirt's events show a resume or a start. Only those with no gap can show that there was none.
     pub events: Option<bool>,
     /// Whether [the seal](super::seal) is intact.
     pub seal: Option<bool>,
     /// `None` while QEMU lives.
     pub ending: Option<Ending>,
+    /// Whether the domain has, or is about to have, a later QEMU.
+    pub is_restarted: bool,
 }
 
 /// Whether the guest has run on this host, or has been saved or migrated from it.
@@ -30,6 +32,7 @@ impl Evidence {
         match self {
             Self { has_finish_begun: false, .. } => Use::Never,
             Self { events: Some(true), .. }
+            | Self { is_restarted: true, .. }
             | Self { ending: Some(Ending::Saved | Ending::Migrated), .. } => Use::Seen,
             Self { is_incoming: true, .. } => Use::Never,
             Self { seal: Some(false), ending: None, .. } => Use::Seen,

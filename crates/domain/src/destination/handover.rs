@@ -212,28 +212,34 @@ impl Arrival {
     /// again. A QEMU that has not got through Finish can never run, and is ended at once.
     fn give_back(&self, why: Trouble) -> Error {
         let domain = &self.copy.domain;
-        let is_being_taken =
-            !is_incoming(domain) && read_status(domain).is_ok_and(|it| has_long_job(&it));
-        let is_unused = || !self.may_have_run() && self.evidence().verdict() == Use::Never;
-        if self.copy.is_alive() && (is_being_taken || !is_unused()) {
-            return Error::failed("resume", why);
-        }
-        if self.copy.is_alive() && !is_incoming(domain) {
+        // One look decides: a libvirtd that is starting drops the job, and then ends the QEMU.
+        let is_incoming = is_incoming(domain);
+        if self.copy.is_alive() && !is_incoming {
+            let is_being_taken = read_status(domain).is_ok_and(|it| has_long_job(&it));
+            if is_being_taken || self.may_have_run() || self.evidence().verdict() != Use::Never {
+                return Error::failed("resume", why);
+            }
             tracing::warn!(vm = domain.name, %why, "offering the VM back to its source");
             return Error::Refused(why.to_string());
         }
-        // Finish may have opened the images, whose bitmaps a kill would leave marked as in use.
         if let Some(Disconnected(_) | Unreachable(..)) = why.downcast_ref() {
-            // The next libvirtd ends a QEMU that is still incoming, and may not log why.
-            if self.copy.was_resumed().is_none() && is_incoming(domain) {
-                _ = self.copy.change(|record| Record { log_at_finish: None, ..record });
-            }
+            self.note_never_finished(is_incoming);
+            // Finish may have opened the images, whose bitmaps a kill would leave marked as in use.
             self.copy.ask_to_exit();
+        } else {
+            self.note_never_finished(is_incoming && self.evidence().events.is_none());
         }
         let why = self.why_given_back.get_or_init(|| why.to_string());
         tracing::warn!(vm = domain.name, why, "giving the VM back to its source");
         self.kill();
         Error::Exited
+    }
+
+    /// With no events, nothing would tell later that this QEMU was ended before Finish had let anyone at it.
+    fn note_never_finished(&self, is_so: bool) {
+        if is_so {
+            _ = self.copy.change(|record| Record { log_at_finish: None, ..record });
+        }
     }
 
     fn on_running(&self, connection: &mut Connection) -> Result<(), Error> {
@@ -259,15 +265,26 @@ impl Arrival {
             events: events.filter(|it| *it || self.has_all_events.load(Ordering::Relaxed)),
             seal: seal::is_intact(domain).filter(|_| record.is_sealed),
             ending: self.ending(),
+            is_restarted: self.is_restarted(),
         }
+    }
+
+    /// Whether libvirt has begun to start the domain again, since the move's QEMU ended.
+    fn is_restarted(&self) -> bool {
+        let (domain, identity) = (&self.copy.domain, self.copy.record().process);
+        let own = format!(" pid='{}'", identity.split(' ').next().unwrap_or_default());
+        // libvirt removes the status file only once a domain is no longer active.
+        !self.copy.is_alive()
+            && !read_status(domain).is_ok_and(|it| it.contains(&own))
+            && self.copy.ask("be found", Connection::is_active).unwrap_or(false)
     }
 
     /// As [`Self::settle_use`], having first taken back the definition of a guest that nobody has used, so
     /// that nothing starts it here as the source resumes it. If libvirtd is away, that is left for later.
     pub(super) fn withdraw_unused(&self) -> Result<(), Error> {
         let withdrawn = self.copy.await_cleanup().and_then(|()| match self.evidence().verdict() {
-            Use::Seen => Ok(()),
-            _ => self.definer.withdraw(&mut self.copy.connect("be handed back")?),
+            Use::Seen | Use::Unknown => Ok(()),
+            Use::Never => self.definer.withdraw(&mut self.copy.connect("be handed back")?),
         });
         self.settle_use().and(withdrawn)
     }
@@ -278,10 +295,14 @@ impl Arrival {
         if self.may_have_run() || self.ending().is_none() {
             return Ok(());
         }
-        match self.evidence().verdict() {
+        let evidence = self.evidence();
+        match evidence.verdict() {
             Use::Never => self.copy.change(|record| Record { log_at_finish: None, ..record }),
             Use::Seen => self.set_may_have_run(true),
-            Use::Unknown => Ok(()),
+            Use::Unknown => {
+                tracing::warn!(?evidence, "nothing tells whether the guest has run here");
+                Ok(())
+            }
         }
     }
 }

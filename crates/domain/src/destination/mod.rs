@@ -41,7 +41,6 @@ use crate::disks::arriving::ArrivingDisks;
 use crate::disks::network::destination::while_probing;
 use crate::disks::network::samples::samples_in;
 use crate::disks::proven_files::ProvenFiles;
-use crate::disks::space::Booking;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
@@ -343,11 +342,9 @@ impl Mover for Arrival {
             self.waiting.lock().take();
             self.copy.await_cleanup()?;
         }
-        // A move in doubt leaves its copies as a power cut would.
-        if self.is_untraced() {
-            Booking::release(self.copy.domain.uuid);
-        } else if let Some(proven) = self.copy.record().proven {
-            proven.conclude(&self.copy.libvirt, end == End::Runs || self.may_have_run());
+        let may_be_newest = self.may_have_run() || self.is_untraced();
+        if let Some(proven) = self.copy.record().proven {
+            proven.conclude(&self.copy.libvirt, end == End::Runs || may_be_newest);
         }
         let disks = self.disks.lock().take();
         drop(disks);
@@ -359,8 +356,8 @@ impl Mover for Arrival {
             }
             // The handover's own record was lost.
             (End::Runs, false) => drop(self.define()?),
-            // The VM is lost. Its copied disks and variables are newest here, so it is defined here too.
-            _ if self.may_have_run() => {
+            // The VM is lost or in doubt. Its newest disks and variables may be here, so it stays defined.
+            _ if may_be_newest => {
                 self.definer.keep(&mut connection)?;
                 self.restore_checkpoints(&mut connection)?;
             }

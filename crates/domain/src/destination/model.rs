@@ -19,6 +19,7 @@ enum Qemu {
 struct Host {
     qemu: Qemu,
     is_used: bool,
+    is_restarted: bool,
     has_finish_begun: bool,
     has_libvirtd: bool,
     /// As in [`Evidence`]. It is lost with the agent or libvirtd.
@@ -29,9 +30,16 @@ struct Host {
 
 impl Host {
     fn evidence(self) -> Evidence {
-        let Self { qemu, has_finish_begun, events, seal, .. } = self;
+        let Self { qemu, has_finish_begun, events, seal, is_restarted, .. } = self;
         let ending = if let Qemu::Ended(ending) = qemu { Some(ending) } else { None };
-        Evidence { has_finish_begun, is_incoming: qemu == Qemu::Incoming, events, seal, ending }
+        Evidence {
+            has_finish_begun,
+            is_incoming: qemu == Qemu::Incoming,
+            events,
+            seal,
+            ending,
+            is_restarted,
+        }
     }
 
     fn end(self, ending: Ending) -> Self {
@@ -66,8 +74,15 @@ impl Host {
             Qemu::Running => all.push(Self { qemu: Qemu::Paused, seal: broken, ..self }),
             // Someone starts it from the definition that Finish has written.
             Qemu::Ended(ending) if self.has_finish_begun => {
+                // Neither an event nor the log tells of that at first.
+                all.push(Self { is_used: true, is_restarted: true, ..self });
                 let ending = if ending == Ending::Aborted { Ending::Other } else { ending };
-                all.push(Self { is_used: true, events: seen, ..self.end(ending) });
+                all.push(Self {
+                    is_used: true,
+                    is_restarted: false,
+                    events: seen,
+                    ..self.end(ending)
+                });
             }
             Qemu::Ended(_) => {}
         }
@@ -93,6 +108,7 @@ fn check(tamper: fn(Evidence) -> Evidence) -> HashSet<&'static str> {
     let prepared = |seal| Host {
         qemu: Qemu::Incoming,
         is_used: false,
+        is_restarted: false,
         has_finish_begun: false,
         has_libvirtd: true,
         events: Some(false),
@@ -118,6 +134,7 @@ fn the_model_catches_a_witness_that_is_ignored_or_trusted_too_far() {
     catches(|it| Evidence { events: it.events.or(Some(false)), ..it }, "an older copy runs");
     catches(|it| Evidence { events: it.seal.map(|it| !it), ..it }, "an older copy runs");
     catches(|it| Evidence { ending: it.ending.map(|_| Ending::Other), ..it }, "an older copy runs");
+    catches(|it| Evidence { is_restarted: false, ..it }, "an older copy runs");
     catches(|it| Evidence { seal: None, ..it }, "a suspend is undone");
     catches(|it| Evidence { seal: Some(false), ..it }, "a guest that could stay is lost");
     catches(|it| Evidence { events: None, ..it }, "a move is in doubt for nothing");

@@ -163,8 +163,9 @@ impl Libvirt {
     pub fn put_back_disks(&self, domain: &Domain) -> io::Result<()> {
         let _tidying = TIDYING.lock();
         note_handover(domain, false)?;
-        let Some(record) = find(domain.uuid, ASIDE) else { return Ok(()) };
         let mut libvirt = self.connect().map_err(io::Error::other)?;
+        start_blocker::clear_flag(&mut libvirt, domain);
+        let Some(record) = find(domain.uuid, ASIDE) else { return Ok(()) };
         // An operator may have seen to any of them.
         for Aside { path, name } in read::<Aside>(&record)?.iter().filter(|it| it.name.exists()) {
             match path {

@@ -291,7 +291,7 @@ impl Table {
         let (Self { rig, victim, .. }, (side, moment, stage)) = (self, step);
         let (from, to) = (guest.home, if guest.home == "a" { "b" } else { "a" });
         let host = |side| if side == Source { from } else { to };
-        let held = self.relays[usize::from(host(side) == "b")].hold(moment);
+        let held = self.relays[usize::from(host(side) == "b")].hold_for(moment, &guest.name);
         let name = guest.name.clone();
         std::thread::scope(|scope| {
             // The order is answered only after the first steps, or not at all.

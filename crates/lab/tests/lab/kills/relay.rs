@@ -36,8 +36,8 @@ pub enum Moment {
 /// the agent, unless libvirtd keeps that open.
 pub type Release = Sender<bool>;
 
-/// What to hold, and whom to tell.
-type Trap = (Moment, Sender<Release>);
+/// What to hold, a word that its call must have, and whom to tell.
+type Trap = (Moment, String, Sender<Release>);
 
 #[derive(Clone, Default)]
 pub struct Relay(Arc<Mutex<Option<Trap>>>);
@@ -53,8 +53,13 @@ impl Relay {
 
     /// Holds the next such moment, once.
     pub fn hold(&self, moment: Moment) -> Receiver<Release> {
+        self.hold_for(moment, "")
+    }
+
+    /// The same, for a call that names this domain. An earlier one may still be being cleared up.
+    pub fn hold_for(&self, moment: Moment, domain: &str) -> Receiver<Release> {
         let (sender, receiver) = channel();
-        *self.0.lock() = Some((moment, sender));
+        *self.0.lock() = Some((moment, domain.into(), sender));
         receiver
     }
 
@@ -81,9 +86,10 @@ impl Relay {
             let message = Message::read(from)?;
             let has_descriptor = message.kind == Message::CALL_WITH_DESCRIPTORS;
             let descriptor = has_descriptor.then(|| receive_descriptor(from)).transpose()?;
-            let is_due = |(moment, _): &mut Trap| match *moment {
-                Moment::Before(call) => call.is(&message),
-                Moment::After(call) if call.is(&message) => {
+            let has = |word: &str| String::from_utf8_lossy(&message.body).contains(word);
+            let is_due = |(moment, word, _): &mut Trap| match *moment {
+                Moment::Before(call) => call.is(&message) && has(word),
+                Moment::After(call) if call.is(&message) && has(word) => {
                     *awaited.lock() = Some(message.serial);
                     false
                 }
@@ -93,7 +99,7 @@ impl Relay {
                 }
             };
             let due = self.0.lock().take_if(is_due);
-            if let Some((_, test)) = due {
+            if let Some((.., test)) = due {
                 let (release, released) = channel();
                 if test.send(release).is_ok() && released.recv() != Ok(true) {
                     continue;
