@@ -12,3 +12,4 @@ To ask only whether a host is silent at that moment would miss one whose silence
 **Test.** `a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_looked`, and `libvirt/domain-leaves-for-a-silent-host.sh`.
 
 AN5: the tester of this fix found that a host counted as having looked once its agent was back, though its libvirtd was down. Only a scan counts now, and the domain is listed until then.
+AN6: `host remove` wiped the mark, so that a domain which was shut off was `failed`. It now keeps it (`a_domain_that_is_shut_off_has_not_failed_once_its_host_is_removed`).

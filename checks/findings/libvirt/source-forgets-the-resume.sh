@@ -1,5 +1,5 @@
 #!/bin/bash
-# shellcheck disable=SC1091,SC2034,SC2154
+# shellcheck disable=SC1091,SC2034,SC2154,SC2317
 # usage: [control]. Under the proxy, a guest runs on b in postcopy, and a has heard so. b loses power, and a's agent restarts
 # (not in the control). The operator then says `vm resolve --resume --local`, which must be refused.
 . checks/findings/libvirt/lib/hosts.sh

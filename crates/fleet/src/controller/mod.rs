@@ -134,7 +134,7 @@ async fn lead(
         setup.hook.iter().for_each(Hook::withdraw_all);
         let winning = async {
             let lead = store.lead().await?;
-            revocations::share(store, setup.identity.as_ref()).await.map(|()| lead)
+            revocations::take_stored(store, setup.identity.as_ref()).await.map(|_| lead)
         };
         let lead = tokio::select! {
             lead = winning => lead,

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use decant_api::ProblemKind;
+use decant_api::{ProblemKind, RevocationList};
 use decant_http::{AgentClient, Error, revocation_list};
 use decant_trust::{Crl, CrlError, Identity};
 use futures_util::future::join_all;
@@ -19,9 +19,12 @@ const INTERVAL: Duration = Duration::from_secs(30);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(5);
 const FOLLOWER_AGENTS: usize = 3;
 
-/// Exchanges lists with the store.
-pub(super) async fn share(store: &Store, identity: Option<&Identity>) -> Result<(), store::Error> {
-    let Some(identity) = identity else { return Ok(()) };
+/// Takes up the store's newer lists, and returns all that it has.
+pub(super) async fn take_stored(
+    store: &Store,
+    identity: Option<&Identity>,
+) -> Result<Vec<RevocationList>, store::Error> {
+    let Some(identity) = identity else { return Ok(Vec::new()) };
     let stored = store.revocation_lists().await?;
     for newer in stored.iter().filter(|it| it.number > crl_number(identity)) {
         match accept(identity, &newer.pem) {
@@ -30,8 +33,14 @@ pub(super) async fn share(store: &Store, identity: Option<&Identity>) -> Result<
             Err(error) => tracing::warn!(%error, "cannot take the store's revocation list"),
         }
     }
-    match identity.crl() {
-        Some(_) => store.post_revocation_list(&revocation_list(identity), &stored).await,
+    Ok(stored)
+}
+
+/// Exchanges lists with the store.
+pub(super) async fn share(store: &Store, identity: Option<&Identity>) -> Result<(), store::Error> {
+    let stored = take_stored(store, identity).await?;
+    match identity.filter(|it| it.crl().is_some()) {
+        Some(identity) => store.post_revocation_list(&revocation_list(identity), &stored).await,
         None => Ok(()),
     }
 }

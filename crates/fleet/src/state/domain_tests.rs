@@ -89,6 +89,14 @@ fn a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_look
 }
 
 #[test]
+fn a_domain_that_is_shut_off_has_not_failed_once_its_host_is_removed() {
+    let mut script = with_a_domain(Some(MigrationEngine::Decant));
+    lists(&mut script, "a", Vec::new());
+    script.fleet.remove_host("a").unwrap();
+    assert_eq!(states(&script), []);
+}
+
+#[test]
 fn a_domain_that_vanishes_in_a_move_has_not_been_shut_off() {
     let mut script = with_a_domain(Some(MigrationEngine::Decant));
     let order = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap();

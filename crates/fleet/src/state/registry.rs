@@ -113,7 +113,10 @@ impl Fleet {
 
     /// Records that a host's VMs run there no more, whatever is added under its name.
     pub(super) fn register_removal(&mut self, host: &str) {
-        let entries = self.registry.iter().filter(|(_, vm)| vm.host == host && is_alive(vm));
+        let entries = self
+            .registry
+            .iter()
+            .filter(|(_, vm)| vm.host == host && is_alive(vm) && !has_vanished(vm));
         for (key, vm) in Vec::from_iter(entries.map(|(key, vm)| (key.clone(), vm.clone()))) {
             let reason = Some(format!("it was last seen on host `{host}`, which was removed"));
             self.put_entry(key, Vm { state: VmState::Unknown, reason, ..vm });
