@@ -373,3 +373,27 @@ fn x11_a_supervised_move_that_cannot_meet_its_limit_waits_until_its_guest_is_sus
     pair.moved(&Moves { out, into });
     pair.assert_differs_in(&[]);
 }
+
+/// A busy host can only make the move slower, so the bound needs no quiet one.
+#[test]
+fn precopy_on_the_control_connection_alone_keeps_its_bandwidth_limit() {
+    const BYTES_PER_SECOND: u64 = 3 << 20;
+    let (mut pair, is_narrowed) = (Pair::new(Postcopy::Never), Flag::default());
+    pair.attempt.parameters.bandwidth = Some(BYTES_PER_SECOND);
+    (0..FILLED).for_each(|page| pair.old.write_noise(page));
+    let began = std::time::Instant::now();
+    pair.moved(&pair.start(move |frame| {
+        if frame.has_data() {
+            is_narrowed.raise();
+        }
+        if frame.lane != Lane::Control && is_narrowed.is_raised() {
+            Fate::Reset
+        } else {
+            Fate::Pass
+        }
+    }));
+    let bytes = f64::from(FILLED) * decant_protocol::PAGE_BYTES as f64;
+    let rate = bytes / began.elapsed().as_secs_f64();
+    assert!(rate < 1.2 * BYTES_PER_SECOND as f64, "it sent {rate:.0} bytes a second");
+    pair.assert_differs_in(&[]);
+}
