@@ -64,4 +64,31 @@ Here the ranges overlap in every row.
 - **The store's writes on a real disk.** `scale` keeps etcd's data on a tmpfs, so a write's flush costs nothing there.
 - A whole rollout, or more than 1,000 hosts.
 - Moves by QEMU's stream, through the proxy or under OpenStack; network disks and TPMs; real memory; other link rates.
-- Any commit after 39c69329.
+- Any commit after 64c33644, which is below.
+
+## At 64c33644
+
+This commit has [the congestion window](congestion-window.md), [a tmpfs for each arriving domain](bug-k19-hole-on-a-full-tmpfs.md), and the later fixes of the handover and the disks. The method and the machine were the same, with `decant-lab run workloads/NAME.toml --json` besides.
+
+**The result.** The page path shows no cost. **A drain of small libvirt domains takes 0.3 to 1.1 s longer, and a domain's pause is probably 9 to 17 ms longer.**
+That rests on the third turn, the only one in which the machine had its cores: they waited 0.5 and 1.1 s for the host's, against 18 to 58 s in the others. Each cell has the three turns in order.
+
+| | figure | f0f1ece6 | 64c33644 |
+| --- | --- | --- | --- |
+| Small domains | time, s | 3.43, 3.18, 2.36 | 3.39, 3.79, 3.50 |
+| | median pause, ms | 55.1, 49.9, 27.6 | 48.3, 55.5, 44.4 |
+| | worst pause, ms | 167, 102, 91 | 84, 85, 58 |
+| Large domains | time, s | 10.28, 10.26, 9.78 | 10.03, 10.09, 9.74 |
+| | median pause, ms | 62.7, 50.8, 38.5 | 46.7, 52.8, 47.2 |
+| | worst pause, ms | 80, 78, 51 | 65, 163, 62 |
+| | worst guest's lost work, s | 0.25, 0.32, 0.21 | 0.36, 0.76, 0.42 |
+| `host.toml` | time, s | none, 9.32, 8.92 | 9.09, 9.00, 8.90 |
+| | median pause, ms | none, 4.0, 2.9 | 3.4, 3.1, 2.6 |
+| | CPU, s for each GiB | none, 2.93, 2.46 | 2.83, 2.60, 2.55 |
+| `quiet-1g.toml` | time, s | 0.432, 0.444, 0.421 | 0.449, 0.442, 0.438 |
+| | pause, ms | 2.6, 2.8, 2.5 | 2.2, 2.8, 2.4 |
+| `far.toml` | time, s | 12.67, 12.69, 12.67 | 12.71, 12.65, 12.68 |
+| | pause, ms | 4.5, 5.1, 4.6 | 5.2, 5.1, 4.8 |
+
+The large domains' worst guest lost more work in every run of 64c33644 than in any of f0f1ece6.
+The first `host.toml` was stopped at a limit of 60 s, of which its set-up on cold memory took 58. Every command that ended reported `ok`.
