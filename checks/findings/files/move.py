@@ -253,7 +253,8 @@ class Move:
                 self.domain.note_checkpoint("meanwhile")
         for host in self.hosts.values():
             if "virsh managedsave" in self.kinds and self.name in host.virsh("list --all --with-managed-save --name").split():
-                host.virsh(f"start {self.name}", check=False)
+                # libvirt restores a guest as it was saved, which in the move's pause is paused.
+                host.virsh(f"'start {self.name}; resume {self.name}'", check=False)
         for side in alive_on():
             self.domain.host = self.hosts[side]
             self.await_running()
