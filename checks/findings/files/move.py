@@ -31,6 +31,7 @@ COMMANDS = {
     "checkpoint": "{checkpoint}",
     "domstats": "'domstats {name}; dumpxml {name}; domblkinfo {name} --all'",
 }
+HELD = "so it is kept paused here"
 LINK_MBIT, POSTCOPY_MBIT = 800, 60
 
 
@@ -58,6 +59,7 @@ class Move:
         self.commands: list[tuple[str, subprocess.Popen[str]]] = []
         self.dark: list[Host] = []
         self.namesakes_files: list[Path] = []
+        self.holds = self.source.log("agent").count(HELD)
         self.was_on_time = False
         self.said = ""
 
@@ -227,8 +229,14 @@ class Move:
     def states(self, host: Host) -> list[str]:
         return [it["state"] for it in host.report()["vms"] if it["spec"]["name"] == self.name and it["state"] != "failed"]
 
+    def is_held(self) -> bool:
+        if self.plan.way != "the proxy, passed on":
+            return "held" in self.states(self.source)
+        # No report has such a call.
+        return self.source.log("agent").count(HELD) > self.holds and self.is_paused_on(self.source) and not self.outcome.was_held
+
     def is_calm(self) -> bool:
-        if "held" in self.states(self.source):
+        if self.is_held():
             self.outcome.was_held = True
             how = f"vm resolve {self.name} --{'discard' if self.has_run_there() else 'resume'}"
             local = f"{W}/decant {how} --local={self.source.root}/agent.toml"

@@ -117,7 +117,7 @@ def keep_logs(name: str) -> None:
     if kept := os.environ.get("KEEP"):
         to = os.path.abspath(f"{kept}/{name}")
         sh(f"""mkdir -p '{to}'; cd {W}; ls -lR --full-time shared ?/etc/libvirt/qemu ?/var/lib/libvirt >'{to}/files'
-            cp -r --parents */*.log ?/logs shared/*.console ?/etc/libvirt/qemu ?/var/lib/libvirt/decant ?/var/log/swtpm '{to}'""", check=False)
+            cp -r --parents */*.log ?/logs shared/*.console ?/etc/libvirt/qemu ?/run/libvirt/qemu/*.xml ?/var/lib/libvirt/decant ?/var/log/swtpm '{to}'""", check=False)
 
 
 if __name__ == "__main__":
