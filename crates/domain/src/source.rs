@@ -654,7 +654,11 @@ impl Vmm for Departure {
             self.copy.process()?;
             // Someone may have paused it to force the move through, under a job that was then lost.
             if !self.is_suspended() && !self.copy.record().is_suspended {
-                return self.mirror.clear(&self.copy);
+                self.mirror.clear(&self.copy)?;
+                return match spares::may_exist(&self.copy.domain) {
+                    true => self.copy.ask("drop its spare bitmaps", spares::use_up),
+                    false => Ok(()),
+                };
             }
         }
         if let Err(error) = self.ensure_job(&mut job) {

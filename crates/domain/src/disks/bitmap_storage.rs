@@ -71,7 +71,14 @@ impl NodesWithBitmaps {
         if self.0.is_empty() {
             return Ok(());
         }
-        match unstored(job, domain)?.into_iter().find(|it| self.0.contains(&it.node)) {
+        let mut left = unstored(job, domain)?;
+        left.retain(|it| self.0.contains(&it.node));
+        // libvirt 12 has QEMU's stream carry each bitmap that a shared image does not list yet.
+        if !left.is_empty() && sends_bitmaps(job, domain)? {
+            let sent = mapped_bitmaps(job, domain)?;
+            left.retain(|it| !sent.contains(&(it.node.clone(), it.name.clone())));
+        }
+        match left.first() {
             None => Ok(()),
             Some(Unstored { name, file, .. }) => Err(Error::Monitor(format!(
                 "it could not store the bitmap {name} in {file}, so a checkpoint would be lost; make \
@@ -79,6 +86,24 @@ impl NodesWithBitmaps {
             ))),
         }
     }
+}
+
+/// Whether the migration that is under way carries bitmaps.
+fn sends_bitmaps(job: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    let all = job.qmp(domain, "query-migrate-capabilities", json!({}))?;
+    let on = json!({ "capability": "dirty-bitmaps", "state": true });
+    Ok(all.as_array().is_some_and(|all| all.contains(&on)))
+}
+
+/// The node and name of each bitmap of the last migration that carried any. QEMU never forgets them.
+fn mapped_bitmaps(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<(Value, Value)>, Error> {
+    let (parameters, mut all) =
+        (libvirt.qmp(domain, "query-migrate-parameters", json!({}))?, Vec::new());
+    for node in parameters["block-bitmap-mapping"].as_array().into_iter().flatten() {
+        let bitmaps = node["bitmaps"].as_array().into_iter().flatten();
+        all.extend(bitmaps.map(|it| (node["node-name"].clone(), it["name"].clone())));
+    }
+    Ok(all)
 }
 
 /// A domain's writable qcow2 disks, with each sound bitmap as `TARGET/NAME`.
@@ -156,6 +181,9 @@ pub(crate) fn check_loaded(
 
 /// Undoes what someone else's failed migration may have done to the bitmaps, before a move begins.
 pub(crate) fn prepare_to_store(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    if mapped_bitmaps(libvirt, domain)?.is_empty() {
+        return Ok(());
+    }
     match libvirt.qmp(domain, "query-status", json!({}))?["status"].as_str() {
         // The disks may be inactive. A write to them would abort QEMU, and their activation undoes it too.
         Some("postmigrate") => Ok(()),

@@ -99,6 +99,11 @@ pub(crate) fn use_up(libvirt: &mut Connection, domain: &Domain) -> Result<(), Er
     Ok(())
 }
 
+/// Whether [`use_up`] has anything to do. It asks nothing of libvirtd.
+pub(crate) fn may_exist(domain: &Domain) -> bool {
+    find_mark(domain).is_some()
+}
+
 fn find_mark(domain: &Domain) -> Option<PathBuf> {
     let qemu = find_qemu(domain).ok()??;
     Some(private_directory(&qemu).ok()?.join(MARK)).filter(|it| it.exists())
