@@ -31,3 +31,15 @@ A run fails if it never drew some kind, or if under a fifth of the moves by some
 Shared storage is one tmpfs, with working locks, and never fails. No link is cut: `libvirt faults` and the other soaks do that. A seed fixes what is drawn, but not the timing.
 
 ## Runs
+
+Each is of 63 moves, which take about 10 minutes on a machine that is busy with other work.
+
+| decant | seeds | what broke |
+| --- | --- | --- |
+| f0f1ece6 | 2, and both failed | Six moves lost UEFI variables, and after two the guest could start on a stale disk. Six failed with no fault, and one hung. |
+| 41214852 | 6 | [SO1](bug-so1-restarted-checkpoint-never-moves.md), [SO2](bug-so2-give-back-spoils-checkpoints.md) |
+| 1dfdf4ba | 6 | [SO3](bug-so3-passed-on-leaves-a-stale-disk.md); [DI5](bug-di5-stream-loses-variables.md) with no dead agent; a disk that filled just before the definition made libvirt forget the running domain. |
+| 8e31ca30 | 13, of which 7 passed | [SO4](bug-so4-aborted-copy-hangs.md); a stale disk could be started on after a snapshot on a destination that gave the guest back, and after a power cut in Confirm. |
+
+**The soak's own mistakes.** The logs that tell where a guest ran were at first not mounted, so it resumed a stale copy itself; a new domain now proves that log. Its bystanders once had autostart, and changed their own files.
+It took for hung a guest that `virsh managedsave` had saved in the pause, and the held copy of a passed-on call, which no report shows. It did not wait for the checkpoints that a restarted agent hands over after such a call.

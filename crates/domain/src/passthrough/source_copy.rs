@@ -75,6 +75,15 @@ impl SourceCopy {
         Ok(job.filter(JobStats::is_outgoing_migration).map(|it| it.get("data_processed")))
     }
 
+    /// Repeats an abort that has yet to end the migration. libvirt can miss the end of one disk's copy while
+    /// it sees to another's, and then waits until the next abort wakes it.
+    pub fn repeat_abort(&mut self) -> Result<(), Error> {
+        if self.connection.is_migration_aborted(&self.domain)? {
+            self.connection.abort_job(&self.domain)?;
+        }
+        Ok(())
+    }
+
     /// What libvirt and QEMU say of the copy.
     pub fn look(&mut self) -> Result<Here, Error> {
         let state = match self.connection.state(&self.domain) {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use decant_api::agent::{Arrival, GrantedArrival};
 use decant_domain::passthrough::{Action, Answer, Error, Here, Passage, Record, SourceCopy, There};
 use decant_http::AgentClient;
+use parking_lot::MutexGuard;
 
 use super::{CALL_DELAY, HELD, OpenPassage, POLL_INTERVAL, Passages};
 use crate::grant;
@@ -32,6 +33,7 @@ struct Runner {
     open: Arc<OpenPassage>,
     copy: Option<SourceCopy>,
     began: Instant,
+    abort_repeated: Instant,
     /// Whether libvirt's job was seen to have sent anything.
     has_reached_qemu: bool,
     /// The last warning, which is not repeated.
@@ -41,8 +43,15 @@ struct Runner {
 /// `copy` has followed the domain's events since before the call. A later agent has none.
 pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<SourceCopy>) {
     let (passages, began) = (passages.clone(), Instant::now());
-    let mut runner =
-        Runner { passages, open, copy, began, has_reached_qemu: false, warned: String::new() };
+    let mut runner = Runner {
+        passages,
+        open,
+        copy,
+        began,
+        abort_repeated: began,
+        has_reached_qemu: false,
+        warned: String::new(),
+    };
     decant_threads::BACKGROUND.run("passage", move || runner.run());
 }
 
@@ -51,6 +60,7 @@ impl Runner {
         self.await_reply();
         let open = self.open.clone();
         loop {
+            self.repeat_abort();
             let outcome = self.with_copy(Self::step);
             if let Err(error) = &outcome {
                 self.warn(&format!("libvirt's migration waits: {error}"));
@@ -78,6 +88,7 @@ impl Runner {
         let mut status = open.status.lock();
         while status.is_call_open && !self.has_reached_qemu {
             drop(status);
+            self.repeat_abort();
             let sent = self.with_copy(|_, copy| Ok(copy.sent_bytes()?));
             status = open.status.lock();
             if let Ok(Some(bytes)) = sent {
@@ -86,8 +97,25 @@ impl Runner {
             }
             open.changed.wait_while_for(&mut status, |it| it.is_call_open, POLL_INTERVAL);
         }
-        open.changed.wait_while(&mut status, |it| it.is_call_open);
+        while open
+            .changed
+            .wait_while_for(&mut status, |it| it.is_call_open, IDLE_INTERVAL)
+            .timed_out()
+        {
+            MutexGuard::unlocked(&mut status, || self.repeat_abort());
+        }
         open.changed.wait_while_for(&mut status, |it| it.passage.reply().is_none(), CALL_DELAY);
+    }
+
+    /// See [`SourceCopy::repeat_abort`]. libvirt refuses it if the job has just ended, and the next step
+    /// meets any other failure.
+    fn repeat_abort(&mut self) {
+        if let Some(copy) = &mut self.copy
+            && self.abort_repeated.elapsed() >= IDLE_INTERVAL
+        {
+            _ = copy.repeat_abort();
+            self.abort_repeated = Instant::now();
+        }
     }
 
     /// Connects again if need be, and tells the passage of any gap in its events.
