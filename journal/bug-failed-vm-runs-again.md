@@ -7,3 +7,5 @@
 **Fix.** The list records the losses that it shows, and is held back until those are saved.
 
 **Test.** `a_vm_is_shown_as_failed_only_once_the_next_leader_would_agree`.
+
+**Two other breaches in those 65 seeds were the checker's.** At 9208 it blamed decant for a reboot after one of its own operators had uncordoned the host. At 9324 it allowed for only the last of two freezes of the controller.

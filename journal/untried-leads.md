@@ -18,7 +18,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 ## Tests
 
-- `history/stress.py` has run on 14 fresh seeds. Seed 9114 has two breaches that look like the harness's, and are untraced.
+- `history/stress.py` has run on 79 seeds, but never on 40 with one build and one checker. Seed 9114 had two breaches that looked like the harness's, and its record is lost.
 - The agent's order in a shutdown (TO1), and `enroll`'s fixes, have not run under a real systemd.
 - `io-thread-hangs.sh` has 0.7 s in which to cancel its move. It missed that once, at a load of over 100.
 - `boot-that-waits-for-storage.py` says `NOT TESTED`, and passes, if its first boot is slow. `left-behind.py vouched` and `recorded` are in no list.

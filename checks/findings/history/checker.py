@@ -66,8 +66,8 @@ def answers(r):
             state == "failed" and r.judge(16, doubt or not any(g.end > c.t + 15 or not g.parent for g in live), "it lives", name, note, c.asked)
             state == "failed" and r.judge(10, doubt or not any(g.host == v["host"] for g in live), "not killed first", name, note, c.asked)
             state == "unknown" and r.judge(17, all(f"`{g.host}`" in note for g in live), name, note, c.asked)
-            stale = 6 + sum(min(f.end, c.t) - f.t for f in r.near(c.asked - 5, c.t, ("freeze", "freeze-all"), ["controller"]))
-            state == "running" and not note and r.judge(20, any(g.host == v["host"] and g.ran < c.t and g.end > c.asked - stale for g in r.copies(name)), "not running", name, v["host"], c.asked)
+            frozen = lambda since: sum(min(f.end, c.t) - max(f.t, since) for f in r.near(since, c.t, ("freeze", "freeze-all"), ["controller"]) if since < c.t)
+            state == "running" and not note and r.judge(20, any(g.host == v["host"] and g.ran < c.t and g.end > c.asked - 6 - frozen(g.end) for g in r.copies(name)), "not running", name, v["host"], c.asked)
             r.judge(99, "TWO COPIES" not in note or sum(g.born < c.t and g.end > c.asked and not (g.pauses and max(g.pauses) > max(g.resumes, default=0) and max(g.pauses) < c.asked) for g in r.copies(name)) > 1, "a false alarm", name, c.asked)
         names = {v["spec"]["name"] for v in c.answer}
         for g in (g for g in r.guests if during(g, c) and latest(g, c.asked) and g.ran < c.asked - 1 and not doubt):
