@@ -36,8 +36,8 @@ await 120 test -e "$W/killed" || fail "no commit"
 end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused"; touch "$W/tried"
 grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
 # shellcheck disable=SC2317,SC2329 # `await` calls it.
-is_decided() { runs b web || [ -z "$(state b web)" ]; }
-await 120 is_decided || fail "b keeps a paused copy"
+is_decided() { runs b web || grep -q 'missing or in use' "$W/b-agent.log"; }
+await 120 is_decided || fail "b has not decided"
 ! runs b web || bug "the guest runs on b, and a's copy will write its image as it ends"
 start_agent a; await 120 runs a web || bug "the guest runs nowhere: $(state a web)"
 guest a 'write -P 85 0 4M'; migrate web b
