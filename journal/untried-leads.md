@@ -24,3 +24,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - `boot-that-waits-for-storage.py` says `NOT TESTED`, and passes, if its first boot is slow. `left-behind.py vouched` and `recorded` are in no list.
 - The hosts of `hosts.sh` have no cgroups mounted, so no injection works there if the script starts below the top of v1's freezer.
 - `cli::precopy_follows_the_brownout_goal_and_a_miss_is_explained` failed once while Clippy ran beside it: its forecast was 89 ms, where it needs 200. Its guest may have lacked the processor.
+- A guest that `virsh managedsave` saves on its destination between Finish and the resume is restored paused.
+- A passed-on call makes no spare bitmaps, so [SO2](bug-so2-give-back-spoils-checkpoints.md) may hold for it.
+- The files' soak has no `decant` on its hosts' path, so the hook `decant-chains` checks nothing there.
+- At 41214852, `libvirt faults` once left a domain defined by its live XML, after `virsh migrate` on a destination whose agent was dead. It has not been run since Finish defines the domain.

@@ -32,7 +32,8 @@ class Host(rig.Host):
         sh(f"""set -e; mkdir -p {self.root}/disk {self.root}/logs; cd {self.root}; truncate -s 1G image; mkfs.ext4 -q -m 0 image
             mount -no loop,discard image disk; mkdir disk/etc disk/var; ln -s disk/etc disk/var .
             mkdir -p var/lib/libvirt/images var/log/libvirt/qemu; mkdir -m 777 var/ca""")
-        sh(f"install -D packaging/libvirt-hook {self.root}/etc/libvirt/hooks/qemu.d/decant")
+        for hook, installed in ("libvirt-hook", "decant"), ("libvirt-chains-hook", "decant-chains"):
+            sh(f"install -D packaging/{hook} {self.root}/etc/libvirt/hooks/qemu.d/{installed}")
         super().__init__(name, agent=False, proxy=False)
         self.kill("libvirtd")
         for path, text in SWTPM.items():

@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import rig
-from domain import Domain, digests, prepare_storage
+from domain import SHARED, Domain, digests, prepare_storage
 from hosts import Host, start_controller
 from judge import Violation, gaps
 from move import CALLS, COMMANDS, SIGHTS, Move, Plan
@@ -61,6 +61,8 @@ def make_bystanders(hosts: list[Host], rng: random.Random) -> dict[str, str]:
 
 
 def soak(seed: int, moves: int) -> list[str]:
+    # A host that does not trust its peers takes no domain from storage that is mounted otherwise.
+    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
     hosts = [Host("a"), Host("b")]
     prepare_storage(hosts)
     bystanders = make_bystanders(hosts, random.Random(seed))
