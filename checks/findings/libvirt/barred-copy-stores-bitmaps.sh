@@ -40,6 +40,8 @@ is_decided() { runs b web || grep -q 'missing or in use' "$W/b-agent.log"; }
 await 120 is_decided || fail "b has not decided"
 ! runs b web || bug "the guest runs on b, and a's copy will write its image as it ends"
 start_agent a; await 120 runs a web || bug "the guest runs nowhere: $(state a web)"
+# Unlike a client of NFS, b's overlay keeps the owner that it last saw, though a may have put that right since. A touch renews it.
+on b touch /srv/vms/unlocked/disk
 guest a 'write -P 85 0 4M'; migrate web b
 runs b web && [ "$(stat -c %u "$image")" = 64055 ] || bug "the guest has lost its disk"
 v b destroy --graceful web >/dev/null || fail "the stop"
