@@ -9,6 +9,8 @@
 **Fix.** The proxy takes `--undefinesource` out of the call. The source's agent removes the definition, once the destination's agent has synced its own and says that it has one.
 Syncing at libvirt's event was rejected, since that only races the Confirm.
 
+The files' soak found that the first form of this kept the definition after a disk's copy, for which libvirt writes it again.
+
 **Cost.** While the destination's agent is down, the source keeps its definition, with no autostart.
 
 **Test.** `checks/findings/proxy/unkept-definition.py`.

@@ -73,7 +73,7 @@ If the RAM was ready by then, the pause followed within milliseconds, and we inf
 
 | script | race | now |
 | --- | --- | --- |
-| `io-thread-hangs.sh` | Its guest was empty, so the move that it cancels was over in 0.7 s. | The guest fills 8 MiB, which takes a minute. |
+| `io-thread-hangs.sh` | Its guest was empty, so the move that it cancels was over in 0.7 s. | The guest fills 64 MiB, which takes a minute. |
 | `boot-that-waits-for-storage.py` | It gave the first boot 0.4 s to reach the storage, and passed if that had not. | It waits until a thread of the host's is blocked there. |
 
 ## A forecast that depended on the round

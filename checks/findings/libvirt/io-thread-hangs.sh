@@ -20,8 +20,8 @@ int eventfd(unsigned count, int flags) { return usleep(50000), syscall(SYS_event
 END
 [ "$1" != proxy ] || TABLE="proxy_socket = '/run/decant-proxy.sock'"; host a; host b
 on a qemu-img create -q -f raw /srv/vms/web.raw 16M
-# What it fills takes a minute at 1 Mbit/s, so the move that is to be cancelled lasts until then.
-FILL='8 I' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' cache='none' iothread='1'/><source file='/srv/vms/web.raw'/>
+# What it fills takes a minute at libvirt's least rate, so the move that is to be cancelled lasts until then.
+FILL='0 I64' MACHINE=pc-i440fx-10.0 xml web "<disk type='file'><driver type='raw' cache='none' iothread='1'/><source file='/srv/vms/web.raw'/>
     <target dev='vda' bus='virtio'/><address type='pci' slot='16'/></disk>" "<iothreads>1</iothreads>$BY_LIBVIRT
     <commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><env name='LD_PRELOAD' value='/srv/vms/slow.so'/></commandline>" |
     sed "s/<domain type='qemu'/<domain type='$([ "$1" = kvm ] && echo kvm || echo qemu)'/" >"$W/web.xml"

@@ -22,7 +22,13 @@ def test():
             assert not is_lost or wait(lambda: not a.sh("ls /var/lib/libvirt/decant-escorted"), 60), "the passage does not end"
             if (a.state(vm) == "undefined") == is_lost:
                 return [f"`{manner}`: " + ("no host has the definition" if is_lost else "the source keeps its definition")]
-    return []
+    # libvirt writes the definition again as it copies a disk.
+    for host in a, b:
+        host.sh("truncate -s 16M /var/local.raw")
+    a.define("log", mib=32), a.virsh("'attach-disk log /var/local.raw vdb --subdriver raw --config; start log'")
+    copying = f"--p2p {PASSED_ON} --copy-storage-all --migrate-disks vdb"
+    a.virsh(f"migrate --live --persistent --undefinesource {copying} log qemu+tcp://b/system", proxied=True)
+    return ["the source keeps the definition of a domain whose disk was copied"] * (a.state("log") != "undefined")
 
 
 main(test)

@@ -184,7 +184,9 @@ impl Runner {
                     decision.0 = Action::Wait;
                     false
                 });
-                let is_spare = matches!(there, There::Runs | There::Waits);
+                // The destination is not asked about a move that libvirt has confirmed.
+                let is_spare =
+                    matches!(there, There::Runs | There::Waits) || !open.passage().must_ask(here);
                 copy.retire_definition(is_replaced, is_spare)?;
             }
         }
