@@ -51,9 +51,11 @@ if [ "$CASE" = refused ]; then
     end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; ! v a resume web || bug "virsh has resumed the copy that left"
     v a qemu-monitor-command web query-named-block-nodes | grep -q '"name":"one"' || fail "a has not loaded the bitmap"
     before=$(cksum <"$image"); rm "$W/struck"
-    await 60 test ! -e "$W/b/run/libvirt/qemu/web.xml" || bug "b has taken an image that a's copy will write"
+    await 60 grep -q 'missing or in use' "$W/b-agent.log" && ! runs b web || bug "b has taken an image that a's copy will write"
     [ "$(cksum <"$image")" = "$before" ] || bug "the copy that lost has written the image"
-    start_agent a
+    # b keeps its copy until a has heard of the refusal. Only a QEMU that is asked to end closes its images.
+    start_agent a; await 60 test ! -e "$W/b/run/libvirt/qemu/web.xml" || bug "b keeps its copy"
+    ! grep 'terminating on signal' "$W/b/var/log/libvirt/qemu/web.log" || bug "the copy that lost may have written the image"
 else
     await 60 eval '! runs a web' || fail "the last page was not sent"
 fi
