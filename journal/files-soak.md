@@ -40,7 +40,7 @@ Each is of 63 moves, which take about 10 minutes on a machine that is busy with 
 | 41214852 | 6 | [SO1](bug-so1-restarted-checkpoint-never-moves.md), [SO2](bug-so2-give-back-spoils-checkpoints.md) |
 | 1dfdf4ba | 6 | [SO3](bug-so3-passed-on-leaves-a-stale-disk.md); [DI5](bug-di5-stream-loses-variables.md) with no dead agent; a disk that filled just before the definition made libvirt forget the running domain. |
 | 8e31ca30 | 13, of which 7 passed | [SO4](bug-so4-aborted-copy-hangs.md); a stale disk could be started on after a snapshot on a destination that gave the guest back, and after a power cut in Confirm. |
-| Just before f08bb6b6 | 8, none of which passed | [SO5](bug-so5-passed-on-keeps-its-definition.md), once. The controller's moves by the engine were all refused, since the hosts lacked `nosymfollow` and a hook, which they now have. |
+| Just before f08bb6b6 | 8, none of which passed | [SO5](bug-so5-passed-on-keeps-its-definition.md), in six. The controller's moves by the engine were all refused, since the hosts lacked `nosymfollow` and a hook, which they now have. |
 
 **The soak's own mistakes.** The logs that tell where a guest ran were at first not mounted, so it resumed a stale copy itself; a new domain now proves that log. Its bystanders once had autostart, and changed their own files.
 It took for hung a guest that `virsh managedsave` had saved in the pause, and the held copy of a passed-on call, which no report shows. It did not wait for the checkpoints that a restarted agent hands over after such a call.
