@@ -123,17 +123,36 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A review of the tests that changed after f0f1ece6](changed-tests.md).
 - [What the fixes cost](cost-of-the-fixes.md).
 - [Leads that nobody has followed](untried-leads.md).
+- [One congestion window for all of a move's streams](congestion-window.md).
+- [A rebalance counts what it has done](counting-a-rebalance.md).
+- [A soak of a domain's files](files-soak.md).
+- [Finish is the handover](finish-is-the-handover.md).
 
 ## Bugs
 
-One file for each bug that was known at 1d217ea, or found since: how it showed, who found it, its cause, its fix, what that cost, and its test. Those marked *open* are not fixed, or only in part;
-[the README](../README.md#known-issues) says what they mean for operators.
+One file for each bug that was known at 1d217ea, or found since: how it showed, who found it, its cause, its fix, what that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
 
 - [A5](bug-a5-timeout-restarts.md). A paused postcopy's timeout began again with each leader.
 - [A6](bug-a6-agent-down-ends-guest.md). Under the proxy, a source's agent that stayed down ended the guest.
+- [A8](bug-a8-strangers-hold-the-standby-threads.md). Strangers held the standby threads, and no timeout ran.
+- [A10](bug-a10-cut-in-a-copy-stops-the-guest.md). A cut in a disk's copy can stop the guest for 15 s.
 - [A11](bug-a11-thin-pool-filled.md). A copy could fill a thin pool.
 - [A12 and F14](bug-a12-network-disk-on-the-xmls-word.md). A network disk could be another disk on the destination.
+- [A13](bug-a13-suspend-undone.md). `virsh suspend` during a move was undone.
 - [A14](bug-a14-no-agent-leaves-guest-paused.md). A move to a host with no agent could leave the guest paused.
+- [A19](bug-a19-trusted-hosts-are-root.md). With `fallback_uri` or the proxy, every host is root on every other.
+- [A23](bug-a23-no-lease-in-the-pause.md). Nobody holds a guest's lease in the pause.
+- [A24](bug-a24-device-holds-up-qemu.md). A device that gets in round the resume holds up QEMU.
+- [A27](bug-a27-doctor-passes-a-dead-address.md). The doctor exits with 0 for a migration address that cannot be reached.
+- [AN1](bug-an1-source-forgets-the-resume.md). A restarted source forgets that its copy is stale.
+- [AN2](bug-an2-spool-holds-up-the-start.md). An agent does not start while the disk of its audit spool hangs.
+- [AN3](bug-an3-second-consolidation.md). A second `host consolidate` makes the first exit with 1.
+- [AR1](bug-ar1-disk-stays-aside.md). A disk stayed set aside while its domain's autostart was in doubt.
+- [AR2](bug-ar2-restarted-before-the-resume.md). Two copies ran after a restart on the destination.
+- [AR3](bug-ar3-no-definition-in-doubt.md). A move in doubt left no host with the definition.
+- [AR4](bug-ar4-full-var-bars-a-departure.md). No domain can leave a host whose `/var` is full.
+- [AR5](bug-ar5-phantom-managed-save.md). libvirt showed a managed save image that was none.
+- [AR6](bug-ar6-spare-bitmaps-stay.md). A move that ended in precopy left its spare bitmaps.
 - [C1](bug-c1-slow-link-livelock.md). A link that turned slow killed the guest, or made a precopy endless.
 - [C2](bug-c2-timeout-charged-with-recovery.md). The postcopy timeout ran out while the source was on its way back.
 - [C3](bug-c3-uncapped-backoff.md). Before Linux 6.15, a cut of 22 s outlasted a timeout of 30 s.
@@ -177,6 +196,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [CL16](bug-cl16-etcd-certificate-newline.md). etcd's client certificate needed a newline at its end.
 - [CL17](bug-cl17-rollout-ends-before-it-began.md). After the clock was put right, a rollout ended before it began.
 - [CO1](bug-co1-long-pause-for-a-dead-destination.md). A paused guest waited for a dead destination for all of `--max-downtime`.
+- [CO2](bug-co2-control-connection-ignores-limits.md). Pages on the control connection ignored every bandwidth limit.
+- [CO3](bug-co3-reservation-ends-in-the-pause.md). A reservation ended 2 s into the pause.
+- [CO4](bug-co4-slow-link-after-a-fast-move.md). After a fast move, a link that had turned slow failed move after move.
+- [CO5](bug-co5-many-sources-on-a-slow-link.md). Many moves into one slow link flooded it with replacement streams.
 - [CO6](bug-co6-sigterm-leaves-a-postcopy.md). One SIGTERM ended an agent while a guest fetched from it.
 - [CO7](bug-co7-counts-stop-at-the-timeout.md). A move that completed after its postcopy timeout had false figures.
 - [CT1](bug-ct1-offline-move-deletes-tpm.md). An offline move through the proxy deleted a TPM's state.
@@ -197,8 +220,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DI9](bug-di9-slice-never-moves.md). A local slice with an offset never moved.
 - [DI10](bug-di10-cancel-crashes-the-source.md). A cancel in a disk's copy crashed the source's QEMU.
 - [DI11](bug-di11-full-disk-drops-checkpoints.md). A full disk dropped checkpoints in silence.
+- [DI12](bug-di12-neighbours-files-unprotected.md). An arrival took the files of a domain whose XML was not strict.
+- [DI13](bug-di13-peer-cut-off-after-ten-seconds.md). Under the proxy, a destination hung up on its source after 10 s.
+- [DI14](bug-di14-transient-disks-stay-aside.md). A transient domain's disks stayed set aside.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
-- [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event. *Open.*
+- [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event.
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
 - [E20](bug-e20-qemu-refuses-longer-virtqueues.md). A virtio guest cannot move from Debian's QEMU 10.0.13 to 11.1.
 - [E24](bug-e24-revoked-in-the-handover.md). A move whose certificate is revoked in its handover could not reconnect.
@@ -213,6 +239,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [EV6](bug-ev6-cancel-restores-autostart.md). A cancelled move turned autostart on against the operator.
 - [F2](bug-f2-replacements-take-every-batch.md). Replacements that could not work took every batch.
 - [F5](bug-f5-start-on-a-stale-disk.md). A lost VM could start on the disk that it had left.
+- [F14](bug-f14-network-disk-of-the-same-name.md). A network disk of the same name and size passed for the guest's.
 - [F17](bug-f17-old-copy-stores-bitmaps.md). A copy that had left could write to the guest's image.
 - [FL1](bug-fl1-json-fills-an-agent.md). A host's requests within the limits fill an agent.
 - [FL2](bug-fl2-stale-copy-resumed.md). A copy that is known to be stale can be resumed.
@@ -223,6 +250,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [FL7](bug-fl7-domain-leaves-for-a-silent-host.md). A domain that `virsh` moves to a silent host is not listed.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
 - [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.
+- [GU3](bug-gu3-revoked-operator-obeyed.md). A controller that was down obeys a revoked operator.
 - [GU4](bug-gu4-socket-with-no-mode.md). A socket with no `mode` was connected to.
 - [GU5](bug-gu5-host-fills-an-agent.md). A host's certificate made any agent run out of memory.
 - [GU6](bug-gu6-name-of-dots.md). A domain named `..` deleted other domains' files.
@@ -233,9 +261,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [GU11](bug-gu11-password-in-log.md). A password reached the logs.
 - [GU12](bug-gu12-managed-save-passed-on.md). A domain was passed on to a host with an old managed save image.
 - [GU13](bug-gu13-copy-over-data.md). Under the proxy, a copy overwrote an image that held data.
-- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS. *Open.*
-- [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest. *Open.*
-- [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image. *Open.*
+- [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.
+- [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest.
+- [H3](bug-h3-stale-size-on-fuse.md). The destination had a stale size for a growing image.
 - [H4](bug-h4-tmpfs-unmounted-under-guests.md). The RAM's tmpfs could be unmounted under running guests.
 - [H5](bug-h5-hung-storage-holds-the-agent.md). Hung storage kept the agent from ending, and the next from starting.
 - [H6](bug-h6-stop-kills-postcopy.md). An orderly stop of the agent killed a VM in postcopy.
@@ -243,15 +271,15 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H8](bug-h8-new-parameter-to-old-host.md). A VM with a new parameter could not move to an old host.
 - [H9](bug-h9-recovery-kills-running-vms.md). Recovery killed running VMs.
 - [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move.
-- [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained. *Open.*
-- [H13](bug-h13-small-things-in-recovery.md). Small things in recovery. *Open.*
+- [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained.
+- [H13](bug-h13-small-things-in-recovery.md). Small things in recovery.
 - [H14](bug-h14-standstill-blamed-on-the-disks.md). A standstill of the agent was blamed on the guest's disks.
-- [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty. *Open.*
+- [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty.
 - [H16](bug-h16-state-dir-from-a-launch.md). A `state_dir` that was copied during a launch, and put back, made the agent kill the VM.
-- [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot. *Open.*
+- [H17](bug-h17-lost-boot-id.md). A lost `boot` file passed for a reboot.
 - [H18](bug-h18-stop-in-libvirts-precopy.md). An orderly stop in libvirt's own precopy left the guest paused.
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
-- [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`. *Open.*
+- [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`.
 - [HA1](bug-ha1-ran-then-paused.md). A guest that had run on its destination was given back if it was paused.
 - [HA2](bug-ha2-place-of-another.md). A copy to the network overwrote another disk.
 - [HA3](bug-ha3-wake-up-ends-the-guest.md). The wake-up by reset ended a guest with `<on_reboot>destroy</on_reboot>`.
@@ -277,6 +305,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
 - [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
+- [IM1](bug-im1-passed-on-stale-xml.md). A call that was passed on moved a guest onto its snapshot's base.
+- [IM3, IM4, IM5](bug-im3-gaps-in-three-fixes.md). Gaps in three fixes for a domain's files.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
 - [K7](bug-k7-paging-test-stopped-early.md). The paging test could not tell a timeout from a wrong page.
@@ -284,11 +314,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K9](bug-k9-hugetlbfs-domain-untested.md). No test moved a domain on hugetlbfs.
 - [K13](bug-k13-freed-page-tables.md). A discarded range could scan as clean.
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
-- [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies. *Open.*
+- [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies.
 - [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread.
 - [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh.
-- [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused. *Open.*
+- [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused.
 - [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal.
 - [K28](bug-k28-held-copy-never-gives-up.md). A held copy whose RAM could not be opened never gave up.
 - [K30](bug-k30-reserved-room-taken.md). An operator's move took room that a rollout had reserved.
@@ -296,38 +326,38 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K34](bug-k34-forgotten-move.md). A move that its controller and both hosts forgot got no outcome.
 - [K35](bug-k35-moves-forgotten-by-the-clock.md). After its clock was set back, an agent forgot its newest moves first.
 - [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
-- [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life. *Open.*
-- [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap. *Open.*
+- [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life.
+- [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap.
 - [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
-- [K41](bug-k41-ram-file-kept-open.md). A QEMU that was taken over during its launch could keep its RAM file open. *Open.*
+- [K41](bug-k41-ram-file-kept-open.md). A QEMU that was taken over during its launch could keep its RAM file open.
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
 - [K43](bug-k43-tap-stayed-down.md). A tap stayed down after a move under Nova.
-- [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines. *Open.*
-- [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late. *Open.*
-- [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once. *Open.*
+- [K44](bug-k44-agents-stalled.md). Two agents of nine stalled for five minutes on separate machines.
+- [K45](bug-k45-agent-answered-too-late.md). An agent on the emulated machine answered too late.
+- [K47](bug-k47-three-untraced-failures.md). Three failures that were each seen once.
 - [K49](bug-k49-address-in-a-random-name.md). A test of the command failed if a random name held "IP".
 - [K50](bug-k50-redirect-taken-for-a-failure.md). A test took a redirected move for a failed one.
 - [K51](bug-k51-stale-breakpoint-in-the-nested-machine.md). The nested machine's kernel met a breakpoint that was no longer there.
 - [K52](bug-k52-no-gap-to-be-in.md). A script's disk lost a race for libvirt's job.
 - [K53](bug-k53-writes-wait-without-a-guard.md). On an old kernel, writes wait if an agent and its guard both die.
-- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection. *Open.*
+- [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection.
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.
-- [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition. *Open.*
+- [L4](bug-l4-source-gets-any-file.md). A source got any file of its destination, and any domain's definition.
 - [L5](bug-l5-failed-flush-ignored.md). The engine ignored a flush that failed in the pause.
-- [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path. *Open.*
-- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain. *Open.*
+- [L6 (H10)](bug-l6-guest-moved-onto-another-disk.md). A guest was moved onto another file of its disk's path.
+- [L7](bug-l7-drain-overwrites-another-disk.md). A drain overwrote the disk of another domain.
 - [L8](bug-l8-local-block-device-not-copied.md). A block device in `local_directories` was not copied.
 - [L9](bug-l9-source-runs-after-commit.md). The source's copy of a domain could run after the commit.
 - [L10 (X5)](bug-l10-definition-lost.md). Three ways to lose a domain's definition.
-- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped. *Open.*
+- [L12](bug-l12-autostart-and-checkpoints-dropped.md). Autostart and checkpoints were dropped.
 - [L13](bug-l13-power-cut-brings-definition-back.md). A power cut after `drained` brought back the source's definition.
 - [L14](bug-l14-drained-while-libvirtd-is-frozen.md). `drained` while libvirtd was frozen and a guest ran.
 - [L15](bug-l15-fallback-false-completed.md). `completed`, of a domain that never left.
 - [L16](bug-l16-managed-save-blocks-drain.md). An old managed save image kept a drain from ending.
 - [L16](bug-l16-odd-domain-blocks-host.md). One odd domain kept every domain of its host from being listed or moved.
-- [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending. *Open.*
+- [L16](bug-l16-slow-prepare-and-false-promises.md). A slow Prepare, or a domain that was promised to the engine in vain, kept a drain from ending.
 - [L18](bug-l18-escaped-qemu-grows-agent.md). An escaped guest chose how much memory its agent took.
 - [L19](bug-l19-fallback-paused-for-a-query.md). One failing disk kept a guest paused after libvirt's own migration, and only the log said so.
 - [L20](bug-l20-phantom-after-prepare.md). A libvirtd that died in Prepare left a domain that was starting for ever.
@@ -336,27 +366,27 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L23](bug-l23-shared-local-disk-split.md). A move split a local disk that two domains shared.
 - [L24](bug-l24-defined-disk-left-behind.md). A disk that only the definition named was left behind.
 - [L25](bug-l25-disk-served-by-its-host.md). A guest moved onto what another host served at its disk's socket.
-- [L26](bug-l26-swapped-images.md). A move swapped two images that had swapped names. *Open.*
+- [L26](bug-l26-swapped-images.md). A move swapped two images that had swapped names.
 - [L27](bug-l27-fallback-overwrites-other-files.md). libvirt's own migration overwrote another domain's UEFI variables or NVDIMM.
 - [L28](bug-l28-fallback-corrupts-shared-nvdimm.md). libvirt's own migration wrote old pages into a running guest's NVDIMM.
 - [L29](bug-l29-old-bitmap-bars-return.md). A domain with a checkpoint could not return to the local disk that it had left.
 - [L30](bug-l30-failure-told-as-a-cancel.md). A failure at the destination was told as "cancelled by an operator".
 - [L31](bug-l31-fallback-ignores-max-throttle.md). libvirt's own migration throttled a guest beyond `--max-throttle`.
 - [L32](bug-l32-fallback-to-a-dead-agent.md). libvirt's own migration went on to a host whose agent had died.
-- [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file. *Open.*
-- [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven. *Open.*
-- [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it. *Open.*
-- [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent. *Open.*
+- [L33](bug-l33-base-of-a-copied-disk.md). A copied disk got another domain's disk for its backing file.
+- [L34](bug-l34-disk-on-the-command-line.md). A disk on QEMU's command line was not proven.
+- [L35](bug-l35-overlay-on-the-destination.md). An overlay on the destination passed for the shared storage beneath it.
+- [L36](bug-l36-hung-storage-stops-the-survey.md). One domain on hung storage hid every other from the agent.
 - [L37](bug-l37-multifd-aborts-the-source.md). A failed multifd migration aborted the source's QEMU.
 - [L38](bug-l38-blocker-freezes-a-failed-stream.md). The resume blocker froze a guest whose stream failed in the pause.
-- [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare. *Open.*
+- [L41](bug-l41-root-owns-the-disk-after-prepare.md). Root owned a running guest's disk after libvirtd died in Prepare.
 - [L42](bug-l42-libvirt-forgets-an-arrived-guest.md). libvirt forgot an arrived guest whose definition only the agent could write.
 - [L43](bug-l43-slow-source-taken-for-silent.md). A destination gave up on a source that was still taking its order.
 - [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
-- [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again. *Open.*
+- [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again.
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
 - [M4](bug-m4-rollout-waits-for-ever.md). A rollout waited for ever for a host that could not be emptied.
 - [M5](bug-m5-old-store-believed.md). An old store was believed from its second term on.
@@ -364,12 +394,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M7](bug-m7-empty-store-believed.md). An empty store was believed, against an agent's word.
 - [M8](bug-m8-discard-kills-guest.md). The advice of a drain, `vm resolve --discard`, killed a guest that ran.
 - [M9](bug-m9-unfinished-request.md). A monitor's or any host's certificate kept a host from being drained.
-- [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts. *Open.*
+- [M10](bug-m10-lying-host.md). One lying host stopped, aborted or bloated the controller, and harmed honest hosts.
 - [M11](bug-m11-remove-while-patching.md). `host remove` and `host add` ran a second hook beside the first.
 - [M12](bug-m12-lease-outlives-term.md). An ended term kept its etcd lease, so nobody could lead.
 - [M13](bug-m13-small-ones.md). Six small false answers of the controller.
 - [M14](bug-m14-drain-overtakes-cancel.md). A drain that was repeated just after a cancel waited a minute.
-- [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook was taken for the hook's. *Open.*
+- [M15](bug-m15-reboot-just-before-the-hook.md). A reboot just before the hook was taken for the hook's.
 - [M16](bug-m16-refusal-repeated-for-a-diskless-vm.md). A refusal for disks was repeated for a VM that has none.
 - [M17](bug-m17-patching-with-vms.md). A host that ran VMs was shown as `patching`.
 - [M18](bug-m18-end-told-twice.md). A move's end gave two events.
@@ -390,6 +420,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [N9](bug-n9-small-ones-in-enroll.md). Three small ones in `enroll`.
 - [N10](bug-n10-which-migration.md). A command could mean the wrong migration, or the wrong host.
 - [N11](bug-n11-doctor-passes-a-refused-certificate.md). The doctor passed a host whose certificate had expired.
+- [NV1](bug-nv1-back-misses-novas-move.md). `rebalance back` exits with 0 while Nova still moves the server.
+- [NV2](bug-nv2-arrival-on-a-drained-host.md). Nova moved a server onto a host that was called drained.
+- [NV2 and NV6, in the controller](bug-nv2-drain-misses-an-accepted-move.md). A server arrives on a `drained` host.
+- [NV3](bug-nv3-config-drive-never-moves.md). A server with a config drive, on local disks, cannot move.
+- [NV4](bug-nv4-force-undone.md). A cloud's next step of the downtime undid a forced move.
+- [NV5](bug-nv5-delete-pauses-rollout.md). A tenant's delete in precopy pauses the rollout.
 - [O1](bug-o1-full-session-replaced.md). A full session was replaced, which closed the only connection that worked.
 - [O5](bug-o5-destroy-says-try-again.md). `vm destroy` said "try again", having killed the VM.
 - [O6](bug-o6-outcome-forgotten.md). Final outcomes were gone after a restart of the controller.
@@ -414,6 +450,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [PX9](bug-px9-old-abort-ends-new-move.md). An old move's abort answered Nova's poll of the next.
 - [PX10](bug-px10-token-ends-in-move.md). Nova was given a token that expired in the move.
 - [PX11](bug-px11-last-job-has-no-figures.md). After a move by the engine, the source's last job had only zeros.
+- [RC1, UP2](bug-rc1-restart-on-the-source.md). A source started a guest that ran elsewhere.
+- [RC2](bug-rc2-stale-disk-put-back.md). A stale disk was put back after a passed-on postcopy.
+- [RC3](bug-rc3-only-disk-stays-aside.md). A guest that stayed has its only disk left set aside.
+- [RC4](bug-rc4-definition-not-synced.md). A power cut after a call that was passed on left the domain defined nowhere.
 - [RE1](bug-re1-resumed-by-hand.md). The source was resumed after the guest had run on its destination.
 - [RE2](bug-re2-old-definition-wins.md). An edit in postcopy made the destination's old definition win.
 - [RE3, RE4, RE5](bug-re3-whole-guest-called-lost.md). A guest that was saved, moved on or shut down was called lost.
@@ -421,6 +461,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RE8](bug-re8-downtime-outlives-move.md). A cancelled stream left its downtime limit on the domain.
 - [RE9, RE10](bug-re9-waiting-call-aborts-qemu.md). A waiting call aborted Debian 12's QEMU.
 - [RE11](bug-re11-offer-hangs-domain.md). A move just after a backup's start held up the domain for 30 s.
+- [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
+- [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.
+- [SO3](bug-so3-passed-on-leaves-a-stale-disk.md). After a call that was passed on, a source could start the guest on its stale disk.
+- [SO4](bug-so4-aborted-copy-hangs.md). An aborted call that was passed on could hang for good.
+- [SO5](bug-so5-passed-on-keeps-its-definition.md). A passed-on call with `--undefinesource` can leave the source's definition.
 - [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
 - [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
 - [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
@@ -448,6 +493,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [TO8](bug-to8-back-after-a-restore.md). After a restore, `rebalance back` exited with 0 with VMs on the wrong hosts.
 - [TO9](bug-to9-enroll-on-a-follower.md). `enroll` added no host while its controller was a follower.
 - [TO10](bug-to10-second-authority.md). `enroll` made a second authority.
+- [UP1](bug-up1-stop-waits-for-libvirtd.md). The agent's stop and libvirtd's restart waited for each other.
+- [UP3](bug-up3-cut-that-refuses.md). A cut that refuses connections passed for a dead agent.
+- [UP4](bug-up4-move-to-a-scheduled-reboot.md). A move goes on to a host that has since scheduled its reboot.
+- [UP5](bug-up5-enroll-replaces-an-address.md). A repeated `enroll` replaced a host's address.
+- [UP6](bug-up6-old-destination-copies-over-data.md). In mid-upgrade, a copy overwrote a network disk that held data.
+- [UP7](bug-up7-lost-guest-defined-for-ever.md). A lost guest was defined again after each undefine.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM.
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
 - [V3](bug-v3-power-cut-leaves-definition.md). A power cut in mid-move left a definition behind.
@@ -464,7 +515,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [X2](bug-x2-held-copy-needs-controller.md). Nothing could resume a whole, paused copy.
 - [X3](bug-x3-start-waits-for-the-job.md). A start that waited for the move's job booted the domain again on the source.
 - [X4](bug-x4-declined-job-in-the-way.md). With no fault, moves that were left to libvirt failed at random.
-- [X6](bug-x6-restart-gives-wrong-host.md). A restart of libvirtd after the commit gave Nova the wrong host. *Open.*
+- [X6](bug-x6-restart-gives-wrong-host.md). A restart of libvirtd after the commit gave Nova the wrong host.
 - [X7](bug-x7-caller-dies-guest-moves.md). A caller died in precopy, and its guest moved all the same.
 - [X8](bug-x8-failed-though-moved.md). The call failed though the guest ran whole on the destination.
 - [X9](bug-x9-forced-guest-left-paused.md). A guest that was paused to force its move through was left paused.
@@ -475,7 +526,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [X14](bug-x14-undefine-refused.md). The guest had moved, and the call never returned.
 - [X16](bug-x16-grants-left-behind.md). Grants stayed in libvirt for ever.
 - [X17](bug-x17-move-to-its-own-host.md). A move to the domain's own host hung for a minute.
-- [X18](bug-x18-old-proxy-left-running.md). After an upgrade the old proxy ran on, unseen, and moved a guest onto another disk. *Open.*
+- [X18](bug-x18-old-proxy-left-running.md). After an upgrade the old proxy ran on, unseen, and moved a guest onto another disk.
 - [Y1](bug-y1-stranger-piles-up-threads.md). A stranger with no certificate shut an agent's peers out, and aborted it.
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.
@@ -488,3 +539,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A test's script could act on the real machine](bug-scripts-on-the-real-host.md).
 - [A source gave its cause as "silent for 0ns"](bug-silent-for-0ns.md).
 - [A source could start a guest with its old UEFI variables and TPM state](bug-stale-state-on-the-source.md).
+- [A VM that was listed as `failed` is `running` again](bug-failed-vm-runs-again.md).
+- [A guest that was given back left a definition on its destination](bug-given-back-leaves-a-definition.md).
+- [A source that lost power in Confirm started on its stale disk](bug-power-cut-in-confirm.md).
+- [A guest that was saved and restored was said to be shut off](bug-saved-guest-called-shut-off.md).

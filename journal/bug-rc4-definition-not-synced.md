@@ -9,7 +9,7 @@
 **Fix.** The proxy takes `--undefinesource` out of the call. The source's agent removes the definition, once the destination's agent has synced its own and says that it has one.
 Syncing at libvirt's event was rejected, since that only races the Confirm.
 
-The files' soak found that the first form of this kept the definition after a disk's copy, for which libvirt writes it again.
+Its first form caused [SO5](bug-so5-passed-on-keeps-its-definition.md).
 
 **Cost.** While the destination's agent is down, the source keeps its definition, with no autostart.
 

@@ -5,6 +5,8 @@
 **Showed.** A call that copied two local disks succeeded, with no fault. Its source set those disks aside, but logged "keeping a definition that is newer than the move".
 The caller then made blank images there for a move back, which failed. `virsh start` on that host then booted the guest on them.
 
-**Cause.** Not traced. The definition's file was written during the move, as libvirt does when a mirror ends, and the source seems to have taken that for an operator's edit.
+**Cause.** [RC4](bug-rc4-definition-not-synced.md)'s fix left the removal to the agent. libvirt writes the definition again when a mirror ends, and the agent accepted that only if it had seen the guest on the destination. It does not look after a move that libvirt has confirmed.
 
-**Open,** with no test but the soak.
+**Fix.** That confirmation counts too.
+
+**Test.** The last move of `proxy/unkept-definition.py`.

@@ -9,9 +9,23 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - Blank files stay after a kill before Prepare. Shared UEFI variables can be left to root.
 - A network disk's connections over a Unix socket are not probed.
 - A disk's copy has 64 KiB in flight below 32 MiB/s, which was not tried over a long RTT.
+- An agent that is killed at Prepare leaves its empty tmpfs mounted (seen once).
+- A guest that libvirt-guests saves in an orderly reboot, before its move has ended there, loses its definition with `/run`.
+- A disk that fills in precopy leaves the source with no start blocker. `set_aside` takes a disk whose file system is not mounted yet for absent.
+- A `virsh resume` that QEMU refuses, while the agent is dead, passes for a run, so the next agent skips its checks. sanlock leaves no such trace at all.
+- A UEFI guest that is destroyed unresumed, while its destination's agent is dead, stays defined there with the template's variables.
+- After `resolve --resume` of a guest that did write on its destination, a spare makes sound a bitmap that lacks those writes.
+- A record of `decant-chains` outlives its domain's departure, and may refuse a later `virsh migrate`. The check for a blank device may miss writes through a device below it.
+- An idle NFS client drops its connection, so its server may be called drained.
+- The tmpfs for each domain, the preloaded library and the new hook have not run under AppArmor or SELinux.
 
 ## The proxy and the controller
 
+- After a source's power cut in a passed-on postcopy, nothing was seen to end the guest on its destination.
+- [RC3](bug-rc3-only-disk-stays-aside.md) under the proxy may need only the destination's reboot, since `keep_tidying` gives up on `Arrival::Unknown`.
+- A revocation list of over 1.5 MiB, which etcd refuses, would keep every controller that has it from leading.
+- A rebalance's dry run does not wait for Nova's earlier moves. A VM that is booted afresh where it was lost may be sent "back".
+- A leader of f0f1ece6 would list a vanished domain as `failed`.
 - Under the proxy a guest may wait for ever for a source that has rebooted and starts no agent.
 - Other writes to Nova's record of a service may pass for its heartbeat. Hosts with one short name may have the wrong service disabled.
 - `vm set` gives parameters to a server of Nova's that is shut off, and they later block its drain. The blocker names the remedy.
@@ -19,11 +33,8 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 ## Tests
 
 - `history/stress.py` has run on 79 seeds, but never on 40 with one build and one checker. Seed 9114 had two breaches that looked like the harness's, and its record is lost.
-- The agent's order in a shutdown (TO1), and `enroll`'s fixes, have not run under a real systemd.
-- `io-thread-hangs.sh` has 0.7 s in which to cancel its move. It missed that once, at a load of over 100.
-- `boot-that-waits-for-storage.py` says `NOT TESTED`, and passes, if its first boot is slow. `left-behind.py vouched` and `recorded` are in no list.
+- `enroll`'s fixes have not run under a real systemd.
 - The hosts of `hosts.sh` have no cgroups mounted, so no injection works there if the script starts below the top of v1's freezer.
-- `cli::precopy_follows_the_brownout_goal_and_a_miss_is_explained` failed once while Clippy ran beside it: its forecast was 89 ms, where it needs 200. Its guest may have lacked the processor.
 - A guest that `virsh managedsave` saves on its destination between Finish and the resume is restored paused.
 - A passed-on call makes no spare bitmaps, so [SO2](bug-so2-give-back-spoils-checkpoints.md) may hold for it.
 - The files' soak has no `decant` on its hosts' path, so the hook `decant-chains` checks nothing there.
