@@ -44,3 +44,27 @@ Someone who wrote none of the changes read each change to a test or a listed cas
 | `offer-hangs-domain.sh` | with no refusal | Demand it, and time it. |
 | `lost-with-local-disk.sh power-cut` | if autostart had booted the old disk already | The domain must not run. |
 | `boot-that-waits-for-storage.py` | if the first boot took over 0.4 s to reach its host | It prints `NOT TESTED`, and still passes. |
+
+## The changes after 41214852
+
+Someone who wrote none of them read each change to a test, a judge or a listed case from 41214852 to aa280207, and six earlier ones, and ran nothing.
+
+| test | change | verdict, and what makes it as strict |
+| --- | --- | --- |
+| `m12-lease-outlives-term.sh watch` | Deleted, since its long rack is refused, in favour of `a_watch_that_nobody_reads_…`. | Weaker. That test's racks are refused too, so it leaves its loop at once and fills no window. The remaining case's dry run is also refused. Fill the watch with changes that are accepted, and fail at a refusal. |
+| `a_source_keeps_a_definition_that_the_destination_refuses`, `unwritable-definition.sh late` | The guest now stays. | Right, but weaker: no move ends with `not-defined` any more (promise 180). Fail the sync after Finish, and assert the warning, the source's definition without autostart, the kept file and its count. |
+| `fallback-qcow2-on-lun.sh refused` | The image is compared before the refused copy ends. For that end, a missing line in a log stands in. | Weaker. Hold the source's agent once it has asked for its guest, and compare after that copy has ended. |
+| `suspended-in-precopy.sh` | The guest must now stay suspended. | Right for A13, but weaker: it was X9's only line in `regressions`. List a forced suspend there, such as `left-paused.py`. |
+| The history check, promise 157 | A move may be missing if a store was lost later, and the report admits a gap. | Right, but weaker than the promise: any `dropped_until_ms` will do. Demand that it covers the move, unless a clock was changed. |
+| `declined-job.py` | Both moves now go by the stream. | Weaker: a call that the stream cannot serve is still passed on after Begin, which was X4. Add one. |
+| The model's "it has the commit" | It is waived after any refused resume. | Weaker: also once a later resume has succeeded. Assert that a guest that has run is not killed by that message. |
+| `precopy_follows_the_brownout_goal_…` | The move with no goal has a slower link. | A little weaker: no two moves on one link show that the goal changes when precopy ends. Assert that the slow link's second move ends for another reason. |
+| `a_held_copy_is_needed_…` | The copy is needed in the cut. The look after the cut is gone. | A little weaker. Assert it again once the destination is heard, before the last page. |
+| `boot-that-waits-for-storage.py` | It waits until the boot has reached the storage, and passes if the second is refused and nothing runs. | The first is stricter, the second a little weaker. Allow it only after a stall of 15 s. |
+| The history check, promises 14 and 20 | An uncordon excuses a reboot. Every freeze since a guest's death counts. | As strict. A host must still be empty until its uncordon, and the 6 s stand. |
+| `autostart_is_given_up_only_for_…`, `left-behind.py restarted`, `unheard-success.py`, `define-interrupted.sh`, `held-after-outcome.sh`, `resume-not-taken-back.sh`, `shared-tpm.sh`, `barred-copy-stores-bitmaps.sh`, `a_copy_that_is_resumed_after_…`, the table of kills, the lab's `proxy.rs`, the tests of damaged entries, of units and of the log's queue | Another set-up or step reaches the same check. | They follow a changed behaviour. |
+| `io-thread-hangs.sh`, `a_dry_run_changes_nothing_…`, the planted early end of a mirror, the measures of RAM, the OpenStack lab's progress, the files' soak, `distrust` and the other rigs | A race or a mistake of the set-up is gone, or it has what hosts now need. | As strict. |
+| `resized-while-preparing.sh`, `offline.sh`, `pauses-on-a-shared-link.py`, `the_proxys_caller_has_a_disk_copied_…`, the lab's verdict, the simulator's stories, the cases that left `open`, the known issues that were fixed, and the other scripts | More cases or assertions. | As strict, or stricter. The simulator's usual draw is unchanged. |
+| The controls of stock libvirt and QEMU, `bar-design.sh`, the tests of pivots and of agents of 39a7c91 | Deleted. | Rightly gone: they tested no code that decant still has. |
+
+Three have been restored as the table asks: `a_watch_that_nobody_reads_…`, which now fills its watch with labels, `precopy_follows_the_brownout_goal_…` and `boot-that-waits-for-storage.py`. The other seven have not.

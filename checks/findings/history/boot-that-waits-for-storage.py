@@ -50,5 +50,5 @@ storage.send_signal(signal.SIGCONT), first.join(), time.sleep(6)
 running = [h.name for h in (a, b) if any(h.status(pid).get("Name", "").strip().startswith("qemu-system") for pid in h.processes())]
 rows = [(v["host"], v["state"], (v["reason"] or "")[:10]) for v in must(fleet, "vm", "list")]
 # A first boot that has waited for 15 s fails by itself.
-running or "already" in second.err or give_up(f"nothing booted: {calls[0].err} {second.err}")
+running or (stalled > 14 and "already" in second.err) or give_up(f"nothing booted: {calls[0].err} {second.err}")
 verdict(len(running) > 1, f"{how}: in a stall of {stalled:.0f} s the first `vm start x` gives {calls[0].rc}, x is listed as {seen}, and the second gives {second.rc}. Then QEMU runs on {running}, and `vm list` has {rows}")

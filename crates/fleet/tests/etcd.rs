@@ -10,11 +10,13 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use decant_api::ProblemKind;
 use decant_api::controller::AddHost;
+use decant_api::rules::LabelHost;
 use decant_fleet::controller::{Config, Controller};
 use decant_fleet::state::{Change, HostIntent};
 use decant_fleet::store::{EtcdConfig, LEASE, Store};
-use decant_http::{ControllerClient, revocation_routes, serve};
+use decant_http::{ControllerClient, Error, revocation_routes, serve};
 use decant_trust::{Authority, Identity, Principal};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -253,13 +255,10 @@ async fn a_watch_that_nobody_reads_does_not_keep_the_lease_of_a_term_that_has_en
     let etcd = Etcd::start();
     let address = start_controller(&etcd, None).await;
     let [api, watcher] = [(); 2].map(|()| ControllerClient::new(address, None));
-    let add = async |rack: String| {
-        api.add_host("a", &AddHost { rack: Some(rack), ..AddHost::at(([127, 0, 0, 1], 1).into()) })
-            .await
-    };
+    let host = AddHost::at(([127, 0, 0, 1], 1).into());
     let watching = async {
         loop {
-            match add("r".into()).await.and(watcher.watch_host("a").await) {
+            match api.add_host("a", &host).await.and(watcher.watch_host("a").await) {
                 Ok(watch) => return watch,
                 Err(_) => sleep(Duration::from_millis(100)).await,
             }
@@ -267,9 +266,14 @@ async fn a_watch_that_nobody_reads_does_not_keep_the_lease_of_a_term_that_has_en
     };
     let _unread = timeout(PATIENCE, watching).await.unwrap();
     // Enough to fill the stream's window. The term may end first.
-    for number in 0..25 {
-        if add(format!("{number}{}", "r".repeat(200_000))).await.is_err() {
-            break;
+    for number in 0..600 {
+        let labels = (0..64).map(|key| (format!("{key:063}"), Some(format!("{number:063}"))));
+        match api.label_host("a", &LabelHost { labels: labels.collect() }).await {
+            Ok(_) => {}
+            Err(Error::Refused(problem)) if problem.kind == ProblemKind::Invalid => {
+                panic!("{problem}")
+            }
+            Err(_) => break,
         }
     }
     let store = Store::etcd(&etcd.config).unwrap();

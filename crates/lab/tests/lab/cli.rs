@@ -168,7 +168,7 @@ fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
     );
     slow.json("host uncordon a");
     let (_, story) = moved(&slow, "vm migrate vm", "a");
-    assert!(story.contains("goal 100"), "{story}");
+    assert!(story.contains("goal 100") && !story.contains("rewrote too much"), "{story}");
     drop(slow);
 
     let up = Up::with(&two_hosts(0.4, HOT));
