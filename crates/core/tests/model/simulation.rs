@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Rng;
 
+use crate::destination::Refused;
 use crate::faults::{Blow, Fault};
 use crate::promises::{EVERY_PAGE_RIGHT, NO_HANG, NO_STALE_PAGE, ONE_COPY, PROMISES, RARE};
 use crate::scenario::{Bug, Scenario};
@@ -132,6 +133,10 @@ impl Run {
             Action::Fault(
                 Fault::CancelAtSource | Fault::DestinationFails | Fault::SourceStalls,
             ) if is_committing => faults / 50.0,
+            // A guest goes back only if it is refused again once its source has asked.
+            Action::Fault(Fault::ResumeRefused) if world.destination.refusal != Refused::Never => {
+                destination * 4.0
+            }
             Action::Fault(_) => faults / 500.0,
         };
         let actions = world.actions(&self.scenario);
