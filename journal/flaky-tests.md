@@ -87,3 +87,7 @@ That move now has a slower link, on which the rounds do not shrink. It asserts w
 
 The table of kills failed with "an older copy runs on a": a late call for the guest that one row had lost sprang the next row's trap. A trap now waits for a call that names its own domain.
 `lost-with-local-disk.sh link` found no failed VM: a survey had listed the source's copy while libvirt cleared up after its QEMU. A busy domain whose QEMU has ended is no longer listed.
+
+## A mark that the agent saw late
+
+`virsh_follows_and_steers_a_move_that_the_engine_declines` gives its domain Nova's metadata, and moves it at once. The agent once noticed that during the move's set-up, and refused. The test now waits until the agent reports the mark.

@@ -15,14 +15,16 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Rng;
 
-use crate::destination::Refused;
 use crate::faults::{Blow, Fault};
 use crate::promises::{EVERY_PAGE_RIGHT, NO_HANG, NO_STALE_PAGE, ONE_COPY, PROMISES, RARE};
 use crate::scenario::{Bug, Scenario};
 use crate::source::Work;
 use crate::world::{Action, World};
 
-const SEEDS: Range<u64> = 0..5400;
+const SEEDS: Range<u64> = 0..5600;
+
+/// From this seed on, the VMM mostly refuses to resume. A guest goes back only after two refusals.
+const FIRST_WITH_REFUSALS: u64 = 5400;
 
 /// From this seed on, the hosts have agreed on deltas.
 const FIRST_WITH_DELTAS: u64 = 3000;
@@ -47,6 +49,7 @@ struct Run {
     weights: [f64; 5],
     /// Faults wait for this part of the move, or else they would all be spent on its beginning.
     target: fn(&World) -> bool,
+    refuses_resumes: bool,
     history: Vec<Action>,
     reached: BTreeSet<&'static str>,
 }
@@ -85,6 +88,7 @@ impl Run {
             target: *targets.choose(&mut rng).unwrap(),
             rng,
             scenario,
+            refuses_resumes: seed >= FIRST_WITH_REFUSALS,
             history: Vec::new(),
             reached: BTreeSet::new(),
         }
@@ -133,10 +137,7 @@ impl Run {
             Action::Fault(
                 Fault::CancelAtSource | Fault::DestinationFails | Fault::SourceStalls,
             ) if is_committing => faults / 50.0,
-            // A guest goes back only if it is refused again once its source has asked.
-            Action::Fault(Fault::ResumeRefused) if world.destination.refusal != Refused::Never => {
-                destination * 4.0
-            }
+            Action::Fault(Fault::ResumeRefused) if self.refuses_resumes => destination * 4.0,
             Action::Fault(_) => faults / 500.0,
         };
         let actions = world.actions(&self.scenario);

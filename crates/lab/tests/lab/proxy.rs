@@ -126,6 +126,17 @@ impl Move<'_> {
         self.virsh(&format!("{command} {NAME} {}", value.to_string()))
     }
 
+    /// Returns once the agent knows. A move fails if that changes while it is set up.
+    fn mark_as_novas(&self) -> Result<()> {
+        self.order("metadata", AS_NOVAS)?;
+        self.rig.retry("the agent to see Nova's mark", || {
+            let log = self.rig.testbed.log.read();
+            let vms = &log.reports.get(self.from).context("its agent is silent")?.vms;
+            ensure!(vms.iter().any(|it| it.spec.cloud().is_some()), "it has {vms:?}");
+            Ok(())
+        })
+    }
+
     /// Waits until a host's agent reports this move so.
     fn await_on(&self, host: &str, what: &str, holds: fn(&Migration) -> bool) -> Result<Migration> {
         self.rig.retry(&format!("{what} on {host}"), || self.is_on(host, holds))
@@ -227,7 +238,7 @@ fn virsh_follows_and_steers_decants_moves() {
         assert!(forced.stats.brownout_miss.is_none_or(|it| it == BrownoutMiss::Forced));
 
         // Nova's force-complete is a pause. With no flag for it, the definition stays where it is.
-        site.next_move().order("metadata", AS_NOVAS)?;
+        site.next_move().mark_as_novas()?;
         let (said, _) = site.migrate(&format!("--live --p2p {CRAWLING}"), |it| {
             it.order("suspend", "")?;
             it.order("migrate-setspeed", 5000).map(drop)
@@ -282,7 +293,7 @@ fn virsh_follows_and_steers_a_move_that_the_engine_declines() {
         assert_eq!([defined("a")?, defined("b")?], ["", NAME]);
 
         // Nova's force-complete is a pause. With no flag for it, the definition stays where it is.
-        site.next_move().order("metadata", AS_NOVAS)?;
+        site.next_move().mark_as_novas()?;
         let (said, forced) = site.migrate(&format!("--live --p2p {CRAWLING}"), |it| {
             it.order("suspend", "")?;
             it.order("migrate-setspeed", 5000).map(drop)
