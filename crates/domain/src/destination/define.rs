@@ -2,7 +2,7 @@
 //!
 //! Finish writes it, within the job that keeps every other call out. So whatever anyone then does to the
 //! domain, libvirt itself keeps the definition up to date, with or without an agent. Until the move's end
-//! it is only [fleeting](super::fleeting), unless it has replaced one that this host had.
+//! it is only [fleeting], unless it has replaced one that this host had.
 
 use std::fs;
 use std::path::PathBuf;
