@@ -1,6 +1,7 @@
 # One congestion window for all of a move's streams
 
-**It was undone,** and 285bde31 has its code. With it, three tests in the emulated machine failed in the whole suite, which they had passed before: both of `paging::`, and `sabotage::an_unarmed_chunk_…_on_debians_kernel`, whose move sent 40 MB in 120 s.
+**It was undone,** and 285bde31 has its code. With it, moves in the emulated machine crawled: that of `sabotage::an_unarmed_chunk_…_on_debians_kernel` in three runs of three, once with 40 MB in 120 s, and both of `paging::` timed out.
+Each run was on a busy machine, and one of `paging::` then failed in another way without it, so its guilt is not proven.
 We infer that a destination which is short of processor time closes TCP's window, so that its bytes count as waiting for the network. A next attempt must tell those two apart.
 
 **Problem.** On a slow link, retransmission fed on itself ([CO4](bug-co4-slow-link-after-a-fast-move.md), [CO5](bug-co5-many-sources-on-a-slow-link.md)). TCP limits each connection, but each of 16 sockets took two or three frames of at least 32 KiB, or of 1 MiB after a fast move.

@@ -91,3 +91,8 @@ The table of kills failed with "an older copy runs on a": a late call for the gu
 ## A mark that the agent saw late
 
 `virsh_follows_and_steers_a_move_that_the_engine_declines` gives its domain Nova's metadata, and moves it at once. The agent once noticed that during the move's set-up, and refused. The test now waits until the agent reports the mark.
+
+## Paging beside the large workloads
+
+`paging::huge_pages_survive_…` failed in two whole runs, each time while chaos and the large workloads ran beside it. In the second, a pause outlasted its bound of 16 s.
+We infer that the emulated machine lacked processor time. Its two tests began first, since they are long; they now begin after those, with the other tests of that machine. Nothing in them has changed.
