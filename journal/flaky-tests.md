@@ -92,7 +92,9 @@ The table of kills failed with "an older copy runs on a": a late call for the gu
 
 `virsh_follows_and_steers_a_move_that_the_engine_declines` gives its domain Nova's metadata, and moves it at once. The agent once noticed that during the move's set-up, and refused. The test now waits until the agent reports the mark.
 
-## Paging beside the large workloads
+## Paging on busy cores
 
-`paging::huge_pages_survive_…` failed in two whole runs, each time while chaos and the large workloads ran beside it. In the second, a pause outlasted its bound of 16 s.
-We infer that the emulated machine lacked processor time. Its two tests began first, since they are long; they now begin after those, with the other tests of that machine. Nothing in them has changed.
+`paging::huge_pages_survive_…` failed in three whole runs, at a load of about 50. The first had [the congestion window](congestion-window.md). In the second a pause outlasted its bound of 16 s.
+In the third the test began after the large workloads, which did not help: seven moves took 21 to 45 s each with their checks, and the eighth had not ended after 60 s.
+
+We infer that the emulated machine lacked processor time; a hang is not ruled out. Its two tests now run first, and alone. Nothing in them has changed.
