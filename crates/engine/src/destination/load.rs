@@ -1,5 +1,5 @@
-//! A VMM that refuses its device state exits. A thread that publishes pages may notice that first, but
-//! only the load can say why.
+//! A VMM that refuses its device state exits, and so does one whose resume libvirt refuses. A thread that
+//! publishes pages may notice that first, but only the call can say why. A resume counts as a load here.
 
 /// Whether the VMM's exit is left for the load to report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,9 @@ mod tests {
     use decant_api::agent::Attempt;
     use decant_api::{Failure, FailureKind, MigrationId, Parameters, VmSpec};
     use decant_core::destination::Input;
+    use decant_protocol::handover::destination::Step;
+    use decant_protocol::handover::source::Step as Peer;
+    use decant_vmm::Vmm;
 
     use super::*;
     use crate::puppet::Puppet;
@@ -43,6 +46,13 @@ mod tests {
 
     /// How a move ends if a thread meets its VMM's exit in the load, which then gives `answer`.
     fn failure_of_a_load(answer: fn() -> Result<(), decant_vmm::Error>) -> Failure {
+        failure_of_a_call(false, answer)
+    }
+
+    fn failure_of_a_call(
+        is_resume: bool,
+        answer: fn() -> Result<(), decant_vmm::Error>,
+    ) -> Failure {
         let home = tempfile::tempdir_in("/dev/shm").unwrap();
         let puppet = Puppet::new(&home.path().join("ram"));
         let settings = Settings {
@@ -70,14 +80,23 @@ mod tests {
         let this = engine.receive(attempt, puppet.guest()).unwrap();
         let arrival = engine.arrivals.lock()[&this.id()].arrival.clone().unwrap();
         let publisher = Arc::downgrade(&arrival);
-        *puppet.on_load.lock() = Some(Box::new(move |_| {
+        let hook = if is_resume { &puppet.on_resume } else { &puppet.on_load };
+        *hook.lock() = Some(Box::new(move |puppet| {
             publisher.upgrade().unwrap().fail(decant_memory::Error::Exited);
+            if is_resume {
+                *puppet.why_ended.lock() = Some("no definition".into());
+                puppet.kill();
+            }
             answer()
         }));
         arrival.machine.handle(Input::State(b"registers".to_vec()));
         let deadline = Instant::now() + Duration::from_secs(60);
         while !this.is_finished() {
             assert!(Instant::now() < deadline, "the exit has ended nothing");
+            let step = crate::marker::read(&puppet.guest().ram).map(|it| it.step);
+            if step == Some(decant_core::recovery::Step::Destination(Step::Loaded)) {
+                arrival.machine.handle(Input::Heard(Peer::Committed, None));
+            }
             std::thread::sleep(Duration::from_millis(10));
         }
         this.migration().failure.unwrap()
@@ -88,6 +107,12 @@ mod tests {
         let refusal = || Err(decant_vmm::Error::Failed { action: "load", reason: "no vga".into() });
         let failure = failure_of_a_load(refusal);
         assert!(failure.message.contains("no vga"), "{failure:?}");
+    }
+
+    #[test]
+    fn a_resume_that_fails_gives_its_reason_though_the_exit_was_seen_first() {
+        let failure = failure_of_a_call(true, || Err(decant_vmm::Error::Exited));
+        assert!(failure.message.contains("no definition"), "{failure:?}");
     }
 
     #[test]

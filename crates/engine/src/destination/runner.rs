@@ -159,8 +159,7 @@ impl Runner {
             }),
             Action::LoadGuest(state) => {
                 self.arrival.iter().for_each(|arrival| arrival.on_paused());
-                let progress = self.arrival.as_ref().map(|it| it.load.clone()).unwrap_or_default();
-                *progress.lock() = Load::Pending;
+                let progress = self.begin_load();
                 let load = self.answering(move |guest| {
                     guest.vmm.load(&state)?;
                     let stands = progress.lock().succeeds();
@@ -176,11 +175,17 @@ impl Runner {
                 // The source must not write to the disks of a guest that runs here.
                 self.relay.iter().for_each(|relay| relay.close());
                 let this = self.this.clone();
-                let resume = self.answering(move |guest| match this.resume(guest) {
-                    Err(Error::Vmm(decant_vmm::Error::Refused(why))) => {
-                        Ok(Input::Refused(Cause::GuestEnded(why)))
+                let progress = self.begin_load();
+                let resume = self.answering(move |guest| {
+                    let resumed = this.resume(guest);
+                    // An exit that it does not report is found with the next readings.
+                    *progress.lock() = Load::Idle;
+                    match resumed {
+                        Err(Error::Vmm(decant_vmm::Error::Refused(why))) => {
+                            Ok(Input::Refused(Cause::GuestEnded(why)))
+                        }
+                        resumed => resumed.map(|()| Input::Resumed),
                     }
-                    resumed => resumed.map(|()| Input::Resumed),
                 });
                 match self.resume_thread.take() {
                     Some(thread) => drop(thread.run(resume)),
@@ -237,6 +242,13 @@ impl Runner {
                 self.machine.send(id, &message);
             }
         }
+    }
+
+    /// Leaves the VMM's exit for its next call to report.
+    fn begin_load(&self) -> Arc<parking_lot::Mutex<Load>> {
+        let progress = self.arrival.as_ref().map(|it| it.load.clone()).unwrap_or_default();
+        *progress.lock() = Load::Pending;
+        progress
     }
 
     /// Looks for what no thread reports.

@@ -53,6 +53,8 @@ pub struct Puppet {
     pub on_load: Mutex<Option<Hook>>,
     /// What resuming does first.
     pub on_resume: Mutex<Option<Hook>>,
+    /// What it says of its exit.
+    pub why_ended: Mutex<Option<String>>,
     /// While this is set, it cannot resume.
     pub disk_locked: AtomicBool,
     /// Whether it can prove, once dead, that it never ran, as a libvirt domain can.
@@ -118,6 +120,7 @@ impl Puppet {
             killed: false.into(),
             on_pause: None.into(),
             on_load: None.into(),
+            why_ended: None.into(),
             on_resume: None.into(),
             disk_locked: false.into(),
             keeps_proof: false.into(),
@@ -309,6 +312,10 @@ impl Vmm for Puppet {
     fn kill(&self) {
         self.killed.store(true, SeqCst);
         self.running.store(false, SeqCst);
+    }
+
+    fn why_ended(&self) -> Option<String> {
+        self.why_ended.lock().clone()
     }
 
     fn is_alive(&self) -> bool {
