@@ -19,4 +19,4 @@ And a file that only has the same contents is refused if it is a writable disk o
 **A tester** of the fix moved overlays on a base that other domains use too, there and back and through the proxy, and none was refused. Once libvirtd has restarted, the XML lists the base, so one in neither list of directories is now refused until it is listed.
 The script asserts what the finder's did. The `l24_` case that was changed had expected this very bug.
 
-**A call that is passed on** has its waiting QEMU's open files checked too, so a header's other backing file ends the move (`proxy/admission.py header`).
+**A call that is passed on** is refused before Prepare for a header's other backing file, and has its waiting QEMU's open files checked too (`proxy/admission.py header`).

@@ -119,8 +119,7 @@ def header(a, b):
     a.sh("qemu-img create -qf qcow2 /var/web 16M; chmod 666 /var/web")
     b.sh("truncate -s 16M /var/db; qemu-img create -qf qcow2 -F raw -b /var/db /var/web; chmod 666 /var/db /var/web")
     define(a, "type='raw'/><source file='[^']*'", "type='qcow2'/><source file='/var/web'"), a.virsh("start web")
-    wrong = refusals(a, b, [*OWN, ""], "/var/db", "--copy-storage-all")
-    return wrong or refusals(a, b, FOR_LIBVIRT[:1], "error", "--copy-storage-all --bandwidth 1")
+    return refusals(a, b, OWN + FOR_LIBVIRT, "/var/db", "--copy-storage-all")
 
 
 def mount(a, b):

@@ -195,11 +195,7 @@ impl Libvirt {
                     .is_ok_and(|(_, file)| proven.iter().any(|it| it.0.1.is_same(&file)))
             };
             if let Some(base) = lies_on.filter(|it| !is_proven(it)) {
-                let why = format!(
-                    "it lies on `{}`, which nothing proves; make it with no backing file",
-                    base.display()
-                );
-                return Err(DiskError::of_target(&path)(io::Error::other(why)));
+                return Err(unproven_base(&path, base));
             }
             targets.push(target);
         }
@@ -551,6 +547,12 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
 
 fn copies(targets: &[Target]) -> io::Result<Vec<Copy>> {
     targets.iter().filter_map(|it| it.copy().transpose()).collect()
+}
+
+fn unproven_base(target: &Path, base: &Path) -> DiskError {
+    let base = base.display();
+    let why = format!("it lies on `{base}`, which nothing proves; make it with no backing file");
+    DiskError::of_target(target)(io::Error::other(why))
 }
 
 fn no_room((path, cause): (PathBuf, io::Error)) -> DiskError {

@@ -21,8 +21,10 @@ impl Reception {
     /// Puts a domain through the admission of decant's own moves. Its source must have left a grant.
     pub fn admit(libvirt: &Libvirt, passed_on: &PassedOn) -> Result<Self, Error> {
         let PassedOn { xml, definition, images } = passed_on;
-        let domain = DomainXml::parse(xml).and_then(|it| it.domain()).map_err(failed)?;
+        let parsed = DomainXml::parse(xml).map_err(failed)?;
+        let domain = parsed.domain().map_err(failed)?;
         let disks = libvirt.verify_disks(&domain, images, Chooser::Caller).map_err(failed)?;
+        disks.check_headers(&parsed).map_err(failed)?;
         Self::new(libvirt, domain, (xml.clone(), definition.clone()), disks)
     }
 

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use decant_api::disks::{Expected, Image};
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Connection, Domain};
-use decant_vmm::disks::changed;
+use decant_libvirt::{Connection, Domain, DomainXml};
+use decant_vmm::disks::{changed, find_image};
 use decant_vmm::storage::{Stat, Storage};
 
-use super::{ArrivingDisks, locate};
+use super::{ArrivingDisks, locate, unproven_base};
 use crate::Libvirt;
 use crate::disks::copy_targets::Place;
 use crate::disks::error::DiskError;
@@ -51,6 +51,27 @@ impl ArrivingDisks {
     /// Gives up the places of the copies. This agent may not see libvirt fill them, so it removes none.
     pub(crate) fn leave_to_libvirt(&mut self) {
         self.targets.iter_mut().for_each(|it| it.place = Place::Given);
+    }
+
+    /// Fails if the header at a copy's place would give QEMU a backing file that nothing proves.
+    /// To end that QEMU as libvirt begins the copy can crash the source's libvirtd.
+    pub(crate) fn check_headers(&self, xml: &DomainXml<'_>) -> Result<(), DiskError> {
+        for target in &self.targets {
+            let (path, Some(base)) = (&target.wanted.path, &target.lies_on) else { continue };
+            let mut connection = self.libvirt.connect()?;
+            let mut path_of = |disk: &Disk| connection.path_of(disk.image.as_ref()?).ok()?;
+            // A chain that the XML names counts in place of the header's.
+            let has_chain =
+                |it: &Disk| it.sources().count() > 1 && path_of(it).as_ref() == Some(path);
+            let is_proven = |(_, file): (_, Stat)| self.files().any(|it| it.1.is_same(&file));
+            if !xml.disks().iter().any(has_chain)
+                && !self.libvirt.is_vouched_file(xml, base)
+                && !find_image(&Storage::spawn()?, base).is_ok_and(is_proven)
+            {
+                return Err(unproven_base(path, base));
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless the waiting QEMU has the proven images open, and no other storage.
