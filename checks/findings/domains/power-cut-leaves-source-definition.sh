@@ -10,7 +10,8 @@ touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libv
 boot a web; v a autostart web >/dev/null
 fleet a b; await 60 listed web || fail "web is not listed"
 [ $CASE = pause ] && call=34 || call=307
-echo "$call: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}" >"$W/steps"
+# All of a stops at once, or the agent's guard may take the guest back before the power has gone.
+echo "$call: kill -STOP \$(pgrep --ns ${INIT[a]} --nslist uts); kill -9 ${AGENT[a]} ${LIBVIRTD[a]}" >"$W/steps"
 decant vm migrate web --to b --no-wait >/dev/null 2>&1
 await 120 test ! -s "$W/steps" && { [ $CASE = pause ] || await 60 runs b web; } || fail "it did not move"
 power_off a
