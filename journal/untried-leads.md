@@ -23,7 +23,6 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 - After a source's power cut in a passed-on postcopy, nothing was seen to end the guest on its destination.
 - [RC3](bug-rc3-only-disk-stays-aside.md) under the proxy may need only the destination's reboot, since `keep_tidying` gives up on `Arrival::Unknown`.
-- A domain that gets a cloud's metadata just before a call to the proxy fails that call with "has changed since its move was ordered" (seen once).
 - A revocation list of over 1.5 MiB, which etcd refuses, would keep every controller that has it from leading.
 - A rebalance's dry run does not wait for Nova's earlier moves. A VM that is booted afresh where it was lost may be sent "back".
 - A leader of f0f1ece6 would list a vanished domain as `failed`.

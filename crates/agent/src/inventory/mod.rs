@@ -13,7 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use decant_api::agent::{Attempt, Resolve};
-use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
+use decant_api::{DomainSettings, MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
 use decant_vmm::Kind;
 use serde::{Deserialize, Serialize};
 
@@ -184,8 +184,11 @@ impl Inventory {
         let wanted = VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() };
         // The destination may be what keeps the engine from moving a domain.
         let by_libvirt = wanted.domain().and_then(|it| entry.spec.by_libvirt(it.why?));
+        // A move of the proxy's chooses its carrier itself, whatever the survey has found since.
+        let is_proxied_as_it_is = !attempt.timed_by_controller
+            && without_verdict(&entry.spec) == without_verdict(&wanted);
         match &entry.state {
-            _ if entry.spec != wanted && by_libvirt != Some(wanted) => {
+            _ if entry.spec != wanted && by_libvirt != Some(wanted) && !is_proxied_as_it_is => {
                 Err(RequestError::Different(name.clone()))
             }
             _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),
@@ -293,4 +296,11 @@ impl Entry {
     fn stale(&self, asked: u64) -> RequestError {
         RequestError::Stale { vm: self.spec.name.clone(), asked, known: self.epoch }
     }
+}
+
+/// The spec, less what the survey says of how a domain can move.
+fn without_verdict(spec: &VmSpec) -> VmSpec {
+    let Some(DomainSettings { uuid, .. }) = spec.domain() else { return spec.clone() };
+    let settings = DomainSettings { uuid, engine: None, why: None };
+    settings.into_spec(&spec.name, spec.memory_mib).with_pause(spec.is_paused())
 }

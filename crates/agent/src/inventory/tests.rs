@@ -183,3 +183,21 @@ fn a_vm_leaves_by_an_attempt_that_lacks_the_parameters_which_its_destination_doe
     let leaving = host.admit_outgoing(&attempt(1, 6)).unwrap();
     assert_eq!(leaving.spec.parameters.max_brownout_ms, 7);
 }
+
+#[test]
+fn a_domain_that_has_just_become_a_clouds_leaves_for_the_proxy_and_for_no_controller() {
+    let domain = |why: Option<&str>, mib| {
+        let engine = why.is_none().then_some(decant_api::MigrationEngine::Decant);
+        let why = why.map(DomainSettings::why_of_cloud);
+        DomainSettings { uuid: "u".into(), engine, why }.into_spec("vm", mib)
+    };
+    let mut host = holding(CopyState::Running);
+    host.entries.get_mut("vm").unwrap().spec = domain(Some("OpenStack"), 60);
+    let refusal = |mib, timed_by_controller| {
+        let attempt = Attempt { vm: domain(None, mib), timed_by_controller, ..attempt(1, 6) };
+        host.admit_outgoing(&attempt).err()
+    };
+    assert_eq!(refusal(60, false), None);
+    assert_eq!(refusal(60, true), Some(RequestError::Different("vm".into())));
+    assert_eq!(refusal(30, false), Some(RequestError::Different("vm".into())));
+}
