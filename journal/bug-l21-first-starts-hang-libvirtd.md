@@ -38,7 +38,7 @@ One gap, mended above: a call that failed was not made again (`libvirt/late-virt
 which the agent's call does not help with. The guests there ran on. The judge called a definition lost, since `virsh list` did not answer, but its file was there.
 
 **The agent now ends such a child,** whoever ordered the start, within 10 s (`workarounds/stuck_child.rs`). It has libvirtd's program and one thread, and waits on a futex, so nothing can ever wake it. That one start fails, and the next works.
-Only a host with no agent still hangs.
+Only a host with no agent still hangs: in `arrival-hangs-libvirtd.sh SUITE agent-dies`, which is expected to fail, the agent dies as it asks for Prepare, and libvirtd hangs until the next one ends that child.
 
 **Stock libvirt hangs on the same steps.** `arrival-hangs-libvirtd.sh` keeps one thread of libvirtd inside `g_object_unref` while another forks for an arriving QEMU.
 The child and `virsh list` then hang, after decant's move and after `virsh migrate` alike, on Debian 12 and 13. Without virtlockd the domain arrives. A first try held GLib's read-write locks, and hung nothing: this lock is a mutex.
