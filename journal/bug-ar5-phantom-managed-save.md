@@ -7,3 +7,6 @@
 **Fix.** Once the blocker is down, the agent has libvirtd remove an empty file in its place.
 
 **Test.** `libvirt/phantom-managed-save.sh`.
+
+**A guest that stays** had it too, if its libvirtd was back before the blocker was lowered. Its resume now clears the flag, and so does the end of an arrival, which raises a blocker for UEFI variables.
+`libvirt/paused-without-libvirtd.sh brief` failed in 5 of 6 runs before. The arrival's case has no test.

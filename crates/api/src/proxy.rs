@@ -99,6 +99,8 @@ pub struct Unserved {
     pub persistent_xml: Option<String>,
     /// The domain's name on the destination, if the call gives one.
     pub destination_name: Option<String>,
+    /// Whether the guest is to run while it is sent.
+    pub is_live: bool,
     /// Whether the caller asks for multifd.
     pub is_parallel: bool,
     /// The disks that libvirt copies.

@@ -430,7 +430,7 @@ impl Departure {
             Step::CheckSent => resume_blocker::check_sent(job, domain).map_err(failed),
             Step::Suspend => self.copy.watch(job.suspend(domain)).map_err(failed),
             Step::AbortStream => self.abort_stream(job),
-            Step::LowerBar => resume_blocker::allow_resume(job, domain).map_err(failed),
+            Step::LowerBar => self.allow_resume(job),
             Step::RemoveAnchor => resume_blocker::lower(job, domain).map_err(failed),
             Step::Resume => self.cancel_and_resume(job).map_err(failed),
             Step::RestoreAutostart => self.restore_autostart(|| self.copy.set_autostart(true)),
@@ -504,6 +504,7 @@ impl Departure {
         }
         interrupts::repeat(job, domain)?;
         spares::use_up(job, domain)?;
+        start_blocker::clear_flag(job, domain);
         match self.copy.is_streamed() {
             true => qemu::reset_throttling(job, domain).and_then(|()| store_again(job, domain)),
             false => Ok(()),
@@ -720,7 +721,7 @@ impl Vmm for Departure {
 
     /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
     fn is_suspended(&self) -> bool {
-        read_status(&self.copy.domain).is_ok_and(|status| is_paused_for(&status, "migration"))
+        suspension::is_paused_under_job(&self.copy.domain)
     }
 
     fn keep_definition(&self) -> Result<(), Error> {
@@ -836,7 +837,7 @@ fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
 }
 
 /// Reads libvirtd's status file, which is there while libvirtd is not.
-fn is_paused_for(status: &str, reason: &str) -> bool {
+pub(crate) fn is_paused_for(status: &str, reason: &str) -> bool {
     status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
 }
 

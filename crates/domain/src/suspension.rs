@@ -9,6 +9,9 @@ use std::fs;
 use decant_api::proxy::forced_marker;
 use decant_libvirt::{Domain, DomainXml};
 
+use crate::read_status;
+use crate::source::is_paused_for;
+
 /// Begins the state of QEMU's stream, which is Perform's cookie.
 const COMMENT: &[u8] = b"<!--decant:suspended-->";
 /// The engine's state ends with a description that QEMU skips, after its length.
@@ -22,6 +25,11 @@ pub(crate) fn begin(domain: &Domain, xml: &DomainXml<'_>) -> std::io::Result<()>
 
 pub(crate) fn end(domain: &Domain) {
     _ = fs::remove_file(forced_marker(domain.uuid));
+}
+
+/// Whether the guest is suspended under a migration's job, or is in that migration's own pause.
+pub(crate) fn is_paused_under_job(domain: &Domain) -> bool {
+    read_status(domain).is_ok_and(|status| is_paused_for(&status, "migration"))
 }
 
 /// Whether a suspend in this move only forces it through.

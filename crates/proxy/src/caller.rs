@@ -97,6 +97,11 @@ impl Caller {
         Ok(shared)
     }
 
+    /// Whether the caller has ordered a move of the domain, and has yet to hear its end.
+    pub fn is_moving(&self, domain: Uuid) -> bool {
+        self.notes.lock().0.moves.contains_key(&domain.to_string())
+    }
+
     pub fn on_completed(&self, domain: Uuid, id: MigrationId) {
         self.note(|notes| _ = notes.completed.insert(domain.to_string(), id));
     }

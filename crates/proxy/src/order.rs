@@ -142,6 +142,7 @@ pub fn unserved(
         destination_xml: texts("destination_xml").next(),
         persistent_xml: texts("persistent_xml").next(),
         destination_name: texts("destination_name").next(),
+        is_live: has(flags::LIVE),
         is_parallel: has(flags::PARALLEL),
         copies: copies(parameters, flags),
         undefines_source: has(flags::UNDEFINE_SOURCE),

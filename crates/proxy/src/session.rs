@@ -194,7 +194,7 @@ impl Session {
                     this.move_definition(&handle, call)
                 })
             }
-            (Call::Suspend(uuid), Some(_)) => {
+            (Call::Suspend(uuid), job) if job.is_some() || self.caller.is_moving(uuid) => {
                 if let Err(error) = std::fs::write(decant_api::proxy::forced_marker(uuid), "") {
                     tracing::warn!(%uuid, %error, "the guest will stay paused after its move");
                 }
@@ -277,7 +277,7 @@ impl Session {
                 self.callbacks.lock().remove(&callback);
                 self.pass_on(&message, &[]);
             }
-            (_, None) => self.pass_on(&message, &[]),
+            (_, None) | (Call::Suspend(_), _) => self.pass_on(&message, &[]),
         }
     }
 

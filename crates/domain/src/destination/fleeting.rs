@@ -94,6 +94,7 @@ pub(super) fn is_expected(domain: &Domain) -> bool {
 pub(super) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
     if connection.is_persistent(domain).map_err(io::Error::other)? {
         start_blocker::lower(domain);
+        start_blocker::clear_flag(connection, domain);
         connection.undefine_with_snapshots(domain).map_err(io::Error::other)?;
         definition::sync().map_err(io::Error::other)?;
     } else if is_fleeting(domain) {

@@ -364,6 +364,7 @@ impl Mover for Arrival {
             _ => self.definer.withdraw(&mut connection)?,
         }
         start_blocker::lower(&self.copy.domain);
+        start_blocker::clear_flag(&mut connection, &self.copy.domain);
         self.definer.release();
         if end == End::Runs && self.copy.is_alive() {
             // QEMU did that at the load, but the guest may have been resumed much later.

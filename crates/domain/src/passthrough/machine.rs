@@ -106,6 +106,8 @@ pub enum Answer {
     Moved,
     /// A failure, and that the copy is held.
     Held,
+    /// A failure, since someone has suspended the guest.
+    Suspended,
 }
 
 /// An operator's word on a held copy.
@@ -149,6 +151,8 @@ pub struct Passage {
     is_held: bool,
     /// Whether the guest has been paused here, as it is before any other host can run it.
     was_paused: bool,
+    /// See [`Self::on_suspended`].
+    is_suspended: bool,
     /// Whether a restart of libvirtd, or a [`Action::Keep`] that failed midway, may have turned autostart off.
     may_be_off_unasked: bool,
     /// Whether libvirtd has said that the domain would not start with this host.
@@ -175,6 +179,7 @@ impl Passage {
             is_prompt: true,
             is_held: false,
             was_paused: false,
+            is_suspended: false,
             may_be_off_unasked: false,
             was_autostart_denied: false,
             seen: None,
@@ -223,6 +228,12 @@ impl Passage {
     /// The proxy has seen QEMU end while its guest still ran, so that no other host can have it.
     pub fn on_ended_unsent(&mut self) {
         self.exit = Exit::Unsent;
+    }
+
+    /// Someone other than the caller has suspended the guest. libvirt would resume it on the destination,
+    /// so the migration is aborted.
+    pub fn on_suspended(&mut self) {
+        self.is_suspended = true;
     }
 
     /// Events may have been missed. A libvirtd that has exited has also dropped any call that was queued.
@@ -315,6 +326,7 @@ impl Passage {
             Action::Wait if may_settle && !is_late => None,
             Action::Hold => Some(Answer::Held),
             Action::HandOver => Some(Answer::Moved),
+            Action::Keep if self.is_suspended && here.is_resumable() => Some(Answer::Suspended),
             _ if self.has_moved(here) => Some(Answer::Moved),
             _ => Some(Answer::AsReplied),
         };
@@ -441,6 +453,11 @@ impl Passage {
 }
 
 impl Here {
+    /// Whether the copy has outlived libvirt's job, so that its guest can stay.
+    pub fn is_resumable(self) -> bool {
+        matches!(self, Self::Intact | Self::Interrupted | Self::Sent)
+    }
+
     fn has_job(self) -> bool {
         matches!(self, Self::Migrating | Self::Postcopy | Self::PostcopyPaused)
     }

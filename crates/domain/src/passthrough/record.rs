@@ -55,6 +55,9 @@ pub struct Record {
     pub arrives_paused: bool,
     /// Whether the guest ran when the call came.
     pub was_running: bool,
+    /// Whether libvirt lets it run on until the migration's own pause.
+    #[serde(default)]
+    pub is_live: bool,
     /// Whether the caller itself wants it paused on the destination.
     pub stays_paused: bool,
     /// Whether nobody has been told yet that the copy is held. Release 0.1 did not record that.
@@ -97,6 +100,7 @@ impl Record {
 
     /// Removes the domain's record.
     pub fn remove(&self) {
+        self.domain().iter().for_each(crate::suspension::end);
         _ = fs::remove_file(self.path());
     }
 

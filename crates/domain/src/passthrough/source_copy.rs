@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use decant_libvirt::PauseReason::{ApiError, Migration, Other};
-use decant_libvirt::{Connection, Domain, JobStats, Lifecycle, State};
+use decant_libvirt::{Connection, Domain, DomainXml, JobStats, Lifecycle, State, XmlView};
 use serde_json::json;
 
 use super::{Autostart, Error, Here, Record};
@@ -12,7 +12,7 @@ use crate::disks::bitmap_storage::store_again;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::job::{JOB, Job};
 use crate::workarounds::stuck_migration;
-use crate::{DomainQemu, Libvirt, resume_blocker};
+use crate::{DomainQemu, Libvirt, resume_blocker, suspension};
 
 /// How long an event may come after the state that it announces.
 const EVENT_DELAY: Duration = Duration::from_secs(5);
@@ -61,6 +61,8 @@ impl SourceCopy {
 
     /// Keeps a reboot of this host, and libvirt itself, from running a second copy.
     pub fn guard(&mut self) -> Result<(), Error> {
+        let xml = self.connection.xml(&self.domain, XmlView::Live)?;
+        suspension::begin(&self.domain, &DomainXml::parse(&xml)?)?;
         definition::put_aside_autostart_once(&self.domain)?;
         if self.record.autostart {
             definition::remove_autostart_link(&self.domain)?;
@@ -82,6 +84,28 @@ impl SourceCopy {
             self.connection.abort_job(&self.domain)?;
         }
         Ok(())
+    }
+
+    /// Whether someone other than the migration's caller has suspended the guest, which QEMU still sends.
+    pub fn is_suspended(&mut self) -> Result<bool, Error> {
+        let Self { record, domain, .. } = self;
+        // In this order, since QEMU also calls a guest paused once its migration has failed.
+        Ok(record.is_live
+            && record.was_running
+            && suspension::is_paused_under_job(domain)
+            && !suspension::is_forced(domain)
+            && self.status("query-status")? == "paused"
+            && self.status("query-migrate")? == "active")
+    }
+
+    /// Aborts the migration, unless it is too late for that.
+    pub fn abort(&mut self) {
+        _ = self.connection.abort_job(&self.domain);
+    }
+
+    /// Pauses a guest that libvirt has resumed as it aborted its migration.
+    pub fn suspend_again(&mut self) -> Result<(), Error> {
+        Ok(self.connection.suspend(&self.domain)?)
     }
 
     /// What libvirt and QEMU say of the copy.
@@ -122,19 +146,20 @@ impl SourceCopy {
         }
     }
 
+    fn status(&mut self, command: &str) -> Result<String, Error> {
+        let reply = self.connection.qmp(&self.domain, command, json!({}))?;
+        Ok(reply["status"].as_str().unwrap_or_default().to_owned())
+    }
+
     fn is_sent(&mut self) -> Result<bool, Error> {
-        let mut status = |command| {
-            let reply = self.connection.qmp(&self.domain, command, json!({}))?;
-            Ok::<_, Error>(reply["status"].as_str().unwrap_or_default().to_owned())
-        };
-        match &*status("query-status")? {
+        match &*self.status("query-status")? {
             "finish-migrate" => {
                 let has_failed = stuck_migration::is_stuck(&mut self.connection, &self.domain)?;
                 if has_failed { Ok(false) } else { Err(Error::StillSending) }
             }
             "postmigrate" => Ok(true),
             // A reset turns `postmigrate` into this, but a domain that was started paused has it too.
-            "prelaunch" => Ok(status("query-migrate")? == "completed"),
+            "prelaunch" => Ok(self.status("query-migrate")? == "completed"),
             _ => Ok(false),
         }
     }
@@ -161,7 +186,7 @@ impl SourceCopy {
         if owes_autostart {
             definition::set_autostart(connection, domain, true)?;
         }
-        if !matches!(here, Here::Intact | Here::Interrupted | Here::Sent) {
+        if !here.is_resumable() {
             return Ok(());
         }
         resume_blocker::lower(connection, domain)?;

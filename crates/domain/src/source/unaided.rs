@@ -11,6 +11,7 @@ use serde_json::json;
 use super::Departure;
 use crate::carrier::sockets::private_directory;
 use crate::disks::activation;
+use crate::disks::network::samples;
 use crate::record::Pause;
 use crate::resume_blocker;
 
@@ -19,6 +20,13 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Departure {
+    /// Removes what keeps QEMU from activating its disks: the bar, and any export for their samples.
+    pub(super) fn allow_resume(&self, connection: &mut Connection) -> Result<(), Error> {
+        let domain = &self.copy.domain;
+        samples::stop_leftover_server(connection, (domain, self.copy.process()?));
+        resume_blocker::allow_resume(connection, domain).map_err(|it| self.copy.blame("resume", it))
+    }
+
     /// A call that waits for the job runs as soon as that ends, and aborts a QEMU before 10.0 if it finds
     /// the disks inactive.
     pub(super) fn take_disks_back(&self, connection: &mut Connection) -> Result<(), Error> {
@@ -29,7 +37,7 @@ impl Departure {
         {
             return Ok(());
         }
-        resume_blocker::allow_resume(connection, domain).map_err(failed)?;
+        self.allow_resume(connection)?;
         activation::forestall_abort(connection, domain).map_err(failed)
     }
 
@@ -48,6 +56,9 @@ impl Departure {
         // QEMU's stream waits in its pause for a word from libvirtd.
         monitor.call("migrate_cancel", json!({})).map_err(failed)?;
         if is_stopped(&monitor.call("query-status", json!({})).map_err(failed)?) {
+            if samples::has_server(self.copy.process()?) {
+                _ = monitor.call("nbd-server-stop", json!({}));
+            }
             // The blocker may be down already. If it stays up, `cont` says so.
             _ = monitor.call("blockdev-del", json!({ "node-name": resume_blocker::BLOCKER }));
             monitor.call("cont", json!({})).map_err(failed)?;

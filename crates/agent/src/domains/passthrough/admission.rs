@@ -182,6 +182,7 @@ impl Admission<'_> {
             unlocked_files,
             arrives_paused: may_miss_growth,
             was_running: connection.state(domain)? == State::Running,
+            is_live: call.is_live,
             stays_paused: call.stays_paused,
             was_never_held: true,
         })

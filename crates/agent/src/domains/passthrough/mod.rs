@@ -30,6 +30,8 @@ const CALL_DELAY: Duration = Duration::from_secs(1);
 const EXITED: &str = "libvirtd or the proxy has exited, and the migration did not complete";
 const HELD: &str = "the guest may have run on the destination, so it is kept paused here until \
                     that host shows the guest, or until `decant vm resolve --local`";
+const SUSPENDED: &str = "someone has suspended the guest, and libvirt would resume it on the \
+                         destination; it has stayed, paused, and another call can move it as it is";
 
 /// This host's passages: the latest of each domain, by its name.
 pub struct Passages {
@@ -282,6 +284,7 @@ impl OpenPassage {
                 Some(Answer::AsReplied) => return Ending::AsReplied,
                 Some(Answer::Moved) => return Ending::Moved,
                 Some(Answer::Held) => return Ending::Failed(HELD.into()),
+                Some(Answer::Suspended) => return Ending::Failed(SUSPENDED.into()),
                 None => self.changed.wait(&mut status),
             }
         }

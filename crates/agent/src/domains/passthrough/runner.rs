@@ -99,12 +99,25 @@ impl Runner {
         }
         while open
             .changed
-            .wait_while_for(&mut status, |it| it.is_call_open, IDLE_INTERVAL)
+            .wait_while_for(&mut status, |it| it.is_call_open, POLL_INTERVAL)
             .timed_out()
         {
-            MutexGuard::unlocked(&mut status, || self.repeat_abort());
+            MutexGuard::unlocked(&mut status, || {
+                self.abort_if_suspended();
+                self.repeat_abort();
+            });
         }
         open.changed.wait_while_for(&mut status, |it| it.passage.reply().is_none(), CALL_DELAY);
+    }
+
+    /// See [`Passage::on_suspended`].
+    fn abort_if_suspended(&mut self) {
+        if let Some(copy) = &mut self.copy
+            && copy.is_suspended().unwrap_or(false)
+        {
+            self.open.status.lock().passage.on_suspended();
+            copy.abort();
+        }
     }
 
     /// See [`SourceCopy::repeat_abort`]. libvirt refuses it if the job has just ended, and the next step
@@ -175,6 +188,9 @@ impl Runner {
             Action::End => copy.end(matches!(there, There::Runs | There::Waits))?,
             Action::Keep => {
                 copy.keep(here, open.passage().owes_autostart())?;
+                if decision.1 == Some(Answer::Suspended) {
+                    copy.suspend_again()?;
+                }
                 self.release_destination(here);
             }
             Action::HandOver => {
@@ -258,7 +274,7 @@ impl Runner {
 
     /// Has the destination stop waiting for a guest that has stayed, and discard any paused copy.
     fn release_destination(&mut self, here: Here) {
-        if matches!(here, Here::Intact | Here::Interrupted | Here::Sent)
+        if here.is_resumable()
             && let Err(error) = self.hand_over(true)
         {
             self.warn(&format!(

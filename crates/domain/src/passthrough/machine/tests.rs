@@ -302,3 +302,16 @@ fn an_ended_copy_that_was_in_postcopy_gets_nothing_back_for_its_absence_elsewher
     let actions = [&mut unpaused, &mut seen, &mut told].map(|it| it.decide(Ended, Absent, NOW).0);
     assert_eq!(actions, [Keep, Wait, Wait]);
 }
+
+#[test]
+fn a_suspend_is_blamed_only_if_its_guest_has_stayed() {
+    let answer = |has_succeeded, here, there| {
+        let mut passage = Passage::new(BLOCKED);
+        passage.on_suspended();
+        passage.on_reply(has_succeeded);
+        passage.decide(here, there, NOW).1
+    };
+    assert_eq!(answer(false, Intact, Silent), Some(Answer::Suspended));
+    assert_eq!(answer(false, Ended, NeverRan), Some(Answer::AsReplied));
+    assert_eq!(answer(true, Migrated, Runs), Some(Answer::Moved));
+}
