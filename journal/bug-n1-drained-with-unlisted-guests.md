@@ -13,7 +13,7 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 
 **Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
 
-**Still open.** An emulator that decant does not know cannot be told from any other process (`known_issue_n1_…`). An agent in a container sees no process outside it (`libvirt/unseen-guest.sh container`).
+**Still open.** An emulator that decant does not know cannot be told from any other process (`libvirt/unseen-guest.sh emulator`, `known_issue_n1_…`).
 
 **Second reader.** Only read the wider search, for false alarms. libvirt's probe has no machine, and the scripts' hosts each have a network namespace. Found none.
 The tests of other network namespaces and of emulated guests each fail without their part of that search.

@@ -1,6 +1,7 @@
 #!/bin/bash
-# unseen-guest.sh container|agent-down: a guest runs on a host of which the operator has heard that it may be rebooted.
+# unseen-guest.sh container|emulator|agent-down: a guest runs on a host of which the operator has heard that it may be rebooted.
 #   container    the agent has a PID namespace of its own, and a QEMU runs outside it
+#   emulator     it runs without KVM, in a program whose name decant does not know
 #   agent-down   virsh starts a domain while the agent is down
 . "$(dirname "$0")/lib/hosts.sh"
 host a
@@ -15,6 +16,16 @@ container)
     grep -q 'cannot see a guest outside its container' "$W/said" && ! grep -q 'may be rebooted' "$W/said" && fine "the container blocks the drain"
     grep -q 'may be rebooted' "$W/said" && await 60 advances a web || fail "the drain"
     bug "a host is drained, with a guest outside its agent's container" ;;
+emulator)
+    cp "$(command -v qemu-system-x86_64)" "$W/bin/homemade"
+    daemon a qemu "$W/bin/homemade" -L /usr/share/seabios -L /usr/share/qemu -m 128 -nodefaults -display none -kernel /srv/vms/guest -append 16 \
+        -serial file:/var/log/libvirt/qemu/web.console
+    await 120 grep -q tick "$W/a/var/log/libvirt/qemu/web.console" || fail "the guest does not run"
+    fleet a
+    timeout 120 decant host drain a 2>&1 | tee "$W/said"
+    grep -q homemade "$W/said" && fine "the emulator blocks the drain"
+    grep -q 'may be rebooted' "$W/said" && await 60 advances a web || fail "the drain"
+    bug "a host is drained, with a guest in an unknown emulator" ;;
 agent-down)
     define a web
     install -D packaging/libvirt-hook "$W/a/etc/libvirt/hooks/qemu.d/decant"; end "${LIBVIRTD[a]}"; start_libvirtd a

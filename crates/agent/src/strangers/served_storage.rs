@@ -1,12 +1,28 @@
 //! Storage that this host serves to others. A reboot would take it from the guests that run there.
 
+use std::collections::HashMap;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
+use crate::processes::descriptors;
+
 /// The protocols by which a host may serve a guest's disk, and their ports.
 const PROTOCOLS: [(&str, u16); 4] =
     [("NFS", 2049), ("iSCSI", 3260), ("NVMe", 4420), ("NBD", 10809)];
+
+/// Programs that serve them, at whatever port, by their names in `/proc/PID/comm`.
+const SERVERS: [(&str, &str); 6] = [
+    ("NFS", "ganesha.nfsd"),
+    ("iSCSI", "tgtd"),
+    ("NBD", "qemu-nbd"),
+    ("NBD", "qemu-storage-da"),
+    ("NBD", "nbdkit"),
+    ("NBD", "nbd-server"),
+];
+
+const ESTABLISHED: &str = "01";
+const LISTENING: &str = "0A";
 
 /// A connection that another host has to a storage server of this one.
 #[derive(Debug, PartialEq)]
@@ -19,16 +35,34 @@ pub struct Client {
 /// The clients that the kernel's tables of connections show, below that `/proc`.
 pub fn clients(proc: &Path) -> Vec<Client> {
     let read = |name| fs::read_to_string(proc.join("self/net").join(name)).unwrap_or_default();
-    ["tcp", "tcp6"].map(read).iter().flat_map(|it| it.lines()).filter_map(client_in).collect()
+    let (table, sockets) = (["tcp", "tcp6"].map(read).concat(), sockets_of_servers(proc));
+    let listeners = table.lines().filter_map(|line| listener_in(line, &sockets));
+    let ports = Vec::from_iter(PROTOCOLS.into_iter().chain(listeners));
+    table.lines().filter_map(|line| client_in(line, &ports)).collect()
 }
 
-fn client_in(line: &str) -> Option<Client> {
-    const ESTABLISHED: &str = "01";
+/// The protocol of each socket that one of the [`SERVERS`] has open, by its descriptor's target.
+fn sockets_of_servers(proc: &Path) -> HashMap<String, &'static str> {
+    let sockets = |process: fs::DirEntry| {
+        let name = fs::read_to_string(process.path().join("comm")).ok()?;
+        let (protocol, _) = SERVERS.into_iter().find(|it| it.1 == name.trim_end())?;
+        Some(descriptors(&process.path()).map(move |(_, to)| (to, protocol)))
+    };
+    fs::read_dir(proc).into_iter().flatten().flatten().filter_map(sockets).flatten().collect()
+}
+
+fn listener_in(line: &str, sockets: &HashMap<String, &'static str>) -> Option<(&'static str, u16)> {
+    let fields = Vec::from_iter(line.split_whitespace());
+    let [_, own, _, LISTENING, _, _, _, _, _, inode, ..] = fields[..] else { return None };
+    Some((sockets.get(&format!("socket:[{inode}]"))?, parse_address(own)?.port()))
+}
+
+fn client_in(line: &str, ports: &[(&'static str, u16)]) -> Option<Client> {
     let [_, own, peer, ESTABLISHED, ..] = Vec::from_iter(line.split_whitespace())[..] else {
         return None;
     };
     let (server, address) = (parse_address(own)?, parse_address(peer)?.ip());
-    let (protocol, _) = PROTOCOLS.into_iter().find(|it| it.1 == server.port())?;
+    let &(protocol, _) = ports.iter().find(|it| it.1 == server.port())?;
     (address != server.ip() && !address.is_loopback()).then_some(Client {
         protocol,
         server,
@@ -58,7 +92,10 @@ mod tests {
         let mapped = "0000000000000000FFFF0000";
         for prefix in ["", mapped] {
             let line = format!("0: {prefix}010200C0:0801 {prefix}020200C0:0300 01 0:0");
-            assert_eq!(client_in(&line), Some(Client { protocol: "NFS", server, address }));
+            assert_eq!(
+                client_in(&line, &PROTOCOLS),
+                Some(Client { protocol: "NFS", server, address })
+            );
         }
         for line in [
             "0: 010200C0:0801 00000000:0000 0A",
@@ -66,7 +103,7 @@ mod tests {
             "0: 010200C0:0300 020200C0:0801 01",
             "sl local_address rem_address st",
         ] {
-            assert_eq!(client_in(line), None, "{line}");
+            assert_eq!(client_in(line, &PROTOCOLS), None, "{line}");
         }
     }
 }
