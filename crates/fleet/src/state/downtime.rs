@@ -21,13 +21,16 @@ pub(super) fn most_us(source: &Migration, destination: &Migration) -> Option<u64
 /// From the pause on the source to the resume on the destination, by the two hosts' timelines.
 ///
 /// The hosts' clocks are taken to agree, unless that would put an effect before its cause: the
-/// destination starts before the source, and commits after it. Then the least skew that restores
-/// the order is assumed.
+/// destination starts before the source, and commits after it. Then it is [`most_us`], which is never
+/// too short.
 pub(super) fn estimate_us(source: &Migration, destination: &Migration) -> Option<u64> {
     let gap = |milestone| Some(at(destination, milestone)? - at(source, milestone)?);
-    let skew = gap(Milestone::Started).unwrap_or(0).max(0);
-    let skew = gap(Milestone::Committed).map_or(skew, |most| skew.min(most));
-    u64::try_from(at(destination, Milestone::Resumed)? - skew - at(source, Milestone::Paused)?).ok()
+    if gap(Milestone::Started).is_some_and(i128::is_positive)
+        || gap(Milestone::Committed).is_some_and(i128::is_negative)
+    {
+        return most_us(source, destination);
+    }
+    u64::try_from(at(destination, Milestone::Resumed)? - at(source, Milestone::Paused)?).ok()
 }
 
 fn at(view: &Migration, milestone: Milestone) -> Option<i128> {

@@ -196,8 +196,8 @@ fn a_move_is_not_completed_before_its_downtime_is_known() {
 
 #[test]
 fn a_downtime_that_the_source_did_not_measure_comes_from_the_timelines() {
-    // A clock that is an hour off costs at most the delay of one message.
-    for (skew_ms, expected_ms) in [(0, 30), (3_600_000, 40), (-3_600_000, 7)] {
+    // A clock that is an hour off never makes it shorter than it was.
+    for (skew_ms, expected_ms) in [(0, 30), (3_600_000, 40), (-3_600_000, 40)] {
         let (mut script, attempt) = Script::draining();
         let [source, destination] = unmeasured(&attempt, skew_ms);
         script.says("a", Some((VmState::Leaving, 2)), source);

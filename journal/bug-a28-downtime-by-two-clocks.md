@@ -1,0 +1,13 @@
+# A28. A downtime came from two hosts' clocks
+
+**Found by** the audit of what the documents admit.
+
+**Showed.** A cut held up the commit, the source's agent restarted, and the destination's clock was 20 s behind. A pause of 3.61 s was reported as 0.04 s.
+
+**Cause.** With no measurement, the controller compares the hosts' timelines. If those put an effect before its cause, it assumed the least skew that restores the order, and so a commit that took no time.
+
+**Fix.** Clocks that are seen to differ now give the longest that the pause can have been (`state/downtime.rs`). The same run reports 3.63 s.
+
+**Test.** `a_downtime_that_the_source_did_not_measure_comes_from_the_timelines`, and `history/downtime-by-two-clocks.py 20`.
+
+**Still open** if the destination's clock is behind by less than the commit's delay, since nothing is then out of order. `downtime-by-two-clocks.py 2` reports 1.61 s for 3.60.
