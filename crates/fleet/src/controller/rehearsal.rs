@@ -25,6 +25,9 @@ use crate::state::{self, Fleet};
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A rollout's dry run stops asking this long after its start, however long it has simulated.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(105);
+/// How long a rebalance's dry run waits for a new leader to hear from Nova.
+const NOVA_TIMEOUT: Duration = Duration::from_secs(20);
+const NOVA_PACE: Duration = Duration::from_millis(100);
 /// So many moves are asked about at once. In a big plan, it is one for each `SOURCES_PER_QUESTION`.
 const MOVES_AT_ONCE: usize = 16;
 const SOURCES_PER_QUESTION: usize = 16;
@@ -89,6 +92,8 @@ impl Leader {
         self: &Arc<Self>,
         request: &StartRebalance,
     ) -> Result<RebalancePlan, ErrorResponse> {
+        let knows_nova = self.until(NOVA_PACE, |fleet| (!fleet.is_new_to_nova()).then_some(()));
+        _ = tokio::time::timeout(NOVA_TIMEOUT, knows_nova).await;
         let mut inquiry = Inquiry::new(self);
         loop {
             let mut plan =

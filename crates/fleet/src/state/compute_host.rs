@@ -147,7 +147,8 @@ impl Failures {
 enum Pulse {
     /// The list that was under way may be from before the patch.
     Unread,
-    Last(Option<String>),
+    /// Its heartbeat and its reason for being disabled. Nova dates a change of that like a heartbeat.
+    Last(Option<String>, Option<String>),
     Beats,
 }
 
@@ -196,12 +197,15 @@ impl ComputeHost {
 
     /// Takes the heartbeat out of a service that was just listed. `boot` is the host's, if its checks are due.
     pub fn note_heartbeat(&mut self, boot: Option<String>) {
-        let Some(heartbeat) = self.service.as_mut().map(|it| it.heartbeat.take()) else { return };
+        let Some(service) = &mut self.service else { return };
+        let (heartbeat, disabled) = (service.heartbeat.take(), &service.disabled);
         let pulse = match self.pulse.take().filter(|(last, _)| Some(last) == boot.as_ref()) {
             None => Pulse::Unread,
-            Some((_, Pulse::Unread)) => Pulse::Last(heartbeat),
-            Some((_, Pulse::Last(last))) if last == heartbeat => Pulse::Last(last),
-            Some(_) => Pulse::Beats,
+            Some((_, Pulse::Beats)) => Pulse::Beats,
+            Some((_, Pulse::Last(at, reason))) if at != heartbeat && reason == *disabled => {
+                Pulse::Beats
+            }
+            Some(_) => Pulse::Last(heartbeat, disabled.clone()),
         };
         self.pulse = boot.map(|boot| (boot, pulse));
     }

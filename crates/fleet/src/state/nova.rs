@@ -147,7 +147,9 @@ impl Fleet {
         }
         let mut switches = Vec::new();
         for name in self.hosts_where(|host| host.compute.is_some() || host.may_be_novas()) {
-            let (host, alike) = (&self.hosts[&name], services_of(&name));
+            let (host, mut alike) = (&self.hosts[&name], services_of(&name).to_vec());
+            // A service with the very name of another host is that host's.
+            alike.retain(|it| it.host == name || !self.hosts.contains_key(&it.host));
             if alike.is_empty() && !host.may_be_novas() {
                 self.host_mut(&name).compute = None;
                 continue;
@@ -158,7 +160,7 @@ impl Fleet {
             self.amend_compute(&name, |it| {
                 it.listing.note(listed.as_ref().err());
                 if listed.is_ok() {
-                    let service = identify(&name, alike);
+                    let service = identify(&name, &alike);
                     it.service = service.map_err(|why| it.listing = Failures::lasting(why)).ok();
                     it.note_heartbeat(checked_boot);
                 }
@@ -342,7 +344,7 @@ impl Fleet {
     }
 
     /// Whether Nova has yet to tell this leader which of its servers can move.
-    pub(super) fn is_new_to_nova(&self) -> bool {
+    pub fn is_new_to_nova(&self) -> bool {
         let mut hosts = self.hosts.values().filter_map(|it| it.compute.as_ref());
         self.nova.as_ref().is_some_and(|it| it.has_earlier_moves)
             || hosts.any(|it| it.service.is_none() && it.trouble().is_none())

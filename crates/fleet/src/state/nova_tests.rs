@@ -252,8 +252,8 @@ fn a_compute_host_that_only_nova_knows_for_one_is_not_drained_while_nova_leaves_
     assert!(script.blocker().contains("its cell must be up"));
 }
 
-#[test]
-fn a_patched_host_returns_only_once_its_compute_service_has_reported_again() {
+/// Host `a` has been patched, and has rebooted.
+fn returning() -> Script {
     let mut script = draining("b");
     script.fleet.uncordon("a").unwrap();
     let request = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
@@ -264,15 +264,52 @@ fn a_patched_host_returns_only_once_its_compute_service_has_reported_again() {
     assert_eq!(handovers(&mut script), ["a"]);
     script.reboots("a");
     script.fleet.patch_done("a").unwrap();
-    let mut stage_after = |heartbeat: &str| {
-        let a = NovaService { heartbeat: Some(heartbeat.into()), ..service("a", OURS) };
-        script.fleet.handle_services(Ok(vec![a, service("b", None)]));
-        script.now_ms += 10_000;
-        script.step();
-        script.fleet.rollout().unwrap().hosts.remove(0).stage
-    };
-    assert!((0..6).all(|_| stage_after("before the reboot") == Stage::Returning));
-    assert_eq!(stage_after("since"), Stage::Patched);
+    script
+}
+
+fn stage_after(script: &mut Script, heartbeat: &str, disabled: Option<&str>) -> Stage {
+    let a = NovaService { heartbeat: Some(heartbeat.into()), ..service("a", disabled) };
+    script.fleet.handle_services(Ok(vec![a, service("b", None)]));
+    script.now_ms += 10_000;
+    script.step();
+    script.fleet.rollout().unwrap().hosts.remove(0).stage
+}
+
+#[test]
+fn a_patched_host_returns_only_once_its_compute_service_has_reported_again() {
+    let script = &mut returning();
+    assert!((0..6).all(|_| stage_after(script, "before the reboot", OURS) == Stage::Returning));
+    assert_eq!(stage_after(script, "since", OURS), Stage::Patched);
+}
+
+#[test]
+fn disabling_a_dead_service_does_not_pass_for_its_heartbeat() {
+    let script = &mut returning();
+    for (written, reason) in [("as it died", Some("AUTO: no libvirt")), ("by decant", OURS)] {
+        assert!((0..3).all(|_| stage_after(script, written, reason) == Stage::Returning));
+    }
+    assert_eq!(stage_after(script, "by the service", OURS), Stage::Patched);
+}
+
+#[test]
+fn the_service_of_another_host_with_the_same_short_name_is_left_alone() {
+    let mut script = draining("a");
+    script.add("a.other.example");
+    let services = vec![service("a.other", None), service("b", None)];
+    assert_eq!(script.fleet.handle_services(Ok(services)), []);
+    assert!(script.blocker().contains("no compute service on a host called `a`"));
+}
+
+#[test]
+fn a_rebalance_is_not_foretold_while_nova_may_be_at_an_earlier_leaders_move() {
+    let mut script = draining("b");
+    lists(&mut script, OURS);
+    let spread = serde_json::from_str(r#"{"goal": "spread"}"#).unwrap();
+    for may_have_any in [true, false] {
+        script.fleet.note_earlier_live_migrations(may_have_any);
+        let plan = script.fleet.rebalance_plan(&spread, &Default::default());
+        assert_eq!(plan.is_err(), may_have_any);
+    }
 }
 
 #[test]

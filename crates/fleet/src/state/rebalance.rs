@@ -57,7 +57,11 @@ impl Fleet {
     ) -> Result<RebalancePlan, Error> {
         let snapshot = Snapshot { refusals, ..self.snapshot(self.now_ms) };
         let mut progress = Progress { is_requested: true, ..Progress::default() };
-        Ok(self.plan_rebalance(&snapshot, &self.rebalance_intent(request)?, &mut progress))
+        let intent = self.rebalance_intent(request)?;
+        if self.is_new_to_nova() {
+            return Err(Error::NewToNova);
+        }
+        Ok(self.plan_rebalance(&snapshot, &intent, &mut progress))
     }
 
     /// Makes a plan, and gives `progress` its moves and those that it counts on.

@@ -98,6 +98,8 @@ pub enum Error {
          listed may have this VM; add every host, then say `decant host confirm`"
     )]
     Unconfirmed(String),
+    #[error("Nova has yet to tell this leader which of its servers can move; try again soon")]
+    NewToNova,
     #[error("host `{0}` is not waiting to be patched; see `decant rollout status`")]
     NotPatching(String),
     #[error("cannot place VM `{vm}`: {reason}")]
@@ -135,6 +137,7 @@ impl From<Error> for Problem {
             | Unknown { .. }
             | NotDestroyed { .. }
             | PartlyDestroyed { .. }
+            | NewToNova
             | Unheard(_)
             | Unreachable(_) => ProblemKind::Unavailable,
             _ => ProblemKind::Conflict,
@@ -219,8 +222,7 @@ impl Fleet {
         if self.copies_of(&spec.name).next().is_some() || self.is_expected(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
-        self.check_hosts_confirmed()?;
-        self.check_not_hidden(&spec.name)?;
+        self.check_absent(&spec.name)?;
         if self.is_listed(&spec.name) {
             return Err(Error::NameTaken(spec.name));
         }
@@ -306,10 +308,15 @@ impl Fleet {
     pub fn destroy_vm(&mut self, vm: &str) -> Result<Target, Error> {
         let target = match self.select(vm, |_| true) {
             Err(Error::NoSuchVm(_)) if self.is_expected(vm) => Err(Error::Moving(vm.into())),
-            Err(error @ Error::NoSuchVm(_)) => self.check_not_hidden(vm).and(Err(error)),
+            Err(error @ Error::NoSuchVm(_)) => self.check_absent(vm).and(Err(error)),
             selected => selected.map(|(target, _)| target),
         };
         self.begin_destroying(target?)
+    }
+
+    /// Fails if a host that is silent, or that the store has forgotten, may have a VM of this name.
+    fn check_absent(&self, vm: &str) -> Result<(), Error> {
+        self.check_hosts_confirmed().and_then(|()| self.check_not_hidden(vm))
     }
 
     fn begin_destroying(&mut self, mut target: Target) -> Result<Target, Error> {
@@ -339,7 +346,10 @@ impl Fleet {
         &mut self,
         vm: &str,
     ) -> Result<(Target, Vec<(String, Resolve)>), Error> {
-        let (target, Vm { state, host, reason, .. }) = self.select(vm, |vm| !is_alive(vm))?;
+        let (target, Vm { state, host, reason, .. }) = match self.select(vm, |vm| !is_alive(vm)) {
+            Err(error @ Error::NoSuchVm(_)) => self.check_hosts_confirmed().and(Err(error)),
+            selected => selected,
+        }?;
         let vm = target.name().to_owned();
         match state {
             VmState::Failed => {}

@@ -428,6 +428,17 @@ fn after_a_lost_store_empty_hosts_are_cordoned_and_no_guest_starts_until_the_hos
     assert!(!is_cordoned(&script, "d"));
 }
 
+#[test]
+fn a_destroy_calls_no_vm_absent_until_the_hosts_of_an_old_store_are_confirmed() {
+    let mut script = Script::without_the_vm();
+    let refusals =
+        |it: &mut Script| [it.fleet.destroy_vm("vm").err(), it.fleet.destroy_failed_vm("vm").err()];
+    script.fleet.handle_old_store("a", 1);
+    assert_eq!(refusals(&mut script).to_vec(), vec![Some(Error::Unconfirmed("a".into())); 2]);
+    script.fleet.confirm_hosts();
+    assert_eq!(refusals(&mut script).to_vec(), vec![Some(Error::NoSuchVm("vm".into())); 2]);
+}
+
 /// Starts a rollout of `a` and then `b`, one at a time, with `c` and `d` to spare.
 fn one_at_a_time(script: &mut Script) {
     ["c", "d"].into_iter().for_each(|host| script.add(host));
