@@ -37,6 +37,13 @@ def guests(r):
     r.judge(54, not any(r.of["end"][0].left.values()), "left behind", r.of["end"][0].left)
 
 
+def is_forgotten(r: Record, host: str, call: Row) -> bool:
+    """Whether the store has gone back to a time when the host was removed, and nobody has added it since."""
+    def was_removed(t: float) -> bool:
+        return any(not [c for c in r.said("host add", host) if removal.t < c.asked and c.t < t] for removal in r.may_have("host remove", host, 0, t + 1))
+    return any(was_removed(f.back_to) and not [c for c in r.said("host add", host) if f.t + 1 < c.asked and c.t < call.asked] for f in r.near(0, call.t, ["old-store"]))
+
+
 def answers(r):
     during = lambda g, c: g.born < c.asked and g.end > c.t + SLACK
     latest = lambda g, t: g.ran < t and not (g.heir and g.heir.loaded < t + SLACK)
@@ -50,6 +57,7 @@ def answers(r):
         "--no-wait" in c.words or r.judge(90, [g.host for g in r.arrivals(m["id"]) if g.ran < c.t] == [c.flag("--to") or m["destination"]], "not moved", c.what, c.asked)
         r.judge(207, m["parameters"]["postcopy"] == (asked or "auto"), "other parameters", c.words, m["parameters"], c.asked)
     [r.judge(18, not any(during(g, c) for g in r.copies(c.what)), "a copy is left", c.words, c.asked) for c in r.said("vm destroy")]
+    [r.judge(18, not any(during(g, c) for g in r.copies(c.what)) or r.near(c.asked, c.t, ["empty-store"]), "a live VM is said not to exist", c.words, c.asked) for c in r.asked("vm destroy") if c.rc == 2]
     [r.judge(29, not any(g.ran < FAR for g in r.arrivals(c.answer["id"])) or r.near(c.asked, c.t + 5, ["rewind"]), "it moved", c.answer["id"], c.asked) for c in r.said("migration cancel")]
     for c in r.said("migration show"):
         newer = [g for g in r.copies(c.what) if g.move and g.born < c.asked - 1 and g.born > min([o.born for o in r.arrivals(c.answer["id"])], default=FAR)]
@@ -71,7 +79,7 @@ def answers(r):
             r.judge(99, "TWO COPIES" not in note or sum(g.born < c.t and g.end > c.asked and not (g.pauses and max(g.pauses) > max(g.resumes, default=0) and max(g.pauses) < c.asked) for g in r.copies(name)) > 1, "a false alarm", name, c.asked)
         names = {v["spec"]["name"] for v in c.answer}
         for g in (g for g in r.guests if during(g, c) and latest(g, c.asked) and g.ran < c.asked - 1 and not doubt):
-            r.judge(20, g.vm in names, "not listed", g.vm, g.host, g.born, c.asked)
+            r.judge(20, g.vm in names or is_forgotten(r, g.host, c), "not listed", g.vm, g.host, g.born, c.asked)
         if r.rest < c.asked < r.of["last-drain"][0].t:
             listed = sorted((v["spec"]["name"], v["host"], v["state"]) for v in c.answer if v["state"] != "failed")
             r.judge(20, listed == sorted((g.vm, g.host, "running") for g in r.guests if during(g, c)), "at rest", listed)
