@@ -12,3 +12,5 @@
 
 **Still open.** While no controller leads, a guest whose source is dead waits: `outsider/dead-source-without-a-leader.py`. Its destination then hears neither the source nor a controller, which is just what one hears whose own link is down while both hosts live.
 So no rule of the destination's can end the first guest and spare the second, which `a_source_that_the_controller_hears_is_waited_for_past_the_timeout` demands. The wait ends once a controller leads again.
+
+**Tried.** A build in which each destination counts for itself, as it does under the proxy, ended that guest after 7 s. But it also killed a guest whose destination was only cut off from everyone for 13 s, with a timeout of 2 s, and which lives today. So it was not kept.
