@@ -23,11 +23,10 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 - After a source's power cut in a passed-on postcopy, nothing was seen to end the guest on its destination.
 - [RC3](bug-rc3-only-disk-stays-aside.md) under the proxy may need only the destination's reboot, since `keep_tidying` gives up on `Arrival::Unknown`.
-- A revocation list of over 1.5 MiB, which etcd refuses, would keep every controller that has it from leading.
-- A rebalance's dry run does not wait for Nova's earlier moves. A VM that is booted afresh where it was lost may be sent "back".
+- A revocation list of over 1.5 MiB, which etcd refuses, would reach the other controllers only through the agents.
+- A VM that is booted afresh where it was lost may be sent "back".
 - A leader of f0f1ece6 would list a vanished domain as `failed`.
 - Under the proxy a guest may wait for ever for a source that has rebooted and starts no agent.
-- Other writes to Nova's record of a service may pass for its heartbeat. Hosts with one short name may have the wrong service disabled.
 - `vm set` gives parameters to a server of Nova's that is shut off, and they later block its drain. The blocker names the remedy.
 
 ## Tests
