@@ -55,6 +55,6 @@ with source.hands:
 time.sleep(CUT_S)
 fleet.rules("cut", None)
 until(lambda: shown()["phase"] == "completed", 60, "end of the move")
-old, new = fleet.copies(vm)
+old, *_, new = fleet.copies(vm)
 stood, said = new.steps["resume"] - old.steps["pause"], shown()["stats"]["downtime_us"] / 1e6
 verdict(said < stood - 1, f"a downtime of {said:.2f} s is reported for a pause of {stood:.2f} s")
