@@ -8,7 +8,7 @@
 
 **Fix.** Loading a bitmap marks it as in use in the image, and only the first QEMU to do so will store it. So the source names its bitmaps in the proof, and the destination runs the guest only if it finds them all sound. Otherwise it gives the guest back, as it does for a lock.
 
-A bitmap of the same name in the old copy's memory would make the load fail, but by QEMU's source that closes the image for good, and a guest that stays would lose its disk.
+A bitmap of the same name in the old copy's memory would make the load fail, but that closes the image for good: QEMU 7.2 and 10.0 then called the node ejected.
 
 **Cost.** Three monitor commands in the pause, for a domain with bitmaps on a shared disk.
 
@@ -18,7 +18,7 @@ That costs the same three commands for every domain with a writable qcow2 image 
 
 Keeping the refused resume from the disks would end it all. But QEMU activates the devices' nodes before any that the monitor owns, so the blocker would have to be a child of the guest's own node, under libvirt's feet.
 
-**Still open** with a destination of 0.2.0, which checks nothing (`barred-copy-stores-bitmaps.sh released`). The source does not learn whether a file's locks reach it, so it could only refuse every domain with a checkpoint.
-There the agent still kills such a copy as soon as it is back (`libvirt/shared-tpm.sh source killed`).
+**A destination of 0.2.0** checks nothing, and the source does not learn whether a file's locks reach it. So no domain with a bitmap on a shared disk moves there: upgrade that host first, in place.
+Reopening the sent image read-only also kept a refused resume from it, in a trial on a bare QEMU. But every way of resuming would have to undo that, 0.2.0's too.
 
-**Test.** `libvirt/barred-copy-stores-bitmaps.sh`, alone and with `late` and `passed-on`.
+**Test.** `libvirt/barred-copy-stores-bitmaps.sh`, alone and with `late`, `passed-on` and `released`.

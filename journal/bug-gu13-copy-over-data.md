@@ -17,6 +17,8 @@ The same rule keeps the definition of a lost VM from letting a later move overwr
 
 **Still open.** A blank network image that only a third host's domain names (`libvirt/copy-places.sh third-host`). Only the proxy's caller can name such a place, and agents under the proxy know no third host.
 The server cannot tell either: NBD and iSCSI do not list their clients, RBD's watchers need Ceph's tools, and a domain that is shut off has no connection.
+An attempt to find a sign failed: an export's listing, flags, size and map, as `qemu-nbd -L` and `qemu-img` gave them, were the same to the byte with no such domain, with one defined on a third host, and with that one running.
+So no check on the two hosts can tell these apart. Only refusing every copy to the network would end it, and the image holds no data when it is taken.
 
 **Cost.** A device that holds an old copy must be zeroed before the domain comes back to it.
 

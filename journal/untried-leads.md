@@ -11,10 +11,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - A disk's copy has 64 KiB in flight below 32 MiB/s, which was not tried over a long RTT.
 - An agent that is killed at Prepare leaves its empty tmpfs mounted (seen once).
 - A guest that libvirt-guests saves in an orderly reboot, before its move has ended there, loses its definition with `/run`.
-- A disk that fills in precopy leaves the source with no start blocker. `set_aside` takes a disk whose file system is not mounted yet for absent.
 - A `virsh resume` that QEMU refuses, while the agent is dead, passes for a run, so the next agent skips its checks. sanlock leaves no such trace at all.
-- A UEFI guest that is destroyed unresumed, while its destination's agent is dead, stays defined there with the template's variables.
-- After `resolve --resume` of a guest that did write on its destination, a spare makes sound a bitmap that lacks those writes.
 - A record of `decant-chains` outlives its domain's departure, and may refuse a later `virsh migrate`. The check for a blank device may miss writes through a device below it.
 - An idle NFS client drops its connection, so its server may be called drained.
 - The tmpfs for each domain, the preloaded library and the new hook have not run under AppArmor or SELinux.
@@ -35,6 +32,4 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - `enroll`'s fixes have not run under a real systemd.
 - The hosts of `hosts.sh` have no cgroups mounted, so no injection works there if the script starts below the top of v1's freezer.
 - A guest that `virsh managedsave` saves on its destination between Finish and the resume is restored paused.
-- A passed-on call makes no spare bitmaps, so [SO2](bug-so2-give-back-spoils-checkpoints.md) may hold for it.
-- The files' soak has no `decant` on its hosts' path, so the hook `decant-chains` checks nothing there.
 - At 41214852, `libvirt faults` once left a domain defined by its live XML, after `virsh migrate` on a destination whose agent was dead. It has not been run since Finish defines the domain.

@@ -51,6 +51,8 @@ class Host(rig.Host):
     def start(self, part: str) -> None:
         # The domains' logs are kept off the disk, since they must tell where a guest ran, up to a power cut.
         self.sh(f"mountpoint -q /var/log/libvirt/qemu || mount -n --bind {self.root}/logs /var/log/libvirt/qemu")
+        # The hook `decant-chains` checks nothing unless it finds the program.
+        self.sh(f"mountpoint -q /usr/local/bin || {{ mount -nt tmpfs bin /usr/local/bin && ln -s {W}/decant /usr/local/bin; }}")
         super().start(part)
 
     def serve(self, has_proxy: bool = False, trusts_peers: bool = False) -> None:

@@ -303,14 +303,24 @@ class Move:
     def recover(self, home: Host) -> str:
         """Starts a lost guest as docs/disks.md says: a destination that lost power, and has no definition, is given the source's."""
         if home in self.dark and home is self.destination and home.state(self.name) == "undefined":
-            kept = [*self.source.path("/etc/libvirt/qemu").glob(f"{self.name}.xml"), *self.source.path("/var/lib/libvirt/decant/files").glob(f"{self.name}.xml.*")]
-            if not kept:
-                return "neither host has kept one"
-            Path(SHARED, "kept.xml").write_bytes(kept[0].read_bytes())
-            home.virsh(f"define {SHARED}/kept.xml")
+            self.define_as_kept(home)
         # A source that has lost power must first learn that the guest never ran elsewhere.
         wait(lambda: any(not self.domain.start(it) for it in self.hosts.values()), 60)
-        return "" if self.domain.host.qemu(self.name) else self.domain.start(home)
+        if self.domain.host.qemu(self.name):
+            return ""
+        # Only the destination knew that, and has forgotten it. So the operator renames the source's files back.
+        if home is self.source and self.destination in self.dark and self.outcome.was_committed:
+            for aside in home.path(IMAGES).glob(f"{self.name}-*.decant-old-*"):
+                aside.rename(aside.with_suffix(""))
+            self.define_as_kept(home)
+        return self.domain.start(home)
+
+    def define_as_kept(self, host: Host) -> None:
+        kept = [*self.source.path("/etc/libvirt/qemu").glob(f"{self.name}.xml"), *self.source.path("/var/lib/libvirt/decant/files").glob(f"{self.name}.xml.*")]
+        if not kept:
+            raise Violation("neither host has kept the guest's definition")
+        Path(SHARED, "kept.xml").write_bytes(kept[0].read_bytes())
+        host.virsh(f"define {SHARED}/kept.xml")
 
     def clear_up(self) -> None:
         if self.namesakes_files:

@@ -1,17 +1,22 @@
 #!/usr/bin/env -S python3 -B
 """Nova's block migration makes a blank file for a server's config drive, and leaves that read-only disk out of the copy.
-The server should move, with the drive's contents."""
+The server should move, with the drive's contents, but not onto a file that holds other data."""
 
-from rig import Host, main, say
+from rig import WAY_DISK, WAY_OPTION, Host, main, say
 
 
 def test():
     a, b = Host("a"), Host("b")
     a.sh("truncate -s 16M /var/disk; head -c 1M /dev/urandom >/var/disk.config"), b.sh("truncate -s 16M /var/disk; truncate -s 1M /var/disk.config")
-    a.define(mib=32)
+    a.define(mib=32, disk_more=WAY_DISK)
     a.virsh("attach-disk web /var/disk vdb --config --subdriver raw"), a.virsh("attach-disk web /var/disk.config vdc --config --subdriver raw --mode readonly")
     a.virsh("start web")
-    said = a.virsh("migrate --live --p2p --copy-storage-all --migrate-disks vdb web qemu+tcp://b/system", proxied=True, check=False)
+    order = f"migrate --live --p2p {WAY_OPTION} --copy-storage-all --migrate-disks vdb web qemu+tcp://b/system"
+    b.sh("echo data | dd of=/var/disk.config bs=1k seek=1023 conv=notrunc")
+    if "has other contents" not in a.virsh(order, proxied=True, check=False):
+        return ["a file that held data has become its config drive"]
+    b.sh("truncate -s 0 /var/disk.config; truncate -s 1M /var/disk.config")
+    said = a.virsh(order, proxied=True, check=False)
     say(said)
     if said:
         assert "has other contents" in said, said

@@ -54,6 +54,8 @@ pub struct Agent {
     disks: disks::Pending,
     /// What the last survey found, so that a report waits for no disk. Lock it after the host.
     leftovers: Mutex<Vec<(MigrationId, String)>>,
+    /// See [`Report::never_ran`].
+    never_ran: Mutex<Vec<MigrationId>>,
     /// Lock it last.
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
@@ -110,6 +112,7 @@ impl Agent {
             offers,
             disks: Default::default(),
             leftovers: Default::default(),
+            never_ran: Default::default(),
             engines,
             scanned_us: Default::default(),
             cloud: cloud.into(),
@@ -230,6 +233,7 @@ impl Agent {
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             scanned_us,
             migrations,
+            never_ran: self.never_ran.lock().clone(),
             untidy: self.untidy(&host.inventory),
             memory_stats: self.memory_stats.lock().clone(),
         }

@@ -126,6 +126,9 @@ pub struct Report {
     /// The moves that left a domain's definition here, and do not know what became of the VM.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub untidy: Vec<MigrationId>,
+    /// Moves to this host that it no longer lists, and whose guests it knows never to have run here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub never_ran: Vec<MigrationId>,
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
@@ -222,6 +225,7 @@ impl Delta {
             unlisted: new.unlisted.clone(),
             migrations,
             untidy: new.untidy.clone(),
+            never_ran: new.never_ran.clone(),
             memory_stats: new.memory_stats.clone(),
             ..*new
         };

@@ -101,6 +101,9 @@ pub enum Expected {
     Identical {
         /// The SHA-256 of the whole file, in hexadecimal.
         sha256: String,
+        /// All of a small file, in Base64, for a destination that has only a blank one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        contents: Option<String>,
     },
     /// A place that holds nobody else's data, since the disk will be copied into it.
     Vacant {

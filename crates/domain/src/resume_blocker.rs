@@ -142,7 +142,8 @@ pub(crate) fn give_file(domain: &Domain, name: &str, bytes: &[u8]) -> Result<Pat
         file.set_permissions(Permissions::from_mode(0o644))?;
         file.write_all(bytes).map(|()| path)
     };
-    write().map_err(|error| Error::Monitor(format!("cannot write `{name}` for it: {error}")))
+    crate::with_room(write)
+        .map_err(|error| Error::Monitor(format!("cannot write `{name}` for it: {error}")))
 }
 
 /// `query-named-block-nodes` would read the guest's disks, and fail or hang with them.

@@ -30,7 +30,7 @@ use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
-use crate::disks::bitmap_storage::{spares, store_again};
+use crate::disks::bitmap_storage::{NEEDS_CHECKING, spares, store_again};
 use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
@@ -124,6 +124,9 @@ impl Departure {
             let is_paused = connection.state(domain)? == State::Paused(User);
             if is_paused && !DomainXml::parse(&begun.xml)?.writable_flash().is_empty() {
                 regions.push(flash::NEEDS_STORING.into());
+            }
+            if stream.is_none() && libvirt.has_shared_bitmaps(&mut connection, domain)? {
+                regions.push(NEEDS_CHECKING.into());
             }
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,

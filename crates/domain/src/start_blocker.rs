@@ -17,10 +17,10 @@ pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
 
 /// Raises the blocker, unless it is up. It is not synced.
 pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
-    use io::ErrorKind::{AlreadyExists, InvalidFilename, StorageFull};
-    match fs::create_dir_all(managed_save_of(domain)) {
-        // A host whose disk is full, or that has an image there, must still be drained.
-        Err(error) if matches!(error.kind(), AlreadyExists | InvalidFilename | StorageFull) => {
+    use io::ErrorKind::{AlreadyExists, InvalidFilename};
+    match crate::with_room(|| fs::create_dir_all(managed_save_of(domain))) {
+        // A host that has an image there must still be drained.
+        Err(error) if matches!(error.kind(), AlreadyExists | InvalidFilename) => {
             tracing::warn!(vm = domain.name, %error, "cannot keep libvirt from starting it");
             Ok(())
         }

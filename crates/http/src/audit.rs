@@ -24,7 +24,8 @@ use crate::{Caller, ErrorResponse};
 pub const AUDIT: &str = "audit";
 /// Fields that are left out of the log. A ticket lets its holder take a VM, and settings or a
 /// domain's XML may hold anything.
-const SECRETS: [&str; 6] = ["ticket", "settings", "offer", "xml", "definition", "checkpoints"];
+const SECRETS: [&str; 7] =
+    ["ticket", "settings", "offer", "xml", "definition", "checkpoints", "contents"];
 const MAX_CHARS: usize = 1000;
 /// A host's larger body is not parsed for the log, since that could keep the server's threads busy.
 const MAX_HOSTS_BODY_BYTES: usize = 64 << 10;

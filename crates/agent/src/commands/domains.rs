@@ -9,7 +9,7 @@ use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, 
 use decant_domain::definition::Stamp;
 use decant_domain::{
     Arrival, Chooser, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy,
-    resume_old_copy, suspended, workarounds::interrupts,
+    resume_old_copy, suspended, unfinished, workarounds::interrupts,
 };
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
@@ -56,6 +56,7 @@ impl Agent {
             let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
             leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
             *agent.leftovers.lock() = leftovers;
+            *agent.never_ran.lock() = unfinished::list();
             let confinement = survey.as_mut().and_then(|it: &mut Survey| it.confinement().ok()?);
             agent.start_lock.refresh();
             Engines::refresh(&agent.engines, libvirt, confinement);
@@ -241,6 +242,9 @@ impl Agent {
             }
         };
         self.receive_domain(attempt, placer, size_mib, |file| {
+            if let Err(error) = unfinished::note(&domain, incoming, &disks) {
+                tracing::warn!(vm = name, %error, "a power cut would leave its move in doubt");
+            }
             let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, disks, file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
@@ -359,12 +363,15 @@ impl Agent {
     /// Resumes or ends a held domain. Its definition stays if it may be the only one.
     pub(super) fn resolve_domain(&self, entry: &Entry, resolve: Resolve) -> Result<(), Problem> {
         let resume = resolve.resume;
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
+        if resume {
+            decant_domain::mark_all_dirty(libvirt, &domain).map_err(internal)?;
+        }
         let mover = self.host.lock().mover(&entry.spec.name);
         if let Some(mover) = mover {
             return mover.conclude(if resume { End::Runs } else { End::Dead }).map_err(internal);
         }
         // The record of the move that left it paused is lost, or is of release 0.1.
-        let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
         let mut connection = libvirt.connect().map_err(internal)?;
         let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
             (decant_libvirt::State::Paused(_), true) => resume_old_copy(libvirt, &domain)

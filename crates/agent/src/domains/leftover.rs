@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use decant_api::MigrationId;
 use decant_domain::definition::{self, Stamp};
-use decant_domain::{Departure, Libvirt};
+use decant_domain::{Departure, Libvirt, with_room};
 use decant_libvirt::{Domain, State};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -108,10 +108,12 @@ pub fn settle_arrivals(is_seen_to: impl Fn(&str) -> Option<bool>) -> io::Result<
 fn write(leftover: &Leftover) -> io::Result<()> {
     let (path, directory) = (path(&leftover.uuid), Path::new(DIRECTORY));
     let draft = path.with_extension("new");
-    fs::create_dir_all(directory)?;
-    let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec(leftover)?).and_then(|()| file.sync_all())?;
-    fs::rename(draft, path)?;
+    with_room(|| {
+        fs::create_dir_all(directory)?;
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec(leftover)?).and_then(|()| file.sync_all())?;
+        fs::rename(&draft, &path)
+    })?;
     directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
 }
 

@@ -91,7 +91,15 @@ fn proxy(socket: &Path) -> Outcome {
 
 /// decant removes no file that holds data, so an operator must.
 fn old_files() -> Vec<Outcome> {
+    let in_doubt = decant_domain::files_in_doubt();
     let describe = |SetAside { path, bytes, .. }| {
+        if in_doubt.contains(&path) {
+            return warning(format!(
+                "{} is from a move that did not complete, and may be the guest's only copy; if no \
+                 other host has that guest, put it back",
+                path.display()
+            ));
+        }
         let (size, path) = (units::bytes(bytes), path.to_string_lossy().replace('\'', r"'\''"));
         warning(format!("an old file takes {size}; once nobody needs it, run: rm '{path}'"))
     };

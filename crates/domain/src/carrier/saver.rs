@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use decant_api::agent::Offer;
 use decant_libvirt::{Connection, DomainXml};
 use decant_memory::BlockTracker;
+use rustix::fs::statvfs;
 use serde_json::json;
 
 use crate::carrier::device_stream::{self, Sizes, SmallPages};
@@ -20,6 +21,9 @@ use crate::disks::bitmaps::Bitmap;
 use crate::disks::flush::WritableDisks;
 use decant_vmm::attach::message::MAX_STATE_BYTES;
 use decant_vmm::{Attachment, Process, Region};
+
+/// What the devices' state takes, as a rule.
+const DEVICES_BYTES: u64 = 2 << 20;
 
 /// Copies the small blocks while the guest runs, so that the pause reads only what has changed.
 pub struct Saver {
@@ -41,6 +45,7 @@ impl Saver {
         offer: &Offer,
     ) -> io::Result<Self> {
         check_small(&blocks).map_err(io::Error::other)?;
+        place_for_devices(copy.process().map_err(io::Error::other)?)?;
         let Attachment { process, userfaultfd, .. } = copy.attachment();
         let mut tracker =
             BlockTracker::new(process, userfaultfd, &blocks).map_err(io::Error::other)?;
@@ -79,7 +84,7 @@ impl Saver {
             return Err(io::Error::other(reason));
         }
         self.disks.flush(job, &copy.domain).map_err(io::Error::other)?;
-        let path = private_directory(qemu)?.join("decant-devices");
+        let path = place_for_devices(qemu)?;
         let arguments = json!({ "filename": path, "live": true });
         job.qmp(&copy.domain, "xen-save-devices-state", arguments).map_err(io::Error::other)?;
         let devices = take_file(&path, qemu)?;
@@ -98,6 +103,18 @@ impl Saver {
             device_stream::tail(&self.offered, &self.sizes, &self.pages, &bitmaps, &devices);
         stream.ok_or_else(|| io::Error::other("QEMU saved them in an unknown format"))
     }
+}
+
+/// Where QEMU is to write the devices' state, once there is room for that.
+fn place_for_devices(qemu: &Process) -> io::Result<PathBuf> {
+    let directory = private_directory(qemu)?;
+    crate::with_room(|| {
+        if statvfs(&directory).map(|it| it.f_bavail * it.f_frsize)? < DEVICES_BYTES {
+            let why = format!("{} has no room for its devices' state", directory.display());
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(directory.join("decant-devices"))
+    })
 }
 
 /// Reads and removes a file that QEMU wrote. A guest that has taken QEMU over could have put a link

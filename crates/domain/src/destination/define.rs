@@ -17,7 +17,7 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
 use crate::disks::own_files::OwnFiles;
 use crate::metadata::Belongings;
-use crate::record::Record;
+use crate::record::{Record, Side};
 use crate::workarounds::definition_probe;
 
 pub(super) struct Definer {
@@ -52,6 +52,14 @@ impl Definer {
     pub fn keep(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
         let (domain, record) = (&self.copy.domain, self.copy.record());
         let Some(offered) = &self.belongings.definition else { return Ok(None) };
+        // A guest that has ended here unresumed must not start on other variables than its own.
+        if let (Side::Destination { may_have_run: false }, Some(proven)) =
+            (record.side, &record.proven)
+            && !self.copy.is_alive()
+            && proven.state.lacks_variables().map_err(failed)?
+        {
+            return self.withdraw(connection).map(|()| None);
+        }
         // Without that state the source must keep its definition, and so its TPM's.
         let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
             Err(why) => Some(why),

@@ -18,6 +18,7 @@ use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::disks::arriving::ArrivingDisks;
+use crate::disks::bitmap_storage::NEEDS_CHECKING;
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports;
 use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
@@ -196,7 +197,9 @@ impl Arrival {
 
 /// Where a waiting QEMU maps the RAM that the engine is to fill.
 fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> {
-    let names = Vec::from_iter(names.iter().filter(|it| *it != flash::NEEDS_STORING));
+    let names = Vec::from_iter(
+        names.iter().filter(|it| ![flash::NEEDS_STORING, NEEDS_CHECKING].contains(&it.as_str())),
+    );
     // A record with no region is that of QEMU's stream.
     if names.is_empty() {
         return Err(failed("it was offered with no RAM"));

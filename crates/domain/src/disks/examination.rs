@@ -18,8 +18,8 @@ use crate::disks::marking::{
 use crate::disks::network::destination::renamed;
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Located, Order};
-use crate::disks::text;
 use crate::disks::users::check_no_writer;
+use crate::disks::{config_drive, text};
 use crate::{Libvirt, find_qemu};
 
 /// What the destination has found, once it has every image that is not copied.
@@ -107,7 +107,7 @@ impl Libvirt {
                 return Err("the destination did not answer for every image".into());
             }
             for (mut marked, finding) in std::mem::take(&mut asked).into_iter().zip(findings) {
-                match examined.note(&mut marked, finding) {
+                match examined.note(plan, &mut marked, finding) {
                     Ok(true) => settled.extend((!marked.image.only_defined).then_some(marked)),
                     Ok(false) => asked.push(marked),
                     Err(why) if marked.handling == Handling::Compared && carrier.is_some() => {
@@ -165,6 +165,10 @@ impl Libvirt {
             if arriving.is_some() && !allowed.contains(&path) {
                 return Err(format!("{} is no image of the domain here", path.display()));
             }
+            if let Expected::Identical { contents: Some(contents), .. } = expected {
+                config_drive::fill(&storage, &mut libvirt, &path, contents)
+                    .map_err(|error| format!("cannot use `{}`: {error}", path.display()))?;
+            }
             verify(&storage, &path, expected, &self.vouched_directories)?;
             check_no_writer(&storage, &mut libvirt, arriving, &path, expected)?;
             let (file, stat) = find_image(&storage, &path).map_err(text)?;
@@ -207,8 +211,14 @@ impl Examined {
         })
     }
 
-    /// `false` if the image is not shared, and is to be compared instead.
-    fn note(&mut self, marked: &mut Marked, finding: Finding) -> Result<bool, String> {
+    /// `false` if the destination is to be asked again: to compare an image that is not shared, or to take
+    /// the contents of a [small one](config_drive) that differs.
+    fn note(
+        &mut self,
+        plan: &DiskPlan,
+        marked: &mut Marked,
+        finding: Finding,
+    ) -> Result<bool, String> {
         let Marked { image, path, handling } = marked;
         let is_file = !matches!(image.expected, Expected::Device { .. });
         // A destination of the last release passes any image on a server that is vouched for.
@@ -238,7 +248,14 @@ impl Examined {
                 return Ok(false);
             }
             Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
-            Some(why) => return Err(why),
+            Some(why) => {
+                let Expected::Identical { contents: contents @ None, .. } = &mut image.expected
+                else {
+                    return Err(why);
+                };
+                *contents = plan.contents_to_send(&self.marks.storage, path).map_err(text)?;
+                return contents.as_ref().map(|_| false).ok_or(why);
+            }
         }
         Ok(true)
     }

@@ -107,6 +107,9 @@ pub(crate) struct GuestState {
     single_tpm: Option<(PathBuf, Fingerprint)>,
     /// Those that are not on the shared storage, where the source has written the same.
     unshared: Vec<PathBuf>,
+    /// Of those, the files of the UEFI variables, as Prepare has left them.
+    #[serde(default)]
+    variables: Vec<(PathBuf, Fingerprint)>,
 }
 
 impl GuestState {
@@ -117,7 +120,26 @@ impl GuestState {
         let tpm = xml.tpm_file().map(|path| version(storage, &path).map(|old| (path, old)));
         let single = xml.tpm_state().filter(|it| tpm.is_none() && !is_known_as_shared(storage, it));
         let old = single.as_ref().map(|it| fingerprint(storage, it)).transpose()?;
-        Ok(Self { tpm: tpm.transpose()?, single_tpm: single.zip(old.flatten()), unshared })
+        let mut variables = Vec::new();
+        for path in xml.writable_flash().into_iter().filter_map(|it| it.path) {
+            if !is_within(&path, shared) {
+                variables.extend(fingerprint(storage, &path)?.map(|old| (path, old)));
+            }
+        }
+        Ok(Self {
+            tpm: tpm.transpose()?,
+            single_tpm: single.zip(old.flatten()),
+            unshared,
+            variables,
+        })
+    }
+
+    /// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the
+    /// guest's own as that first runs.
+    pub fn lacks_variables(&self) -> io::Result<bool> {
+        self.variables.iter().try_fold(false, |lacks, (path, old)| {
+            Ok(lacks || fingerprint(&Storage::spawn()?, path)? == Some(*old))
+        })
     }
 
     /// Fails unless swtpm has written the state that QEMU has loaded.

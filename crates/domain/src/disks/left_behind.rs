@@ -24,21 +24,21 @@ use serde::{Deserialize, Serialize};
 use crate::definition::{Stamp, undefine_inactive};
 use crate::destination::fleeting::is_claimed;
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
+use crate::disks::reserve::{self, with_room};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
 use crate::{Libvirt, find_qemu, start_blocker};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
 /// set aside, and then `UUID.aside`. A destination has `UUID.arriving` until its move is concluded.
-/// The second directory is for a source whose disk is full, which must still be drained.
-const DIRECTORIES: [&str; 2] =
-    ["/var/lib/libvirt/decant/departures", "/run/libvirt/decant-departures"];
+const DIRECTORY: &str = "/var/lib/libvirt/decant/departures";
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
-/// Is only ever in the second directory: see [`note_completion`].
-const CALLERS: &str = "callers";
 const ASIDE: &str = "aside";
 const ARRIVING: &str = "arriving";
+
+/// Has a file for each domain whose old files are left to the proxy's caller: see [`note_completion`].
+const COMPLETED: &str = "/run/libvirt/decant-departures";
 
 /// Where decant 0.1 noted the files that a returning domain could overwrite.
 const OLD_CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
@@ -74,10 +74,10 @@ struct Aside {
 
 /// What has become of an [`Original`].
 enum Fate {
-    /// Its path means another file, or none.
+    /// Its path means another file.
     Absent,
     Renamed(PathBuf),
-    /// It cannot be renamed, or another domain needs it. These name it.
+    /// It cannot be found or renamed, or another domain needs it. These name it.
     Stays(Vec<Domain>),
 }
 
@@ -93,14 +93,14 @@ struct OldClaim {
 /// Records which files a move of the domain would leave behind, in place of any earlier move's.
 pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Result<()> {
     let _tidying = TIDYING.lock();
-    for state in [LEAVING, GONE, CALLERS, ASIDE] {
-        records(domain.uuid, state).iter().for_each(|it| _ = fs::remove_file(it));
+    for state in [LEAVING, GONE, ASIDE] {
+        _ = fs::remove_file(record(domain.uuid, state));
     }
+    _ = fs::remove_file(completion(domain.uuid));
     if originals.is_empty() {
         return Ok(());
     }
-    let [lasting, fleeting] = records(domain.uuid, LEAVING);
-    write(&lasting, originals).or_else(|_| write(&fleeting, originals))
+    with_room(|| write(&record(domain.uuid, LEAVING), originals))
 }
 
 /// Records whether the guest may run elsewhere. Call it before it may, and before it runs here again.
@@ -110,7 +110,8 @@ pub(crate) fn note_handover(domain: &Domain, may_run_elsewhere: bool) -> io::Res
         start_blocker::lower(domain);
     }
     if let Some(path) = find(domain.uuid, from) {
-        fs::rename(&path, path.with_extension(to)).and_then(|()| sync_directory(&path))?;
+        with_room(|| fs::rename(&path, path.with_extension(to)))?;
+        sync_directory(&path)?;
     }
     if may_run_elsewhere { start_blocker::raise_synced(domain) } else { Ok(()) }
 }
@@ -123,8 +124,7 @@ pub(crate) fn note_completion(domain: &Domain) {
     if let Some(path) = find(domain.uuid, GONE)
         && read::<Original>(&path).is_ok_and(|all| all.iter().any(|it| it.is_callers))
     {
-        let [_, fleeting] = records(domain.uuid, CALLERS);
-        _ = write(&fleeting, &[(); 0]);
+        _ = write(&completion(domain.uuid), &[(); 0]);
     }
 }
 
@@ -148,6 +148,11 @@ pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Resu
     }
 }
 
+/// What has been set aside for guests that are not known to have arrived elsewhere.
+pub fn files_in_doubt() -> Vec<PathBuf> {
+    all_records(ASIDE).flat_map(|it| read::<Aside>(&it)).flatten().map(|it| it.name).collect()
+}
+
 impl Libvirt {
     /// Call it once a domain has left for good, and its definition is gone. It may be repeated.
     /// What cannot be done now is left to [`Self::tidy_disks`].
@@ -156,7 +161,7 @@ impl Libvirt {
             Err(error) => tracing::warn!(vm = domain.name, %error, "cannot set its disks aside"),
             Ok(()) => self.tidy_disks(),
         }
-        records(domain.uuid, ASIDE).iter().for_each(|it| _ = fs::remove_file(it));
+        _ = fs::remove_file(record(domain.uuid, ASIDE));
     }
 
     /// Call it once a domain whose QEMU ended in a move is known not to have run elsewhere.
@@ -195,13 +200,12 @@ impl Libvirt {
         if let Err(error) = tidied {
             tracing::warn!(%error, "cannot clear up after copies of disks; trying again");
         }
+        _ = reserve::refill();
     }
 
     fn finish_departures(&self, own: &OwnFiles) -> io::Result<()> {
-        let entries = DIRECTORIES.iter().flat_map(fs::read_dir).flatten().flatten();
-        let gone = entries.map(|it| it.path()).filter(|it| it.extension() == Some(GONE.as_ref()));
         let mut outcome = Ok(());
-        for record in gone {
+        for record in all_records(GONE) {
             if let Some(uuid) = record.file_stem().and_then(|it| it.to_str()?.parse().ok()) {
                 outcome = outcome.and(self.finish_departure(own, uuid, &record));
             }
@@ -222,13 +226,15 @@ impl Libvirt {
             }
             return Ok(());
         }
-        if let Some(note) = find(uuid, CALLERS) {
+        if completion(uuid).exists() {
             crate::definition::sync().map_err(io::Error::other)?;
-            return fs::remove_file(record).and_then(|()| fs::remove_file(note));
+            return fs::remove_file(record).and_then(|()| fs::remove_file(completion(uuid)));
         }
         let note = record.with_extension(ASIDE);
         let mut asides = read::<Aside>(&note).unwrap_or_default();
-        for original in read::<Original>(record)? {
+        let mut originals = read::<Original>(record)?;
+        originals.retain(|it| asides.iter().all(|done| done.path.as_ref() != Some(&it.path)));
+        for original in originals {
             asides.extend(match set_aside(own, &mut libvirt, &original, (Some(uuid), None))? {
                 Fate::Absent => None,
                 Fate::Renamed(name) => Some(Aside { path: Some(original.path), name }),
@@ -238,7 +244,7 @@ impl Libvirt {
                 },
             });
             // Without it, only an operator can put them back.
-            _ = write(&note, &asides);
+            _ = with_room(|| write(&note, &asides));
         }
         fs::remove_file(record)
     }
@@ -273,7 +279,8 @@ fn set_aside(
     let storage = Storage::spawn()?;
     let (file, stat) = match find_image(&storage, path) {
         Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-        Err(_) => return Ok(Fate::Absent),
+        // Its file system may not be mounted yet.
+        Err(_) => return users(libvirt, path, None, false).map(Fate::Stays),
         Ok(found) => found,
     };
     let now = storage.cached_stat(file)?.modified;
@@ -301,7 +308,8 @@ fn set_aside_definition(
     domain: &Domain,
 ) -> io::Result<Option<Aside>> {
     let Some(xml) = libvirt.definition(domain).map_err(io::Error::other)? else { return Ok(None) };
-    let name = own.save_contents(format!("{}.xml", domain.name).as_ref(), xml.as_bytes())?;
+    let file = format!("{}.xml", domain.name);
+    let name = with_room(|| own.save_contents(file.as_ref(), xml.as_bytes()))?;
     undefine_inactive(libvirt, domain, Some(Stamp::of(domain).map_err(io::Error::other)?))
         .map_err(io::Error::other)?;
     tracing::warn!(path = ?name, "set aside a definition that names the old copy of a disk");
@@ -324,14 +332,18 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
 }
 
 fn record(uuid: Uuid, state: &str) -> PathBuf {
-    let [lasting, _] = records(uuid, state);
-    lasting
+    Path::new(DIRECTORY).join(format!("{uuid}.{state}"))
 }
 
 fn find(uuid: Uuid, state: &str) -> Option<PathBuf> {
-    records(uuid, state).into_iter().find(|it| it.exists())
+    Some(record(uuid, state)).filter(|it| it.exists())
 }
 
-fn records(uuid: Uuid, state: &str) -> [PathBuf; 2] {
-    DIRECTORIES.map(|it| Path::new(it).join(format!("{uuid}.{state}")))
+fn all_records(state: &str) -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir(DIRECTORY).into_iter().flatten().flatten();
+    entries.map(|it| it.path()).filter(move |it| it.extension() == Some(state.as_ref()))
+}
+
+fn completion(uuid: Uuid) -> PathBuf {
+    Path::new(COMPLETED).join(uuid.to_string())
 }

@@ -10,6 +10,7 @@ pub(crate) mod arriving;
 pub(crate) mod bases;
 pub(crate) mod bitmap_storage;
 pub(crate) mod bitmaps;
+mod config_drive;
 pub(crate) mod copy_targets;
 pub(crate) mod descriptors;
 pub(crate) mod error;
@@ -37,8 +38,10 @@ pub(crate) mod proven_files;
 pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
 pub(crate) mod real_paths;
+pub(crate) mod reserve;
 pub(crate) mod space;
 pub(crate) mod tpm;
+pub mod unfinished;
 pub(crate) mod unlocked;
 pub(crate) mod users;
 

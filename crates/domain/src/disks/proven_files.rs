@@ -71,6 +71,7 @@ impl ProvenFiles {
     /// Gives each copied disk its real name, for good. Call it once the copy is whole, before Finish.
     pub fn before_finish(&self) -> Result<(), DiskError> {
         Booking::stop_watch(Uuid(self.uuid));
+        super::unfinished::forget(Uuid(self.uuid))?;
         // QEMU has flushed each copy, unless its disk has `cache='unsafe'`.
         for path in &self.given {
             fs::File::open(path)

@@ -85,10 +85,12 @@ impl Record {
     pub fn save(&self) -> io::Result<()> {
         let (path, directory) = (self.path(), Path::new(DIRECTORY));
         let draft = path.with_extension("new");
-        fs::create_dir_all(directory)?;
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(self)?).and_then(|()| file.sync_all())?;
-        fs::rename(draft, path)?;
+        crate::with_room(|| {
+            fs::create_dir_all(directory)?;
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec(self)?).and_then(|()| file.sync_all())?;
+            fs::rename(&draft, &path)
+        })?;
         directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
     }
 

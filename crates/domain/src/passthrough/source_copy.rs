@@ -8,7 +8,8 @@ use serde_json::json;
 
 use super::{Autostart, Error, Here, Record};
 use crate::definition::{self, Stamp};
-use crate::disks::bitmap_storage::store_again;
+use crate::disks::activation::activate;
+use crate::disks::bitmap_storage::{NodesWithBitmaps, spares, store_again};
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::job::{JOB, Job};
 use crate::workarounds::stuck_migration;
@@ -68,6 +69,7 @@ impl SourceCopy {
             definition::remove_autostart_link(&self.domain)?;
         }
         self.guard_disks(Here::Migrating)?;
+        NodesWithBitmaps::query(&mut self.connection, &self.domain, &[])?;
         Ok(resume_blocker::raise(&mut self.connection, &self.domain)?)
     }
 
@@ -189,12 +191,19 @@ impl SourceCopy {
         if !here.is_resumable() {
             return Ok(());
         }
+        if here == Here::Sent {
+            spares::mark_all_dirty(libvirt, domain)?;
+        }
         resume_blocker::lower(connection, domain)?;
         stuck_migration::release(connection, domain, record.was_running)?;
         let is_ours = |reason| matches!(reason, Migration | ApiError) || here == Here::Sent;
         if matches!(connection.state(domain)?, State::Paused(why) if is_ours(why) && record.was_running)
         {
             connection.resume(domain)?;
+        }
+        if spares::may_exist(domain) {
+            activate(connection, domain)?;
+            spares::use_up(connection, domain)?;
         }
         Ok(store_again(connection, domain)?)
     }

@@ -14,7 +14,7 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::{FlashWatch, NEEDS_STORING, is_welcome};
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
-use crate::disks::bitmap_storage::NodesWithBitmaps;
+use crate::disks::bitmap_storage::{NEEDS_CHECKING, NodesWithBitmaps};
 use crate::disks::network::stream_watch::StreamWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
@@ -160,6 +160,9 @@ impl StreamSender for Departure {
         if self.copy.stays_paused() && !sending.flash.is_empty() && !is_welcome(&invitation.cookie)
         {
             return Err(Error::failed(ACTION, format!("no file would hold {NEEDS_STORING}")));
+        }
+        if !with_bitmaps.is_empty() && !is_welcome(&invitation.cookie) {
+            return Err(Error::failed(ACTION, format!("nothing would check {NEEDS_CHECKING}")));
         }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
         let servers =

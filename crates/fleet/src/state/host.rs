@@ -225,6 +225,7 @@ impl HostRecord {
             || report.definitions.is_some()
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
+            || report.never_ran != last.never_ran
             || report.can_fall_back != last.can_fall_back
             || report.engine_refusals != last.engine_refusals
             || report.refuses_starts != last.refuses_starts

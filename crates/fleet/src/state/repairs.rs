@@ -92,16 +92,22 @@ impl Fleet {
 
     /// Whether a move took its VM from `host`, or else left that host its home. `None` in any doubt.
     fn has_left(&self, host: &str, id: MigrationId) -> Option<bool> {
+        let word_of = |destination: &String| {
+            self.hosts.get(destination)?.report.as_ref()?.never_ran.contains(&id).then_some(false)
+        };
         let (has_left, attempt) = match self.moves.get(id) {
             Some(record) if record.attempt.destination == host => return self.has_returned(record),
             Some(record) => {
                 let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
-                (record.has_left_its_source()?, Some((&attempt.vm, attempt.epoch)))
+                (
+                    record.has_left_its_source().or_else(|| word_of(&attempt.destination))?,
+                    Some((&attempt.vm, attempt.epoch)),
+                )
             }
             None => {
                 let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
                 (
-                    outcome.has_left_its_source()?,
+                    outcome.has_left_its_source().or_else(|| word_of(&outcome.hosts[1]))?,
                     outcome.summary.as_ref().map(|it| (&it.vm, it.epoch)),
                 )
             }

@@ -94,6 +94,7 @@ impl Script {
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),
+            never_ran: Vec::new(),
             host: host.into(),
             boot_id: "first".into(),
             watermark: Watermark::default(),

@@ -85,10 +85,12 @@ pub(super) fn validate(
         shut_down,
         free_disk,
         untidy,
+        never_ran,
         engine_refusals,
         ..
     } = &mut delta.report;
     untidy.truncate(MAX_VMS);
+    never_ran.truncate(MAX_MIGRATIONS);
     engine_refusals.truncate(MAX_ITEMS);
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;

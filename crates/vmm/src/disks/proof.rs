@@ -62,9 +62,8 @@ impl Marks {
         let expected = match find_image(&self.storage, path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => Err(error),
-            Ok((file, _)) if is_compared => {
-                sha256(&self.storage, file).map(|sha256| Expected::Identical { sha256 })
-            }
+            Ok((file, _)) if is_compared => sha256(&self.storage, file)
+                .map(|sha256| Expected::Identical { sha256, contents: None }),
             Ok(_) => self.mark(path, |_, _| Ok(false)),
         };
         expected.map(Some).map_err(|it| format!("in its definition, `{}`: {it}", path.display()))
@@ -110,7 +109,10 @@ impl Marks {
         let hash = || {
             let (file, stat) = find_image(&self.storage, path)?;
             self.check_open(&self.storage.real_path(file)?, &stat)?;
-            io::Result::Ok(Expected::Identical { sha256: sha256(&self.storage, file)? })
+            io::Result::Ok(Expected::Identical {
+                sha256: sha256(&self.storage, file)?,
+                contents: None,
+            })
         };
         hash().map_err(|error| format!("`{}`: {error}", path.display()))
     }
@@ -339,7 +341,7 @@ fn compare(
         }
         Expected::Device { .. } | Expected::Vacant { .. } | Expected::Served(_) => false,
         _ if stat.is_device() => false,
-        Expected::Identical { sha256: theirs } => {
+        Expected::Identical { sha256: theirs, .. } => {
             let other = "has other contents here than on the source; give both the same file";
             return Ok((sha256(storage, file)? != *theirs).then(|| other.into()));
         }

@@ -11,9 +11,10 @@ use decant_libvirt::{Connection, Domain, Error};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::full_bitmap;
 use crate::carrier::sockets::private_directory;
-use crate::find_qemu;
 use crate::resume_blocker::give_file;
+use crate::{Libvirt, find_qemu};
 
 /// Stands before the name of the bitmap that a spare copies.
 const SPARE: &str = "decant-spare-";
@@ -27,6 +28,9 @@ const MARK: &str = "decant-spare-bitmaps";
 struct Bitmap {
     #[serde(skip)]
     node: Value,
+    /// The size of that node.
+    #[serde(skip)]
+    bytes: Value,
     /// A block job's bitmap has none.
     #[serde(default)]
     name: String,
@@ -72,7 +76,8 @@ fn bitmaps(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<Bitmap>, Err
         for bitmap in node["dirty-bitmaps"].as_array().into_iter().flatten() {
             let bitmap =
                 Bitmap::deserialize(bitmap).map_err(|it| Error::Monitor(it.to_string()))?;
-            all.push(Bitmap { node: node["node-name"].clone(), ..bitmap });
+            let bytes = node["image"]["virtual-size"].clone();
+            all.push(Bitmap { node: node["node-name"].clone(), bytes, ..bitmap });
         }
     }
     Ok(all)
@@ -96,6 +101,23 @@ pub(crate) fn use_up(libvirt: &mut Connection, domain: &Domain) -> Result<(), Er
         transact(libvirt, domain, &actions)?;
     }
     _ = fs::remove_file(mark);
+    Ok(())
+}
+
+/// Call it before an operator resumes a guest that may have written to its images on another host. The
+/// spares lack those writes, so a backup by one of them must take the whole disk.
+pub fn mark_all_dirty(host: &Libvirt, domain: &Domain) -> Result<(), Error> {
+    if !may_exist(domain) {
+        return Ok(());
+    }
+    let libvirt = &mut host.connect()?;
+    for spare in bitmaps(libvirt, domain)?.iter().filter(|it| it.name.starts_with(SPARE)) {
+        match full_bitmap::fill(libvirt, domain, (&spare.node, &spare.name), &spare.bytes) {
+            // libvirt then refuses that backup.
+            Err(Error::Monitor(_)) => transact(libvirt, domain, &spare.remove())?,
+            filled => filled?,
+        }
+    }
     Ok(())
 }
 
