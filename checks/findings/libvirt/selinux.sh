@@ -16,7 +16,7 @@ subject() { printf 'system_u:system_r:%s:s0-s0:c0.c1023' "$1"; }
 printf "system_u:system_r:%s:s0" "$service" >/proc/self/attr/current || fail "no type for a service"; echo "The agents are $service."
 
 # The nested machine keeps these changes in memory. With no config, `mount` would drop `context`.
-chcon system_u:object_r:root_t:s0 /; chcon -h system_u:object_r:lib_t:s0 /lib /lib64; chmod 666 /dev/kvm
+chcon system_u:object_r:root_t:s0 /; chcon -h system_u:object_r:lib_t:s0 /lib /lib64; chcon -h system_u:object_r:bin_t:s0 /bin; chmod 666 /dev/kvm
 mkdir -p /etc/selinux /usr/lib/decant "$W"/{usr,debian}; : >/etc/selinux/config; mount -n --bind /usr "$W/usr"; mount -n --bind "$ROOT/usr" "$W/debian"
 # The shared storage passes for NFS, but for a part that keeps labels.
 mv "$W/shared/guest" "$W"; mount -n -t tmpfs -o context=system_u:object_r:nfs_t:s0 nfs "$W/shared"; cp "$W/guest" "$W/shared"
@@ -28,7 +28,7 @@ mount -n -t selinuxfs none /sys/fs/selinux; mount -n --bind $W/labelled /srv/vms
 umount -n /dev/kvm
 runcon $(subject unconfined_t) mount -n -t overlay debian -o lowerdir=$W/debian:$W/usr,context=system_u:object_r:lib_t:s0 /usr
 mkdir -p /run/libvirt/qemu /run/lib; mount -n --bind /run/lib /usr/lib/decant
-programs='/usr/bin/qemu-system-x86_64 /usr/sbin/libvirtd'
+programs='/usr/bin/qemu-system-x86_64 /usr/sbin/libvirtd /usr/bin/dash /usr/bin/cat /usr/bin/env'
 for it in \$programs; do cp \$it /run; mount -n --bind /run/\${it##*/} \$it; done
 setfiles -F /etc/selinux/default/contexts/files/file_contexts /etc /var /var/lib/libvirt/qemu/ram /run /dev \$programs
 chcon --reference /usr/lib /usr/lib/decant
@@ -50,7 +50,11 @@ is_confined() { grep -Eqa ':svirt_t:s0:c[0-9]+,c[0-9]+' "/proc/$(qemu_pid "$@")/
 # Debian's policy allows no emulated guest. In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
 export EDIT="s/<domain type='qemu'/<domain type='kvm'/; s|<devices>|<cputune><vcpupin vcpu='0' cpuset='1-3'/></cputune>&|"
 # The stream copies a disk, and an unlisted server is used, only between hosts that trust each other.
-[[ $1 = stream || $1 = network ]] || distrust
+[[ $1 = stream || $1 = network ]] || {
+    distrust
+    # The labels that the package's files have.
+    chcon -t bin_t "$W"/[ab]/etc/libvirt/hooks/qemu.d/decant* "$W/bin" "$W/bin/decant"
+}
 start_decant() { [ -n "$POLICY" ] || load "$ROOT/etc/selinux/with-decant"; fleet a b; }
 case $1 in
 memory)
