@@ -185,10 +185,11 @@ impl Inventory {
         // The destination may be what keeps the engine from moving a domain.
         let by_libvirt = wanted.domain().and_then(|it| entry.spec.by_libvirt(it.why?));
         // A move of the proxy's chooses its carrier itself, whatever the survey has found since.
-        let is_proxied_as_it_is = !attempt.timed_by_controller
+        // And a move's own calls can make its domain seem busy.
+        let is_as_ordered = (!attempt.timed_by_controller || entry.spec.may_move_soon())
             && without_verdict(&entry.spec) == without_verdict(&wanted);
         match &entry.state {
-            _ if entry.spec != wanted && by_libvirt != Some(wanted) && !is_proxied_as_it_is => {
+            _ if entry.spec != wanted && by_libvirt != Some(wanted) && !is_as_ordered => {
                 Err(RequestError::Different(name.clone()))
             }
             _ if attempt.epoch <= entry.epoch => Err(entry.stale(attempt.epoch)),

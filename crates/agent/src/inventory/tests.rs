@@ -201,3 +201,16 @@ fn a_domain_that_has_just_become_a_clouds_leaves_for_the_proxy_and_for_no_contro
     assert_eq!(refusal(60, true), Some(RequestError::Different("vm".into())));
     assert_eq!(refusal(30, false), Some(RequestError::Different("vm".into())));
 }
+
+#[test]
+fn a_domain_that_only_seems_busy_since_its_order_may_leave() {
+    let engine = Some(decant_api::MigrationEngine::Decant);
+    let ordered = DomainSettings { uuid: "u".into(), engine, why: None };
+    let why = Some(DomainSettings::why_for_now("a call does not return"));
+    let mut host = holding(CopyState::Running);
+    host.entries.get_mut("vm").unwrap().spec =
+        DomainSettings { engine: None, why, ..ordered.clone() }.into_spec("vm", 60);
+    let vm = ordered.into_spec("vm", 60);
+    let admitted = host.admit_outgoing(&Attempt { vm, timed_by_controller: true, ..attempt(1, 6) });
+    assert_eq!(admitted.map(|it| it.state), Ok(CopyState::Leaving));
+}
