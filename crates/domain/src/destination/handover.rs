@@ -103,10 +103,14 @@ impl Arrival {
                         self.note_resumed()
                     }?;
                 } else if state == State::Paused(PauseReason::User) {
-                    self.failed_check.get().cloned().map_or(Ok(()), Err)?;
+                    if let Some((why, at)) = &*self.failed_check.lock()
+                        && at.elapsed() < REFUSAL_TIMEOUT
+                    {
+                        return Err(why.as_str().into());
+                    }
                     self.check(&mut it, helper.ok()).inspect_err(|why| {
                         if !it.is_closed() {
-                            _ = self.failed_check.set(why.to_string());
+                            *self.failed_check.lock() = Some((why.to_string(), Instant::now()));
                         }
                     })?;
                 } else {

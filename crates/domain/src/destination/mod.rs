@@ -58,8 +58,9 @@ pub struct Arrival {
     disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
     refused_since: OnceLock<Instant>,
-    /// Why decant will not resume the guest here.
-    failed_check: OnceLock<String>,
+    /// Why decant would not resume the guest here, and when. A check can be slow, so its answer stands
+    /// while the source asks for the guest.
+    failed_check: Mutex<Option<(String, Instant)>>,
     why_given_back: OnceLock<String>,
     /// A QEMU that refuses the state exits. It counts as alive until `load` or Finish has said why.
     is_loading: AtomicBool,
@@ -121,7 +122,7 @@ impl Arrival {
             disks: None.into(),
             protection,
             refused_since: OnceLock::new(),
-            failed_check: OnceLock::new(),
+            failed_check: None.into(),
             why_given_back: OnceLock::new(),
             is_loading: false.into(),
             has_all_events: true.into(),
