@@ -113,3 +113,7 @@ The script called the next start a second copy. It now stops every process of th
 
 `admission.py header` waited for ever in 2 of about 40 calls. The destination ended the waiting QEMU of a passed-on call just as the source's libvirtd began the disk's copy, and that libvirtd died.
 The destination now reads the header before any QEMU starts, so the caller gets the cause too, which the script now asks for.
+
+## A refusal in several lines
+
+`a_domain_moves_to_a_newer_qemu_…` looked for a later line of QEMU's refusal. At a load of 100 the move ended with only the first, which names the cause. The test now takes either.

@@ -65,6 +65,8 @@ fn a_domain_moves_to_and_fro_under_the_qemu_of_backports() {
 #[test]
 fn a_domain_moves_to_a_newer_qemu_if_virsh_can_move_it() {
     const REFUSAL: &str = "Failed to load element of type virtio";
+    /// QEMU writes this line first, and a move may end before the next.
+    const CAUSE: &str = "vring.num 1024 exceeds allocated max";
     in_sandbox(|options| {
         let debian = ["trixie", "trixie-backports"].map(String::from).into();
         let mut domains = Domain::series(&[Kind::Plain], MEMORY_MIB, 2);
@@ -81,7 +83,7 @@ fn a_domain_moves_to_a_newer_qemu_if_virsh_can_move_it() {
         assert!(summary.ok, "{summary}");
         match (by_virsh, summary.completed, &summary.failures[..]) {
             (Ok(()), 1, []) => {}
-            (Err(_), 0, [why]) if why.contains(REFUSAL) => {}
+            (Err(_), 0, [why]) if why.contains(REFUSAL) || why.contains(CAUSE) => {}
             (by_virsh, ..) => panic!("{by_virsh:?}, but {summary:?}"),
         }
         Ok(())
