@@ -30,6 +30,9 @@ const SAME_AGENT: u64 = 1000;
 /// A machine that still answers is heard again within this: a lost SYN is sent again after a second.
 const NEXT_PROBE: Duration = Duration::from_secs(2);
 
+/// Before Linux 6.15, TCP waits for up to this long before it sends a lost packet again.
+const MAX_BACKOFF: Duration = Duration::from_secs(120);
+
 /// How often a resume that was refused is tried again.
 const RESUME_RETRY: Duration = Duration::from_secs(1);
 
@@ -50,9 +53,14 @@ pub struct Destination {
     must_tell_urgent_stalled: bool,
     is_acknowledged: bool,
     idle: IdleTimer,
-    /// The part of the source's silence in which only its agent was down, and until when that holds.
+    /// The part of the source's silence in which only its agent was down, or TCP was backing off.
     excused: Duration,
+    /// Until when its agent counts as down.
     excused_until: Option<Instant>,
+    /// Not even the source's kernel answers.
+    is_cut_off: bool,
+    /// A cut has ended, and by then the source's TCP will have tried again.
+    backoff_until: Option<Instant>,
     was_heard: bool,
     /// Whether the source may still be taking its order.
     awaits_slow_start: bool,
@@ -89,6 +97,8 @@ impl Destination {
             idle: IdleTimer::new(now),
             excused: Duration::ZERO,
             excused_until: None,
+            is_cut_off: false,
+            backoff_until: None,
             was_heard: false,
             awaits_slow_start: false,
             is_timed_by_controller: false,
@@ -145,11 +155,26 @@ impl Destination {
         self.excused_until = Some(now + NEXT_PROBE);
     }
 
+    /// Whether the source has been silent for so long that its kernel is to be probed, on each connection.
+    pub fn probes_source(&self) -> bool {
+        self.is_waiting() && self.idle.silence() > timeout::STALL
+    }
+
+    /// The source's kernel has acknowledged nothing for this long. Say so before each tick while
+    /// [`probes_source`](Self::probes_source). After a cut, TCP may wait for as long again before it brings a
+    /// byte, and that does not count towards the postcopy timeout.
+    pub fn on_kernel_silence(&mut self, silence: Duration, now: Instant) {
+        let is_cut_off = silence.min(self.idle.silence()) > timeout::STALL + NEXT_PROBE;
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
+            self.backoff_until = (!is_cut_off).then(|| now + self.idle.idle().min(MAX_BACKOFF));
+        }
+    }
+
     /// The controller holds the source to be lost. That ends a guest that waits for its pages, unless this
     /// host has heard the source itself: lately, or within the timeout if silence is the only `evidence`.
     pub fn on_source_lost(&mut self, evidence: SourceLoss, now: Instant) {
         let is_silent_here = match evidence {
-            SourceLoss::Silent => self.idle.has_outlasted(&self.parameters),
+            SourceLoss::Silent => self.has_waited_out_source(),
             _ => self.idle.silence() >= timeout::STALL,
         };
         let is_waiting = self.handover.step() == Step::Running && !self.handover.is_independent();
@@ -346,18 +371,19 @@ impl Destination {
         let was_heard = take(&mut self.was_heard);
         if was_heard {
             self.idle.on_heard(now);
-            self.awaits_slow_start = false;
+            (self.awaits_slow_start, self.is_cut_off, self.backoff_until) = (false, false, None);
         }
         if (was_heard && self.are_pings_progress()) || self.handover.is_independent() {
             self.idle.on_progress();
         }
         let counted = self.idle.silence().saturating_sub(self.excused);
         self.idle.on_tick(now);
-        self.excused = match self.excused_until.is_some_and(|until| now <= until) {
-            true => self.idle.silence().saturating_sub(counted),
-            false if was_heard => Duration::ZERO,
-            false => self.excused.min(self.idle.silence()),
-        };
+        self.excused =
+            match self.excused_until.max(self.backoff_until).is_some_and(|until| now <= until) {
+                true => self.idle.silence().saturating_sub(counted),
+                false if was_heard => Duration::ZERO,
+                false => self.excused.min(self.idle.silence()),
+            };
         let (step, idle) = (self.handover.step(), self.idle.idle());
         let is_overdue = match step {
             Step::Running => !self.is_timed_by_controller && self.has_waited_out_source(),

@@ -1,7 +1,7 @@
 //! The [`Destination`] state machine under its lock, with the sockets that its connection ids stand for.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded};
 use decant_api::agent::SourceLoss;
@@ -89,9 +89,13 @@ impl Machine {
         self.state.lock().reads_large_message.take_if(|it| *it == id);
     }
 
-    /// Tells the machine of frames that are only partly here, for which no thread wakes.
+    /// Tells the machine of frames that are only partly here, for which no thread wakes, and of the source's kernel.
     pub fn read_traffic(&self) {
         let State { destination, senders, .. } = &mut *self.state.lock();
+        if destination.probes_source() {
+            let silence = senders.values().filter_map(Sender::probe_peer).min();
+            destination.on_kernel_silence(silence.unwrap_or(Duration::MAX), Instant::now());
+        }
         if destination.is_waiting() {
             for (&id, sender) in senders {
                 destination.on_bytes(id, sender.traffic().received, Instant::now());

@@ -346,6 +346,10 @@ impl Sender {
         self.socket.traffic()
     }
 
+    pub fn probe_peer(&self) -> Option<Duration> {
+        self.socket.probe_peer().ok()
+    }
+
     /// Sends a [`Hello`] or a [`Reply`].
     pub fn greet(&self, greeting: &impl Serialize) -> Result<(), Error> {
         self.send(Kind::Handshake, handshake::encode(greeting))

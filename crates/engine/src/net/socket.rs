@@ -21,6 +21,7 @@ sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWA
 sockopt_impl!(MaxRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u64; 17]);
+sockopt_impl!(TcpInfoWords, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 58]);
 
 /// The socket option that caps TCP's retransmission timeout. It is new in Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -183,6 +184,21 @@ impl Socket {
         // `struct tcp_info` as far as `tcpi_bytes_acked` and `tcpi_bytes_received`.
         let [.., delivered, received] = getsockopt(&self.stream, TcpInfo).unwrap_or_default();
         Traffic { delivered, received }
+    }
+
+    /// From now on has TCP ask the peer's kernel every second, with no backoff, while the socket holds nothing.
+    /// Gives the time since that kernel last acknowledged anything.
+    pub fn probe_peer(&self) -> io::Result<Duration> {
+        const INTERVAL: Duration = Duration::from_secs(1);
+        if !sockopt::socket_keepalive(&self.stream)? {
+            // This first, or nine unanswered probes would end the connection.
+            sockopt::set_tcp_user_timeout(&self.stream, USER_TIMEOUT_MS)?;
+            sockopt::set_tcp_keepintvl(&self.stream, INTERVAL)?;
+            sockopt::set_tcp_keepidle(&self.stream, INTERVAL)?;
+            sockopt::set_socket_keepalive(&self.stream, true)?;
+        }
+        // `tcpi_last_ack_recv`
+        Ok(Duration::from_millis(getsockopt(&self.stream, TcpInfoWords)?[14].into()))
     }
 
     /// Writes at least a byte.

@@ -83,6 +83,20 @@ fn the_time_in_which_a_source_lacks_only_its_agent_is_not_counted() {
 }
 
 #[test]
+fn tcps_backoff_after_a_cut_is_not_counted_while_the_sources_kernel_answers() {
+    let lifetime = |answers: std::ops::Range<u64>| {
+        let rig = Rig::new(30);
+        let began = rig.now;
+        rig.lifetime(|rig| {
+            let silence = if answers.contains(&(rig.now - began).as_secs()) { 0 } else { 5 };
+            rig.destination.on_kernel_silence(Duration::from_secs(silence), rig.now);
+        })
+    };
+    let lifetimes = [0..0, 0..u64::MAX, 20..30, 20..u64::MAX].map(|it| lifetime(it).round());
+    assert_eq!(lifetimes, [35.0, 35.0, 45.0, 55.0]);
+}
+
+#[test]
 fn a_slow_start_is_waited_for_only_until_the_sources_first_word() {
     let rig = |is_slow| {
         let rig = Rig::new(30);
