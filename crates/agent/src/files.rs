@@ -155,16 +155,21 @@ impl VmDir {
             other => return other.map(drop),
         };
         let listed = read::<Entry>(&self.path.join("listed")).ok().flatten();
-        let Some(entry) = listed.or_else(|| self.entry_on_ram_file()) else { return Ok(()) };
+        let Some(entry) = listed.or_else(|| self.restorable_entry()) else { return Ok(()) };
         tracing::error!(vm = entry.spec.name, why, "restoring a VM's entry from its copy");
         write(&path, &entry)
     }
 
-    /// `None` if an agent has removed the entry. Also if the VMM's identity is lost too: recovery would take
-    /// the VMM for dead, and delete the RAM file of a guest that runs.
-    fn entry_on_ram_file(&self) -> Option<Entry> {
+    /// `None` if an agent has removed the entry.
+    pub fn entry_on_ram_file(&self) -> Option<Entry> {
         attribute(&self.ram, LISTED_BY)?;
-        let entry: Entry = serde_json::from_slice(&attribute(&self.ram, ENTRY_COPY)?).ok()?;
+        serde_json::from_slice(&attribute(&self.ram, ENTRY_COPY)?).ok()
+    }
+
+    /// That entry, unless the VMM's identity is lost too: recovery would take
+    /// the VMM for dead, and delete the RAM file of a guest that runs.
+    fn restorable_entry(&self) -> Option<Entry> {
+        let entry = self.entry_on_ram_file()?;
         let can_find_vmm = match entry.kind {
             Kind::Libvirt => self.path.exists(),
             _ => Process::find(&self.path).is_ok_and(|it| it.is_some()),

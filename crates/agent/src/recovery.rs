@@ -47,6 +47,7 @@ pub fn recover(
     host.set_knows_domains(libvirt.is_none());
     let mut accounted_for = Vec::new();
     for vm_dir in &vm_dirs {
+        restore_identity(vm_dir).map_err(unusable(&vm_dir.path))?;
         vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
         let has_vmm = Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some();
         if has_vmm || vm_dir.ram.exists() {
@@ -111,6 +112,26 @@ pub fn recover(
     // This looks at other processes, which no guest in postcopy should wait for.
     check_none_is_forgotten(&host.files, &accounted_for)?;
     Ok(host)
+}
+
+/// Finds the VMM of a VM at rest whose directory is gone, as the one process that maps its RAM file.
+/// One that was moving may be paused, and nothing could resume it.
+fn restore_identity(vm_dir: &VmDir) -> io::Result<()> {
+    let is_at_rest = |it: Entry| it.kind != Kind::Libvirt && it.state == CopyState::Running;
+    if !vm_dir.has_lost_entry()
+        || !vm_dir.entry_on_ram_file().is_some_and(is_at_rest)
+        || Process::find(&vm_dir.path)?.is_some()
+    {
+        return Ok(());
+    }
+    let mappings = ram_mappings(Path::new("/proc"), leads_session);
+    let mut pids =
+        BTreeSet::from_iter(mappings.filter(|(_, it)| it.is_of(&vm_dir.ram)).map(|it| it.0));
+    let sole = pids.pop_first().filter(|_| pids.is_empty()).and_then(|pid| pid.parse().ok());
+    match sole.map(Process::adopt).transpose()?.flatten() {
+        Some(vmm) => fs::create_dir_all(&vm_dir.path).and_then(|()| vmm.record_in(&vm_dir.path)),
+        None => Ok(()),
+    }
 }
 
 /// Gives each copy's entry, or `None` for one that is to be removed.

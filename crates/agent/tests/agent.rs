@@ -256,6 +256,7 @@ async fn a_host_passes_for_empty_only_if_it_is() {
     let (before, vmm) = (host.api.report().await.unwrap(), host.vmms().remove(0));
     host.kill_agent();
     fs::write(host.path("state/boot"), r#"["another kernel", "another boot"]"#).unwrap();
+    rustix::fs::removexattr(&host.files("memory")[0], life::ENTRY_COPY).unwrap();
     let refusal = host.agent_command().output();
     vmm.kill();
     vmm.reap();

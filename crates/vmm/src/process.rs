@@ -46,6 +46,15 @@ pub(crate) struct Memory {
     pub flaw: Option<String>,
 }
 
+impl Memory {
+    /// A VMM whose socket was deleted could never be paused, nor resumed.
+    pub fn flawed_without(self, socket: &Path) -> Self {
+        let is_lost = socket.try_exists().is_ok_and(|exists| !exists);
+        let lost = is_lost.then(|| format!("its socket {} is gone", socket.display()));
+        Self { flaw: self.flaw.or(lost), ..self }
+    }
+}
+
 impl Process {
     /// Runs `command` in a session of its own, with `variable` (`NAME=value`) in its environment.
     pub(crate) fn spawn(
@@ -66,7 +75,7 @@ impl Process {
         };
         let mut gate = child.stdin.take().expect("stdin is piped");
         let started = Self::open(Pid::from_child(&child), directory).and_then(|process| {
-            fs::write(directory.join(IDENTITY), identity(process.pid)?)?;
+            process.record_in(directory)?;
             plan.cgroups.inspect(|cgroups| cgroups.confine(child.id(), plan, demands));
             let wrapper = sandbox.map(|sandbox| sandbox.assign_user(child.id()));
             gate.write_all((wrapper.unwrap_or_default() + "\n").as_bytes())?;
@@ -88,6 +97,11 @@ impl Process {
                 Ok(found.map(|process| Self { directory: directory.into(), ..process }))
             }
         }
+    }
+
+    /// Has [`Self::find`] give this process for `directory`.
+    pub fn record_in(&self, directory: &Path) -> io::Result<()> {
+        fs::write(directory.join(IDENTITY), self.identity()?)
     }
 
     /// The process with that [identity](Self::identity), if it still exists.

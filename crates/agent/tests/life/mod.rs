@@ -22,7 +22,7 @@ fn refusal_to_start(host: &Host) -> String {
     String::from_utf8_lossy(&limited.output().unwrap().stdout).into()
 }
 
-const ENTRY_COPY: &str = "trusted.decant.entry";
+pub const ENTRY_COPY: &str = "trusted.decant.entry";
 
 fn damage_entry_and_copy(host: &Host, vm: &str) {
     let home = host.home(vm);
@@ -255,17 +255,28 @@ async fn an_entry_and_its_copy_that_are_both_damaged_or_lost_are_restored_from_t
 }
 
 #[tokio::test]
-#[should_panic(expected = "a VM with no entry stops the whole agent")]
-async fn known_issue_h13_an_agent_starts_though_its_state_dir_is_from_before_a_vms_boot() {
-    let ([mut host], _certs) = hosts(["a"]).await;
-    host.api.start_vm(&spec("vm", 2)).await.unwrap();
-    host.kill_agent();
-    let (home, aside) = (host.home("vm"), host.path("aside"));
-    fs::rename(&home, &aside).unwrap();
-    let has_refused = refusal_to_start(&host).contains("Unrecorded");
-    // The VMM is found there, to be ended with the test.
-    fs::create_dir_all(&home).and_then(|()| fs::rename(aside, home)).unwrap();
-    assert!(!has_refused, "a VM with no entry stops the whole agent");
+async fn a_vm_whose_whole_directory_is_gone_is_listed_and_keeps_no_other_from_moving() {
+    let ([mut a, b], _certs) = hosts(["a", "b"]).await;
+    let lost = a.api.start_vm(&spec("lost", 2)).await.unwrap();
+    let sound = a.api.start_vm(&spec("sound", 2)).await.unwrap();
+    a.kill_agent();
+    let vmm = decant_vmm::Process::find(&a.home("lost")).unwrap().unwrap();
+    fs::remove_dir_all(a.home("lost")).unwrap();
+    if a.refuses_to_start("Unrecorded").await {
+        vmm.kill();
+        panic!("a VM with no directory stops the whole agent");
+    }
+    assert_eq!(states(&a.restart().await), [VmState::Running; 2]);
+
+    let refusal = a.api.outgoing(&plan(1, &lost, &a, &b)).await.unwrap_err();
+    assert!(refusal.to_string().contains("is gone") && vmm.is_alive(), "{refusal}");
+    let outgoing = plan(2, &sound, &a, &b);
+    b.api.incoming(&outgoing.attempt).await.unwrap();
+    a.api.outgoing(&outgoing).await.unwrap();
+    b.report_when(|report| states(report) == [VmState::Running]).await;
+    a.api.destroy_vm("lost").await.unwrap();
+    a.until_bare().await;
+    assert!(!vmm.is_alive());
 }
 
 /// As on a tmpfs that has no extended attributes.

@@ -70,7 +70,7 @@ impl Client {
         }
         let memory =
             line.attach(REATTACH_TIME).or_else(|_| line.process.inspect_or_disable(ram))?;
-        Ok(Self { line, memory, regions })
+        Ok(Self { memory: memory.flawed_without(&line.path), line, regions })
     }
 
     fn command(&self, action: &'static str, request: Message) -> Result<(), Error> {

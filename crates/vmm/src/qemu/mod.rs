@@ -153,7 +153,7 @@ impl Qemu {
     }
 
     pub fn reattach(process: Process, directory: &Path, ram: &Path) -> Result<Self, Error> {
-        let memory = process.inspect_or_disable(ram)?;
+        let memory = process.inspect_or_disable(ram)?.flawed_without(&directory.join(MONITOR));
         Ok(Self::new(process, memory, directory))
     }
 
