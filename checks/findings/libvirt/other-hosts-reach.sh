@@ -1,7 +1,8 @@
 #!/bin/bash
-# other-hosts-reach.sh bridge|trusted: what a domain that a brings can reach on b.
+# other-hosts-reach.sh bridge|trusted|trusted-file: what a domain that a brings can reach on b.
 #   bridge   with default settings it may join br0, and not b's management network
 #   trusted  with `fallback_uri`, it must not have b's libvirt run a program of a's choosing as root
+#   trusted-file  nor write to a file of a's choosing
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
@@ -11,6 +12,12 @@ if [ "$1" = trusted ]; then
     boot a web "$(nic ethernet "<script path='/srv/vms/script'/>")"; fleet a b; migrate web b
     ! grep -sx 0 "$W/b/run/script-ran" || bug "a has run its script as root on b"
     fine "b has not run it"
+fi
+if [ "$1" = trusted-file ]; then
+    echo precious >"$W/b/run/own"; chmod 600 "$W/b/run/own"
+    boot a web "<channel type='file'><source path='/run/own'/><target type='virtio' name='out'/></channel>"; fleet a b; migrate web b
+    [ "$(cat "$W/b/run/own")" = precious ] || bug "a has overwritten a file of root's on b"
+    fine "b's file is whole"
 fi
 distrust
 for h in a b; do for bridge in br0 management; do on $h ip link add $bridge up type bridge || fail "no bridge"; done; done

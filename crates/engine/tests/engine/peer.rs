@@ -66,9 +66,13 @@ pub fn poison(page: Page) -> Vec<u8> {
 
 /// Plays the source as far as postcopy. Gives its control and urgent connections.
 pub fn hand_over(pair: &Pair) -> (Move, Peer, Peer) {
+    hand_over_with(pair, None)
+}
+
+pub fn hand_over_with(pair: &Pair, tls: Option<&Tls>) -> (Move, Peer, Peer) {
     let into = pair.receive();
     let [mut control, urgent] = [Lane::Control, Lane::Urgent].map(|lane| {
-        let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
+        let mut peer = Peer::connect(pair.destination.port(), tls.cloned(), label(&pair.attempt));
         peer.greet(&hello(&pair.attempt, lane));
         peer.reply().unwrap().unwrap();
         peer

@@ -10,13 +10,13 @@ use decant_engine::Settings;
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::handover::destination::Step;
 use decant_protocol::handshake::{self, Hello, Lane, Reply};
-use decant_protocol::message::{self, ToSource};
+use decant_protocol::message::{self, ToDestination, ToSource};
 use decant_trust::{Authority, Identity, Principal};
 use rustls::{ServerConnection, StreamOwned};
 use tempfile::{TempDir, tempdir};
 
 use crate::pair::{FILLED, Flag, Moves, Pair, loopback, until};
-use crate::peer::{Peer, hello, label};
+use crate::peer::{Peer, hand_over_with, hello, label};
 
 /// The identities of hosts `a` and `b`.
 pub struct Hosts(TempDir, [Identity; 2]);
@@ -85,6 +85,22 @@ fn a_committed_migration_finishes_though_both_hosts_are_revoked() {
     pair.moved(&start(&pair));
     assert!(pair.new.on_resume.lock().is_none());
     pair.assert_differs_in(&[]);
+}
+
+/// The guest lacks pages that only this source has.
+#[test]
+#[should_panic(expected = "a revoked host keeps its connection")]
+fn known_issue_a20_a_revoked_source_is_cut_off_in_postcopy_too() {
+    let hosts = Hosts::new();
+    let mut pair = hosts.pair(Postcopy::Force, None);
+    pair.attempt.parameters.postcopy_timeout_ms = None;
+    let (_into, mut control, _urgent) =
+        hand_over_with(&pair, Some(&(hosts.1[0].client_config(), "b")));
+    hosts.revoke("a");
+    control.tell(&ToDestination::Ping);
+    let is_pong = |body: &[u8]| matches!(message::decode(body), Ok(ToSource::Pong { .. }));
+    let is_answered = std::iter::from_fn(|| control.listen()).any(|(_, body)| is_pong(&body));
+    assert!(!is_answered, "a revoked host keeps its connection");
 }
 
 /// A move that is committed, and cannot end since its guest never resumes.

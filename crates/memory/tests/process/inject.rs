@@ -69,6 +69,14 @@ fn a_process_cannot_use_the_userfaultfd_that_it_keeps_with_or_without_a_sandbox(
 }
 
 #[test]
+fn nor_can_it_by_a_32_bit_system_call() {
+    let mut victim = Victim::start();
+    victim.ask("uid 64055");
+    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
+    assert_eq!(victim.ask("register 32"), "0");
+}
+
+#[test]
 fn k37_a_process_that_takes_no_filter_is_logged() {
     let is_logged = |forbidden_call| {
         let log = tempfile::NamedTempFile::new().unwrap();
@@ -90,6 +98,18 @@ fn known_issue_k37_nor_can_one_that_was_taken_over_before_the_injection() {
     victim.ask(&format!("filter {} {}", libc::SYS_seccomp, libc::SECCOMP_RET_ERRNO | 1));
     assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
     assert_eq!(victim.ask("register"), "0", "the process can use its userfaultfd");
+}
+
+/// Here the filter is installed, so nothing that the agent could check is amiss.
+#[test]
+#[should_panic(expected = "another process can use its userfaultfd")]
+fn known_issue_k37_nor_can_a_process_that_it_started_before_the_injection() {
+    let mut victim = Victim::start();
+    victim.ask("uid 64055");
+    victim.ask("accomplice");
+    assert_tracks(&victim, inject_userfaultfd(victim.pidfd()).unwrap());
+    assert_eq!(victim.ask("register"), "0");
+    assert_eq!(victim.ask("register 1"), "0", "another process can use its userfaultfd");
 }
 
 #[test]

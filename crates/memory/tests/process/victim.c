@@ -8,7 +8,9 @@
  *
  *   check             nothing else
  *   close             closes those descriptors afterwards
- *   register          counts only the descriptors with which it can register a page for faults
+ *   register HOW      counts only the descriptors with which it can register a page for faults: 0 by itself,
+ *                     32 by a 32-bit system call, and 1 by its accomplice
+ *   accomplice        starts a process that shares its descriptors and memory
  *   storm N           1 starts to send the thread signals without rest, and 0 stops
  *   uid N             drops all privileges
  *   files N           leaves room for N more descriptors
@@ -32,6 +34,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 enum { STANDARD_FILES = 3, MAX_FILES = 64 };
@@ -113,11 +116,36 @@ static void filter(unsigned call, unsigned action)
     assert(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program) == 0);
 }
 
-static int can_register(int file)
+static struct uffdio_register *range;
+static atomic_int errand, outcome;
+
+static int run_errands(void *)
 {
-    void *page = mmap(NULL, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    struct uffdio_register range = {{(unsigned long)page, 4096}, UFFDIO_REGISTER_MODE_MISSING};
-    return ioctl(file, UFFDIO_REGISTER, &range) == 0;
+    for (prctl(PR_SET_PDEATHSIG, SIGKILL);; usleep(100))
+        if (errand)
+            outcome = ioctl(errand, UFFDIO_REGISTER, range), errand = 0;
+}
+
+static int can_register(int file, unsigned how)
+{
+    enum { IOCTL_32 = 54 };
+    range = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
+    *range = (struct uffdio_register){{(unsigned long)range + 4096, 4096}, UFFDIO_REGISTER_MODE_MISSING};
+    if (how == 1) {
+        for (errand = file; errand;)
+            usleep(100);
+        return outcome == 0;
+    }
+    if (how == 32) {
+        /* In a child, since a kernel without such calls kills the caller. */
+        int result;
+        if (fork() == 0) {
+            __asm__ volatile("int $0x80" : "=a"(result) : "a"(IOCTL_32), "b"(file), "c"(UFFDIO_REGISTER), "d"(range) : "memory");
+            _exit(result != 0);
+        }
+        return wait(&result) > 0 && result == 0;
+    }
+    return ioctl(file, UFFDIO_REGISTER, range) == 0;
 }
 
 int main(void)
@@ -142,6 +170,8 @@ int main(void)
             assert(setrlimit(RLIMIT_NOFILE, &(struct rlimit){STANDARD_FILES + first, MAX_FILES}) == 0);
         if (strcmp(command, "filter") == 0)
             filter(first, second);
+        if (strcmp(command, "accomplice") == 0)
+            assert(clone(run_errands, (char *)malloc(1 << 16) + (1 << 16), CLONE_VM | CLONE_FILES, NULL) > 0);
 
         /* The signals first: waking the thread would make it notice one that it has slept through. */
         for (int due = sent; handled < due;)
@@ -153,7 +183,7 @@ int main(void)
 
         int gained = 0;
         for (int file = STANDARD_FILES; file < MAX_FILES; file++)
-            gained += strcmp(command, "register") ? fcntl(file, F_GETFD) >= 0 : can_register(file);
+            gained += strcmp(command, "register") ? fcntl(file, F_GETFD) >= 0 : can_register(file, first);
         if (strcmp(command, "close") == 0)
             close_range(STANDARD_FILES, ~0u, 0);
         printf("%d\n", gained);
