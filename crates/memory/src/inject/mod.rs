@@ -160,7 +160,9 @@ fn forbid_use(thread: &mut Tracee) -> io::Result<()> {
     use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
     // Offsets in `seccomp_data`.
     const CALL: u32 = 0;
+    const ARCH: u32 = 4;
     const REQUEST: u32 = 24;
+    const X32_CALL: u32 = 1 << 30;
     const UFFDIO_REGISTER: u64 = 0xc020_aa00;
     // An agent that died may have got this far, and filters pile up.
     if !thread.may_call(libc::SYS_ioctl, [0, UFFDIO_REGISTER, 0, 0]) {
@@ -171,7 +173,11 @@ fn forbid_use(thread: &mut Tracee) -> io::Result<()> {
         |k: u32, equal: u64, unequal: u64| step(BPF_JMP | BPF_JEQ, k) | equal << 16 | unequal << 24;
     let create = USERFAULTFD_IOC_NEW as u32;
     let filter = [
+        // The two 32-bit ABIs have other numbers for `ioctl`, and QEMU uses neither.
+        step(BPF_LD | BPF_ABS, ARCH),
+        skip(seccomp::AUDIT_ARCH_X86_64 as u32, 0, 7),
         step(BPF_LD | BPF_ABS, CALL),
+        step(BPF_JMP | libc::BPF_JSET, X32_CALL) | 5 << 16,
         skip(libc::SYS_ioctl as u32, 0, 5),
         step(BPF_LD | BPF_ABS, REQUEST),
         skip(create, 3, 0),

@@ -8,7 +8,7 @@ use std::io;
 use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_JSET};
 use libc::{BPF_LD, BPF_RET, sock_filter};
 
-const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
+pub const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
 
 /// All of a thread's filters.
 #[derive(Default)]
