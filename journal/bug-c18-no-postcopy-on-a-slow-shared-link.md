@@ -38,3 +38,6 @@ The other has no test of its own: a shaper whose burst is over 1 MiB is believed
 
 **Still open: a guest that speeds up.** `pauses-on-a-shared-link.py burst` keeps that case. With [the congestion window](congestion-window.md), 6 of its 9 pauses missed 100 ms, the longest with 324.
 Its guest writes the extra pages after it has been asked to pause. They must cross the link before it runs again, so only postcopy or a failed move could keep the goal, and [failing was rejected](reserving-the-link.md#options).
+
+Failing was then tried: with postcopy forbidden, the source's bound on a pause became the goal itself. In that script all 9 moves failed, each after a forecast within the goal and a pause of the whole 100 ms, and no guest moved.
+So such a guest would suffer the pause at every attempt, and its host would never drain. It was taken out again.

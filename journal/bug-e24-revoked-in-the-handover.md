@@ -23,3 +23,14 @@ The first test aborted in 2 of 60 runs, which was [a bug of its own](bug-e25-abo
 
 That breaks the letter of the promise that a revoked certificate's connections end within a second, and it stays so. After the commit, the guest's newest pages are on the destination and the rest on the source.
 To close those connections is to kill the VM, and no third host has its pages. The holder gains nothing but that one guest's memory, which it has or runs already.
+
+Both ways to end them were coded, and run with both hosts revoked just as the guest resumed. They were taken out again.
+
+| at the revocation | the connections end | the move |
+| --- | --- | --- |
+| Nothing is closed, as now | no | completes |
+| They are closed, and a new one needs the ticket | yes | had not ended after 60 s; why was not traced |
+| They are closed, and no new one is taken | yes | had not ended after 60 s |
+
+The second would gain nothing even if it completed, since whoever holds those connections has the ticket too.
+`known_issue_a20_a_revoked_source_is_cut_off_in_postcopy_too`, in the same file of tests, is expected to fail.

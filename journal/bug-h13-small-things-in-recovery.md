@@ -39,5 +39,12 @@ Its test has since been seen to fail without it.
 Each save now also writes the entry to an extended attribute of the VM's RAM file, which is on another file system and lives as long as the guest's memory does. Recovery restores the entry from there:
 `an_entry_and_its_copy_that_are_both_damaged_or_lost_are_restored_from_the_ram_file`, which was the first `known_issue_h13_…`. It costs one `setxattr` for each save.
 
-That copy is not used if the VM's whole directory is gone, for a VM of decant's own launcher. The VMM's identity and its sockets went with it, so recovery would take the VMM for dead and delete its RAM file, and nothing could pause or move it again.
-The agent then still refuses to start, and the guests run on. It takes root's own hand in `state_dir`. The second `known_issue_h13_…` shows it.
+## The VM's whole directory is gone
+
+For a VM of decant's own launcher, the VMM's identity went with the directory, so the agent still refused to start. Recovery now takes for the VMM the one session leader that maps the RAM file, and restores the entry from that file.
+The VM is listed, and can be destroyed. Its socket is gone for good, so a move is refused with that cause. The host's other VMs move as ever.
+
+**Test.** `life::a_vm_whose_whole_directory_is_gone_is_listed_and_keeps_no_other_from_moving`, which was the second `known_issue_h13_…`, and fails without the fix.
+`a_host_passes_for_empty_only_if_it_is` now removes the RAM file's copy too, so that it still meets a VM with no record.
+
+If that VM was in a move, the agent still refuses, and the guests run on: that copy may be paused, and nothing could resume it. Only root's own hand in `state_dir` does that.

@@ -30,3 +30,16 @@ Of 80 moves of one of decant's own QEMUs under a figure that kept rising, 22 wer
 
 In `stock-faults.sh unreadable-page`, a page that has yet to be sent is made unreadable in a postcopy of `virsh migrate`. The source's QEMU crashes, with every page that the guest still lacks.
 As in decant's own test, `PROT_NONE` stands for the poison: no real page was poisoned.
+
+## Passing the poison on was tried
+
+The page's only copy is gone, so the most that a fix can do is to give the guest that memory error on its destination. `UFFDIO_POISON` does so. A small program made the destination's calls on a huge-page tmpfs, with a stale copy of the page staged in the file:
+
+| after the poison | result |
+| --- | --- |
+| A read through the guest's mapping: in postcopy, after `UFFDIO_UNREGISTER`, and under write-protection | `SIGBUS`, as wanted |
+| `pread` of the file, as the next move's source makes it | **Succeeds, with the stale bytes** |
+| `MADV_COLLAPSE` of its chunk | `EINVAL` |
+
+The poison is a mark in one process's page table, and not in the file. So the next move would hand the guest a wrong page in silence, which is worse than a VM that is reported lost. It was not put into the engine.
+A fix would also need a list of lost pages that goes with the VM, and a refusal by every host that does not know it. The call needs Linux 6.6.
