@@ -34,3 +34,20 @@ An unanswered boot stays open while its host carries out any command, since that
 
 **The cost.** Two writes for each boot and each silence, one or two more for each move, and two more for a move that the proxy makes. A lone controller's move now waits for one sync before it starts. Nothing is added to the pause.
 A domain that has vanished from its host is `unknown`, and not `failed`, while any host in service is silent, since `virsh migrate` may have taken it there.
+
+**The cost to a zone.** This compares whole commits, so it includes the other fixes. `decant-lab scale --hosts 4000 --vms 40 --speed 8 --brief --json` ran three times for each, in turn,
+on an otherwise idle virtual machine with 32 cores of an AMD EPYC. Every run was `ok`, with no false alarm. Cells give the median and the range. Moves go eight times as fast as in a zone, so the controller has more to do than in [the results](../docs/results.md#a-zone-of-stand-ins).
+
+| | f0f1ece6 | 5c9c7cef |
+| --- | --- | --- |
+| From a free slot to its order: p99, s | 3.6 (2.1 to 4.4) | 4.8 (4.7 to 6.2) |
+| Controllers' cores | 1.89 (1.84 to 2.03) | 2.06 (2.04 to 2.12) |
+| Largest controller, MiB | 1,598 (1,596 to 1,723) | 1,878 (1,763 to 1,995) |
+| Status: p99, s | 0.52 (0.36 to 1.66) | 0.43 (0.42 to 0.46) |
+| Takeover, s | 9.05 (8.81 to 9.06) | 9.13 (8.82 to 9.22) |
+| Moves | 6,223 (6,084 to 6,503) | 6,194 (6,104 to 6,581) |
+
+The first three rows are worse in every run. In the others the ranges overlap.
+
+`decant-lab night --zone --seed 9001` is `ok` at f0f1ece6 and at aff92364, with the very same night: 4.13 hours, and 1.106 moves a VM. It took 454 and 605 s of one core, and its slowest step 246 and 262 ms.
+That is one run each, at different times on a crowded machine, so the times are no measure of a cost.
