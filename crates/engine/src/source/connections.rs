@@ -45,8 +45,7 @@ struct Socket {
     /// Whether the socket would take a whole frame. A lease clears this, and `epoll` or the worker
     /// sets it.
     has_room: bool,
-    /// The size of the frame that a worker is making for it, if one has leased it.
-    leased_bytes: Option<usize>,
+    is_leased: bool,
     /// How many bytes TCP had delivered when that was last read.
     delivered: Option<u64>,
 }
@@ -62,7 +61,7 @@ pub struct Lease {
 #[derive(Clone, Copy, Default)]
 pub struct Backpressure {
     pub streams: usize,
-    /// Those that hold a frame or more that TCP has yet to send, or that the window keeps idle.
+    /// Those that hold a frame or more that TCP has yet to send.
     pub full: usize,
     /// Those that have room and no worker.
     pub free: usize,
@@ -99,7 +98,8 @@ impl Machine {
     pub fn await_empty_sockets(&self, min_rtt: Duration, stuck: &mut StuckSockets) {
         let mut emptying = Emptying::new(min_rtt, stuck, Instant::now());
         loop {
-            let sockets = self.lock().senders();
+            let sockets =
+                Vec::from_iter(self.lock().sockets.iter().map(|(&id, it)| (id, it.sender.clone())));
             let fills = sockets.into_iter().map(|(id, sender)| Fill {
                 id,
                 held: sender.queues().unacknowledged,
@@ -142,7 +142,7 @@ impl Cancel for Machine {
 impl Connections {
     pub fn add(&mut self, id: StreamId, sender: Sender) {
         self.sockets
-            .insert(id, Socket { sender, has_room: true, leased_bytes: None, delivered: None });
+            .insert(id, Socket { sender, has_room: true, is_leased: false, delivered: None });
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<Sender> {
@@ -161,35 +161,33 @@ impl Connections {
         self.sender(self.source.pool()?.control())
     }
 
-    pub fn senders(&self) -> Vec<(StreamId, Sender)> {
-        self.sockets.iter().map(|(&id, socket)| (id, socket.sender.clone())).collect()
+    pub fn senders(&self) -> Vec<Sender> {
+        self.sockets.values().map(|socket| socket.sender.clone()).collect()
     }
 
-    /// Leases the stream with the shortest queue, among those that have room for a frame.
+    /// Leases the stream with the shortest queue, among those that have room.
     pub fn lease(
         &mut self,
         is_retransmission: bool,
-        frame_bytes: usize,
         now: Instant,
     ) -> (Option<Lease>, Backpressure) {
         let Some(pool) = self.source.pool() else { return Default::default() };
         let carriers = pool.carriers(is_retransmission, now);
-        let stream = pool.least_queued(self.free(&carriers, is_retransmission), now);
+        let stream = pool.least_queued(self.free(&carriers), now);
         self.unserved = stream.is_none().then_some(is_retransmission);
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
-            (socket.has_room, socket.leased_bytes) = (false, Some(frame_bytes));
+            (socket.has_room, socket.is_leased) = (false, true);
             Lease { stream, sender: socket.sender.clone(), is_bulk: pool.is_bulk(stream) }
         });
         let sockets = carriers.iter().filter_map(|id| self.sockets.get(id));
-        let unleased = sockets.filter(|socket| socket.leased_bytes.is_none()).count();
-        let free = self.free(&carriers, is_retransmission).count();
-        (lease, Backpressure { streams: carriers.len(), full: unleased - free, free })
+        let full = sockets.filter(|socket| !(socket.has_room || socket.is_leased)).count();
+        (lease, Backpressure { streams: carriers.len(), full, free: self.free(&carriers).count() })
     }
 
     pub fn release(&mut self, lease: &Lease, has_room: bool) {
         if let Some(socket) = self.sockets.get_mut(&lease.stream) {
-            socket.leased_bytes = None;
+            socket.is_leased = false;
             socket.has_room |= has_room;
         }
     }
@@ -218,21 +216,13 @@ impl Connections {
         let Some((is_retransmission, pool)) = self.unserved.zip(self.source.pool()) else {
             return false;
         };
-        let has_stream =
-            self.free(&pool.carriers(is_retransmission, now), is_retransmission).next().is_some();
+        let has_stream = self.free(&pool.carriers(is_retransmission, now)).next().is_some();
         self.unserved.take_if(|_| has_stream).is_some()
     }
 
-    fn free(
-        &self,
-        carriers: &[StreamId],
-        is_retransmission: bool,
-    ) -> impl Iterator<Item = StreamId> {
-        let unsent_bytes = self.sockets.values().filter_map(|socket| socket.leased_bytes).sum();
-        let admitted = (self.source.pool())
-            .map(|pool| pool.within_window(carriers.into(), is_retransmission, unsent_bytes));
-        let is_free = |socket: &Socket| socket.has_room && socket.leased_bytes.is_none();
-        admitted.into_iter().flatten().filter(move |id| self.sockets.get(id).is_some_and(is_free))
+    fn free(&self, carriers: &[StreamId]) -> impl Iterator<Item = StreamId> {
+        let is_free = |socket: &Socket| socket.has_room && !socket.is_leased;
+        carriers.iter().copied().filter(move |id| self.sockets.get(id).is_some_and(is_free))
     }
 }
 

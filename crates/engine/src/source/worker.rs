@@ -25,13 +25,11 @@ use parking_lot::Mutex;
 
 use super::buffer_pool::{BufferPool, Buffers};
 use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
-use super::connections::{self, Backpressure, Connections, Lease, Machine};
+use super::connections::{self, Backpressure, Lease, Machine};
 use super::cores::{CORES, Core};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
-use crate::link::SocketQueues;
 use crate::{Error, Move};
-use decant_core::source::{SHORT_FRAME_BYTES, Window};
 use decant_core::timeout::TICK;
 
 /// A move with fewer streams than this still has use for as many workers, which also scan.
@@ -42,6 +40,8 @@ pub fn count(this: &Move) -> usize {
     CORES.count().clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
 }
 
+/// Shorter frames would cost more in system calls than they save in page-fault latency.
+const MIN_FRAME_BYTES: usize = 32 << 10;
 const LARGE_FRAME_BYTES: usize = MAX_LARGE_DATA_PAGES as usize * PAGE_BYTES;
 
 /// Below this many bytes a second, hashing every page takes under a tenth of a core.
@@ -71,8 +71,6 @@ pub struct Workers {
     /// How many workers have a frame in hand. Each looks for another task afterwards.
     senders: AtomicUsize,
     waiting_frames: AtomicUsize,
-    /// The congestion window, as last read.
-    window: Mutex<Window>,
     /// A moving average over recent pages, after zero pages are left out and the rest are encoded.
     wire_bytes_per_page: AtomicUsize,
 }
@@ -98,7 +96,6 @@ impl Workers {
             buffer_pool: BufferPool::shared(),
             senders: 0.into(),
             waiting_frames: 0.into(),
-            window: Mutex::default(),
             wire_bytes_per_page: PAGE_BYTES.into(),
         }
     }
@@ -135,24 +132,12 @@ impl Workers {
     /// Tells the link what the sockets hold, and works out what the destination holds.
     pub fn read_socket_queues(&self) {
         let connections = self.machine.lock();
-        self.read_window(&connections);
         let (senders, in_flight) = (
             connections.senders(),
             connections.source.pool().map_or(0, |pool| pool.bytes_in_flight()),
         );
-        let is_slow = connections.source.pool().is_some_and(|pool| pool.has_slow_batch());
         drop(connections);
-        let readings = Vec::from_iter(
-            senders.iter().map(|(id, it)| (*id, it.queues(), is_slow && it.is_peer_full())),
-        );
-        let (flow, mut queues) = (&self.dialer.flow, SocketQueues::default());
-        let mut connections = self.machine.lock();
-        for (id, reading, is_peer_full) in readings {
-            let undelivered = if is_peer_full { 0 } else { reading.unacknowledged };
-            connections.source.on_undelivered(id, undelivered);
-            queues = queues + reading;
-        }
-        drop(connections);
+        let (flow, queues) = (&self.dialer.flow, connections::socket_queues(&senders));
         let relayed = connections::socket_queues(&self.dialer.relayed.senders());
         flow.on_socket_queues(queues + relayed);
         // TCP has delivered these bytes, and the destination has yet to place them. Even one that
@@ -160,10 +145,6 @@ impl Workers {
         let delivered = in_flight.saturating_sub(queues.unacknowledged);
         let queued = delivered.saturating_sub(senders.len() * self.frame_bytes() / 2);
         *self.destination_queue.lock() = flow.time_for(queued);
-    }
-
-    fn read_window(&self, connections: &Connections) {
-        *self.window.lock() = connections.source.pool().map(|it| it.window()).unwrap_or_default();
     }
 
     /// Runs one worker until the session ends.
@@ -235,9 +216,7 @@ impl Workers {
         if self.is_stopped.load(Relaxed) {
             return false;
         }
-        let (lease, backpressure) =
-            connections.lease(is_retransmission, frame_bytes, Instant::now());
-        self.read_window(&connections);
+        let (lease, backpressure) = connections.lease(is_retransmission, Instant::now());
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
@@ -247,7 +226,7 @@ impl Workers {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
             }
-            lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(SHORT_FRAME_BYTES));
+            lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
             self.senders.fetch_add(1, Relaxed);
             self.send(core, &lease, backpressure, id, &batch, buffers);
             self.senders.fetch_sub(1, Relaxed);
@@ -378,10 +357,9 @@ impl Workers {
 
     fn frame_bytes(&self) -> usize {
         let is_forced = self.dialer.host.forces_large_frames.load(Relaxed);
-        let bytes = self.window.lock().frame_bytes(self.dialer.flow.frame_bytes());
-        match if is_forced { LARGE_FRAME_BYTES } else { bytes } {
+        match if is_forced { LARGE_FRAME_BYTES } else { self.dialer.flow.frame_bytes() } {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
-            bytes => bytes.min(MAX_FRAME_BYTES),
+            bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
         }
     }
 
