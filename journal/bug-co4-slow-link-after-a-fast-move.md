@@ -8,4 +8,4 @@
 
 **Test.** `a_link_that_is_slow_as_a_whole_is_kept_full_and_is_not_flooded_with_replacements` in `core/src/source/pool/tests.rs`. `outsider/slow-link-after-a-fast-move.py` has not run since the fix: it needs a move of 6 Gbit/s first, and the machine was too busy. Its `control` completed in 45 s at 4.9 Mbit/s, with no page sent twice.
 
-**Still open.** That fix [was undone](congestion-window.md), with its unit tests. The script is expected to fail.
+**Still open.** That fix [was undone](congestion-window.md), with its unit tests. So was [a second](congestion-window.md#a-second-attempt-narrow-only-on-a-slow-path), with which the script passed three runs of three. The script is expected to fail.

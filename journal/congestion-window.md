@@ -33,3 +33,24 @@ Sixteen moves with two short frames each still overflowed a queue of 375 kB. And
   And with short queues the guest faults faster, which showed an older waste: each answer was sent twice on the only connection.
 
 **Cost.** A fast move takes some eight round trips to reach full frames. On a long path the window opens a little more slowly than TCP's own; that was not measured, since this kernel has no `netem`. [The timings](cost-of-the-fixes.md) have the rest.
+
+## A second attempt: narrow only on a slow path
+
+The commit "Try a congestion window that narrows only on a slow path" has its code, and the next one undoes it.
+
+The window only grew, until a batch had stayed in the source's own socket for 300 ms while TCP's window was open (`tcpi_snd_wnd`) and something still got through. Then it worked as above, for 10 s.
+Without that last condition a cut engaged it too, and the simulator's search for the one working connection took 1.6 s against a bound of 1.5.
+
+It ended both bugs, in three runs of three each. CO4's move completed at 5.0 Mbit/s, with 24 MiB sent. CO5 had no failure, faults of at most 0.7 s, 158 to 206 MiB sent, and an agent of at most 141 MiB.
+
+The bar was that the two tests of `paging::` be no slower. Each pair ran side by side, at a load of 33 to 96 on 32 cores. Seconds without the window, and with it:
+
+| | huge pages | small pages |
+| --- | --- | --- |
+| Before the last condition; the two programs were built with unlike settings | 196, failed; 259, 265; 89, 96; 139, 134 | 234, 259; 116, 121; 96, 106; 202, 204 |
+| The final code, built alike | 286, 286; 218, failed; 226, 233 | 71, 76; 181, 182; 82, 87 |
+
+Moves no longer crawled. But the window was slower in 10 of the 12 pairs that ended, by a median of 4%, and both failures were on its side. So it stays out.
+Neither failure points at it: in one a connection timed out in the first move, and in the other the controller refused an order since the VM was on its way.
+
+We guess that the 4% is the start at 128 KiB, whose short frames a guest of 16 MiB hardly outgrows. Next, measure that on a quiet machine, with a first window of 1 MiB.
