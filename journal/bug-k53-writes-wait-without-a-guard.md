@@ -6,7 +6,10 @@
 
 **Cause.** The VMM keeps its userfaultfd for life, so the kernel releases nothing when the other holders die.
 
-**Still open.** The next agent lifts the protection before it does anything else, and systemd starts one in half a second. A second userfaultfd that only the agent and the guard hold would end the case
-of two kills, but not of two freezes. It would take an injection for every move, also into VMMs that need none today.
+**Still open.** The next agent lifts the protection before it does anything else, and systemd starts one in half a second.
+
+**A userfaultfd that only the agent and the guard hold** was tried in a prototype outside decant, with synchronous protection on Linux 7.3. A waiting write went on once both holders were killed. It still waited if one or both were only stopped.
+And RAM takes one userfaultfd at a time: a second registration failed with `EBUSY`. So a frozen holder would keep the next agent from releasing the writes, which today it can, through the VMM's own.
+That would save half a second after two kills, and make a freeze last for good. It was not built.
 
 **Test.** `known_issue_k53_…` in `lab/tests/lab/older_kernels.rs`. It requires that a write waits, so a fix fails it, and then that the next agent releases it.

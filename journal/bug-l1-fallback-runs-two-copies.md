@@ -90,6 +90,7 @@ Only read: an escort that keeps failing, say to give autostart back, bars moves 
 **Second reader, of the renamed domain.** Found no fault. The search takes its two locks in the order that `begin` does, and an escort that has ended always has an answer, so no move is newly barred but the one meant. `queued-call.py renamed` and `deleted-shown` each passed once; neither was run without its mend again.
 
 **Still open.** A caller that is not peer to peer makes the Finish call itself, on a connection that the proxy never sees, and libvirt's client reports that error whatever Confirm then says. So no answer of the proxy's can tell it that the guest has moved (`lost-finish.py answer`).
+Both answers were tried, by a relay that replaced Confirm's reply. After a success, and after an error that said so, `virsh` printed Finish's error alone, and exited with 1.
 The proxy could only refuse all such callers, or move them to `--p2p` against their word, which needs credentials that the source may not have.
 
 **Second reader, of the files without locks.** The engine's barred copy loaded an image's bitmaps again if it was resumed before the destination had opened it, and stored them under the guest as it ended (`barred-copy-stores-bitmaps.sh`).

@@ -10,3 +10,6 @@
 
 **Beside it,** the same tester read that the answer ignored the warning `not-defined`, so that a source could drop the only definition. The outcome now stores that, and such a source gets no answer
 (`a_source_is_not_told_to_drop_a_definition_that_the_destination_has_refused`). A lost VM that is listed on its source now names the host on which it last ran.
+
+**Under the proxy** the destination's reboot was enough, as a reader suspected and a tester then showed (RQ2, RQ5). There the source asks the destination's agent, whose records were in `/run`.
+That agent now syncs a list of the last 1,024 moves whose guests never ran there, in `/var/lib/libvirt/decant-unused-arrivals` (`proxy/both-hosts-reboot.py`).

@@ -7,7 +7,6 @@
 **Cause.** Such a call was passed on, and no agent reports a move that libvirt makes by itself.
 
 **Fix.** QEMU's stream serves it, under decant's own handover, so it is reported like any other. "Start postcopy" lifts the stream's downtime limit.
-To report libvirt's moves as well was not built: they raise no epoch, and the controller goes by epochs to tell which copy is stale.
 
 **Cost.** A domain that the engine declines has no postcopy under Nova. Forcing a busy one pauses it for its dirty memory over the link's rate.
 
@@ -15,4 +14,6 @@ To report libvirt's moves as well was not built: they raise no epoch, and the co
 
 **An overcommitted destination** still had Nova's calls passed on, or refused if the domain had a TPM. The cloud has placed the guest, and QEMU's stream needs nothing of the agent's, so its capacity no longer counts there (`declined-job.py`).
 
-**Still open.** A call that is still passed on, as `virsh migrate` without `--p2p` is, is in no report (`reported.py libvirt`). Of a drain's own moves, that leaves a guest that is stopped on an I/O error, and TLS with `plaintext = true`.
+**A call that is still passed on,** as `virsh migrate` without `--p2p` is, is listed by its source once it has completed or its guest has stayed (`reported.py libvirt`).
+We had feared that the controller would misjudge a move that raises no epoch. But it takes one host's word as hearsay, which it shows in `migration list` and `report`, and does not act on.
+So `rebalance back` leaves such a move out. It has no figures but its time, and one that is under way, held or lost is not listed.

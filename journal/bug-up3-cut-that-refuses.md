@@ -14,7 +14,7 @@
 
 | option | why not |
 | --- | --- |
-| Take no refusal for an answer | That is A6 again, which kills a guest whose pages are all there. |
+| Take no refusal for an answer | Built and run. `refusing-cut.py reset` passed, and `agent-down-in-postcopy.py` killed a guest whose pages were all there, which is A6 again. |
 | Have another process keep the agent's port open | The next agent could not bind it, or would share its callers with that process. |
 | Probe a second port | Every fleet's firewall would need it, and a rule for decant's own ports would still pass. |
 | Kill the guest when the source is heard again | It loses a VM that could run, only to make an old answer true. |

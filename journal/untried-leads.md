@@ -18,8 +18,6 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 ## The proxy and the controller
 
-- After a source's power cut in a passed-on postcopy, nothing was seen to end the guest on its destination.
-- [RC3](bug-rc3-only-disk-stays-aside.md) under the proxy may need only the destination's reboot, since `keep_tidying` gives up on `Arrival::Unknown`.
 - A revocation list of over 1.5 MiB, which etcd refuses, would reach the other controllers only through the agents.
 - A VM that is booted afresh where it was lost may be sent "back".
 - A leader of f0f1ece6 would list a vanished domain as `failed`.

@@ -66,7 +66,7 @@ def test():
         a.virsh("destroy web")
         a.slow(None)
         wait(lambda: b.state() == "undefined", 60, "b's copy to end")
-        CASE == "recorded" and wait(lambda: os.path.exists(f"{b.dir}/run/decant/state/unused-arrivals"), 60, "b's record")
+        CASE == "recorded" and wait(lambda: os.path.exists(f"{b.dir}/var/lib/libvirt/decant-unused-arrivals"), 60, "b's record")
         CASE in ("unvouched", "recorded") and (b.kill("agent"), b.start("agent"))
         CASE in ("doubted", "unattended", "unwitnessed") and b.start("agent")
         if CASE == "disowned":

@@ -179,7 +179,8 @@ impl Agent {
             (*self.scanned_us.lock(), self.start_lock.refuses_starts());
         let was_drained = self.start_lock.was_drained();
         // Migrations are read next, so that no VM's state lags behind its migration's.
-        let migrations = self.moves().iter().map(|it| it.migration()).collect();
+        let passed_on = crate::domains::passthrough::ended::list();
+        let migrations = self.moves().iter().map(|it| it.migration()).chain(passed_on).collect();
         let booting = self.booting.lock().clone();
         let host = self.fresh_host();
         let mut vms = host.vms(&self.config.name);

@@ -44,7 +44,7 @@ pub fn serve(
     identity: Option<Identity>,
 ) -> Arc<Passages> {
     let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
-    let passages = Passages::recover(libvirt, peers.clone(), &agent.config.state_dir);
+    let passages = Passages::recover(libvirt, peers.clone(), &agent.config);
     let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));

@@ -118,6 +118,12 @@ impl DomainCopy {
         Ok(())
     }
 
+    /// The side that a move's guard has recorded behind this agent's back, if any.
+    pub fn side_by_guard(&self) -> Option<Side> {
+        let record = self.record.lock();
+        Some(Record::load(&self.file).ok()??.side).filter(|it| *it != record.side)
+    }
+
     /// Nothing changes unless the record could be saved.
     pub fn change(&self, change: impl FnOnce(Record) -> Record) -> Result<(), Error> {
         let mut record = self.record.lock();

@@ -15,7 +15,7 @@ use rustix::net::{SocketAddrUnix, bind};
 use serde_json::json;
 
 use crate::workarounds::tpm_placeholder;
-use crate::{DiskOwner, Libvirt, definition, find_qemu, resume_blocker, start_blocker};
+use crate::{DiskOwner, Libvirt, definition, find_qemu, resume_blocker, start_blocker, suspension};
 
 /// The flags with which a job is opened and ended.
 pub const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
@@ -166,13 +166,20 @@ fn connect(libvirt: &Libvirt, domain: &Domain) -> Result<Connection, Error> {
     Ok(connection)
 }
 
+/// libvirt resumes a guest that was suspended under the job, so that one is paused again.
+fn cancel(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let is_suspended = suspension::is_paused_under_job(domain) && !suspension::is_forced(domain);
+    connection.confirm(domain, JOB, true)?;
+    if is_suspended { connection.suspend(domain) } else { Ok(()) }
+}
+
 impl Drop for Job {
     fn drop(&mut self) {
         // Once QEMU has ended, the domain's job may be another client's, for a later QEMU.
         if let Some((domain, qemu)) = self.cancels.take()
             && qemu.is_alive()
             && !self.connection.is_closed()
-            && let Err(error) = self.connection.confirm(&domain, JOB, true)
+            && let Err(error) = cancel(&mut self.connection, &domain)
         {
             tracing::warn!(vm = domain.name, %error, "cannot cancel a migration's job");
         }

@@ -673,7 +673,12 @@ impl Vmm for Departure {
         }
         // The lock is kept, so that the guard takes no new job meanwhile.
         let mut job = job.take().expect("it was just opened");
-        self.take_steps("resume", &mut job, &RUN_AGAIN)?;
+        let mut steps = RUN_AGAIN.to_vec();
+        // The move's guard has given the guest back, so any pause or resume since is an operator's.
+        if self.copy.side_by_guard() == Some(Side::Source(Pause::None)) {
+            steps.retain(|it| !matches!(it, Step::Resume));
+        }
+        self.take_steps("resume", &mut job, &steps)?;
         self.copy.change(|record| Record { is_suspended: false, ..record })?;
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.copy.announce(&mut job);

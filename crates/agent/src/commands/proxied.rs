@@ -36,7 +36,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 impl Agent {
     /// What became of a move on this host. Only its other host is told.
     pub fn arrival(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
-        if arrivals::has_ended_unused(&self.config.state_dir, id) {
+        if arrivals::has_ended_unused(id) || self.never_ran.lock().contains(&id) {
             return Arrival::NeverRan;
         }
         let migration = self.find(id).map(|it| it.migration());
@@ -64,11 +64,14 @@ impl Agent {
 
     /// Does for [leftovers](leftover) what a controller would, for as long as the agent exists.
     pub fn keep_tidying(this: &Weak<Self>, peers: &Peers) {
-        let mut unknown = BTreeSet::new();
+        let (mut unknown, mut noted) = (BTreeSet::new(), BTreeSet::new());
         while let Some(agent) = this.upgrade() {
             let Ok(libvirt) = agent.libvirt().cloned() else { return };
             let untidy = agent.untidy(&agent.host.lock().inventory);
+            let unused = agent.unused_arrivals();
             drop(agent);
+            unused.difference(&noted).copied().for_each(arrivals::note_unused);
+            noted = unused;
             unknown.retain(|id| untidy.contains(id));
             for id in untidy {
                 let Some(it) = leftover::asked(id).filter(|_| !unknown.contains(&id)) else {
@@ -83,6 +86,15 @@ impl Agent {
             }
             std::thread::sleep(TIDY_INTERVAL);
         }
+    }
+
+    /// The moves to this host whose guests never ran here.
+    fn unused_arrivals(&self) -> BTreeSet<MigrationId> {
+        let is_unused = |it: &Migration| {
+            it.destination == self.config.name
+                && it.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Stayed)
+        };
+        self.moves().iter().map(|it| it.migration()).filter(is_unused).map(|it| it.id).collect()
     }
 
     /// How this host reaches the destinations of its proxy's callers.

@@ -32,7 +32,7 @@ impl DiskOwner {
     }
 
     /// The same, but for the disks that are `copied`, by their targets. No other host's QEMU has those.
-    pub(crate) fn of_all_but(
+    pub fn of_all_but(
         libvirt: &mut Connection,
         xml: &DomainXml<'_>,
         copied: &[&str],

@@ -304,6 +304,10 @@ impl Passage {
         let is_unanswered = self.must_ask(here) && there == There::Silent;
         self.is_prompt &= !is_late && !is_unanswered;
         let action = match here {
+            // The guest may yet move, though the call has lost a libvirtd.
+            Here::Postcopy if self.terms.is_peer_to_peer && self.reply == Some(false) => {
+                return (Action::Wait, None);
+            }
             _ if here.has_job() => return (Action::Wait, self.reply.map(|_| Answer::AsReplied)),
             Here::Intact if self.may_be_queued && idle < JOB_WAIT => return (Action::Wait, None),
             Here::Intact | Here::Interrupted => Action::Keep,

@@ -9,6 +9,7 @@ use decant_libvirt::Domain;
 use serde::{Deserialize, Serialize};
 
 use super::Terms;
+use crate::DiskOwner;
 use crate::definition::Stamp;
 
 /// Has a record for each domain. They outlive a reboot, as the definitions do.
@@ -19,6 +20,9 @@ const DIRECTORY: &str = "/var/lib/libvirt/decant-escorted";
 pub struct Record {
     /// Chosen by the proxy.
     pub id: MigrationId,
+    /// When the call was admitted, by this host's clock. Release 0.2 did not record that.
+    #[serde(default)]
+    pub began_ms: Option<u64>,
     /// The domain's name.
     pub name: String,
     /// The domain's UUID.
@@ -51,6 +55,9 @@ pub struct Record {
     pub checkpoints: Vec<String>,
     /// Its qcow2 files whose locks do not reach the destination.
     pub unlocked_files: Vec<PathBuf>,
+    /// Of the files that the destination shares.
+    #[serde(default)]
+    pub disk_owners: Vec<DiskOwner>,
     /// Whether the call gains `VIR_MIGRATE_PAUSED`, and the destination's agent resumes the guest.
     pub arrives_paused: bool,
     /// Whether the guest ran when the call came.

@@ -13,10 +13,13 @@ use crate::disks::bitmap_storage::{NodesWithBitmaps, spares, store_again};
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::job::{JOB, Job};
 use crate::workarounds::stuck_migration;
-use crate::{DomainQemu, Libvirt, resume_blocker, suspension};
+use crate::{DiskOwner, DomainQemu, Libvirt, resume_blocker, suspension};
 
 /// How long an event may come after the state that it announces.
 const EVENT_DELAY: Duration = Duration::from_secs(5);
+
+/// A postcopy that libvirt calls failed, and that sends nothing for this long, needs its caller.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Two of `virDomainPausedReason`.
 const IN_POSTCOPY: i32 = 12;
@@ -28,6 +31,8 @@ pub struct SourceCopy {
     connection: Connection,
     domain: Domain,
     record: Record,
+    /// What QEMU had sent in postcopy at the last look, and since when.
+    progress: Option<(u64, Instant)>,
 }
 
 impl SourceCopy {
@@ -37,7 +42,7 @@ impl SourceCopy {
         connection.follow(domain.uuid);
         connection.subscribe()?;
         let (libvirt, record) = (libvirt.clone(), record.clone());
-        Ok(Self { libvirt, connection, domain, record })
+        Ok(Self { libvirt, connection, domain, record, progress: None })
     }
 
     /// Whether events are lost from here on.
@@ -127,6 +132,7 @@ impl SourceCopy {
             (Some(State::ShutOff { has_migrated: true }), _) => Here::Migrated,
             (None | Some(State::ShutOff { .. }), _) => Here::Ended,
             (Some(State::Paused(Other(IN_POSTCOPY))), _) => Here::Postcopy,
+            (Some(State::Paused(Other(POSTCOPY_FAILED))), _) if self.goes_on()? => Here::Postcopy,
             (Some(State::Paused(Other(POSTCOPY_FAILED))), _) => Here::PostcopyPaused,
             _ if self.sent_bytes()?.is_some() => Here::Migrating,
             _ if self.is_sent()? => Here::Sent,
@@ -153,8 +159,20 @@ impl SourceCopy {
         Ok(reply["status"].as_str().unwrap_or_default().to_owned())
     }
 
+    /// libvirt also calls a postcopy failed that has only lost a libvirtd, and that QEMU sees through.
+    fn goes_on(&mut self) -> Result<bool, Error> {
+        let migration = self.connection.qmp(&self.domain, "query-migrate", json!({}))?;
+        let sent = migration["ram"]["transferred"].as_u64().unwrap_or(0);
+        self.progress.take_if(|it| it.0 != sent);
+        let (_, since) = self.progress.get_or_insert((sent, Instant::now()));
+        Ok(matches!(migration["status"].as_str(), Some("postcopy-active" | "completed"))
+            && since.elapsed() < STALL_TIMEOUT)
+    }
+
     fn is_sent(&mut self) -> Result<bool, Error> {
         match &*self.status("query-status")? {
+            // libvirt has missed the start of this postcopy, and so will never recover it.
+            "finish-migrate" if self.status("query-migrate")? == "postcopy-paused" => Ok(true),
             "finish-migrate" => {
                 let has_failed = stuck_migration::is_stuck(&mut self.connection, &self.domain)?;
                 if has_failed { Ok(false) } else { Err(Error::StillSending) }
@@ -182,7 +200,7 @@ impl SourceCopy {
 
     /// Undoes both guards, and resumes a guest that the migration has paused.
     pub fn keep(&mut self, here: Here, owes_autostart: bool) -> Result<(), Error> {
-        let Self { libvirt, connection, domain, record } = self;
+        let Self { libvirt, connection, domain, record, .. } = self;
         libvirt.put_back_disks(domain)?;
         definition::put_back_autostart_once(domain)?;
         if owes_autostart {
@@ -224,6 +242,7 @@ impl SourceCopy {
     pub fn retire_definition(&mut self, is_replaced: bool, is_spare: bool) -> Result<(), Error> {
         let latest = self.latest_stamp()?;
         let Self { connection, domain, record, .. } = self;
+        DiskOwner::restore_all(&record.disk_owners);
         note_completion(domain);
         if record.autostart && definition::is_unchanged(domain, Some(latest))? {
             definition::set_autostart(connection, domain, false)?;

@@ -2,7 +2,8 @@
 //!
 //! It cannot activate its block nodes, and then stays in the state `finish-migrate`, which no command
 //! of the monitor ends. Its debugger's `continue` does, by the very call that QEMU has skipped. See
-//! `journal/bug-l38-blocker-freezes-a-failed-stream.md`.
+//! `journal/bug-l38-blocker-freezes-a-failed-stream.md`. So does any QEMU whose postcopy has broken
+//! before libvirt knew of it.
 
 use std::time::{Duration, Instant};
 
@@ -24,8 +25,10 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// Whether a QEMU that was seen in `finish-migrate` would stay there.
 pub(crate) fn is_stuck(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
     let migration = connection.qmp(domain, "query-migrate", json!({}))?;
-    Ok(matches!(migration["status"].as_str(), Some("failed" | "cancelled"))
-        && resume_blocker::follows_stream(connection, domain)?)
+    match migration["status"].as_str() {
+        Some("failed" | "cancelled") => resume_blocker::follows_stream(connection, domain),
+        status => Ok(status == Some("postcopy-paused")),
+    }
 }
 
 /// Does what such a QEMU would have done with no blocker, which must be down by now: it takes its

@@ -91,7 +91,7 @@ impl Agent {
             let is_prepared = arriving.is_some();
             let awaits_hand_over = !is_prepared && !request.needs_no_hand_over;
             let announced = Announced { id, uuid, is_prepared, awaits_hand_over, claim };
-            arrivals::follow(libvirt, &self.config.state_dir, announced).map_err(internal)?;
+            arrivals::follow(libvirt, announced).map_err(internal)?;
             // Afterwards, so that a stop either waits for the arrival or is seen here.
             if awaits_hand_over {
                 self.check_not_stopping().inspect_err(|_| arrivals::on_hand_over(uuid))?;

@@ -7,10 +7,11 @@ use decant_api::proxy::{Copies, Unserved};
 use decant_domain::definition::{self, Stamp};
 use decant_domain::passthrough::{self, Passage, Record, has_safe_multifd};
 use decant_domain::workarounds::interrupts;
-use decant_domain::{Definition, DomainQemu, Examined};
+use decant_domain::{Definition, DiskOwner, DomainQemu, Examined};
 use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
 
 use super::{CALL_DELAY, Passages};
+use crate::epochs::now_ms;
 use crate::grant::VirshError;
 use crate::peers::{Destination, PeerError};
 
@@ -160,9 +161,11 @@ impl Admission<'_> {
             }
         }
         libvirt.check_no_lazy_refcounts(connection, domain)?.map_err(Refusal::Unmovable)?;
+        let disk_owners = self.shared_disks_owners(connection)?;
         self.announce(id, self.describe(connection, images)?, risk.is_some())?;
         Ok(Record {
             id,
+            began_ms: Some(now_ms()),
             name: domain.name.clone(),
             uuid: call.uuid.clone(),
             qemu,
@@ -180,12 +183,23 @@ impl Admission<'_> {
             autostart: connection.is_persistent(domain)? && connection.autostart(domain)?,
             checkpoints,
             unlocked_files,
+            disk_owners,
             arrives_paused: may_miss_growth,
             was_running: connection.state(domain)? == State::Running,
             is_live: call.is_live,
             stays_paused: call.stays_paused,
             was_never_held: true,
         })
+    }
+
+    fn shared_disks_owners(&self, connection: &mut Connection) -> Result<Vec<DiskOwner>, Refusal> {
+        let copied = match &self.call.copies {
+            Copies::None => Vec::new(),
+            Copies::Whole(all) | Copies::Top(all) if all.is_empty() => return Ok(Vec::new()),
+            Copies::Whole(named) | Copies::Top(named) => named.iter().map(String::as_str).collect(),
+        };
+        let xml = connection.xml(&self.domain, XmlView::Live)?;
+        Ok(DiskOwner::of_all_but(connection, &DomainXml::parse(&xml)?, &copied)?)
     }
 
     /// See [`decant_domain::Libvirt::prove_passed_on`].

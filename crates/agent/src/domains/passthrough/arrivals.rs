@@ -1,7 +1,6 @@
 //! Follows each domain that libvirt brings here for a passage, to tell its source if the guest never ran.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
@@ -68,7 +67,7 @@ pub enum Error {
 }
 
 /// Follows the domain's events from now on.
-pub fn follow(libvirt: &Libvirt, state_dir: &Path, announced: Announced) -> Result<(), Error> {
+pub fn follow(libvirt: &Libvirt, announced: Announced) -> Result<(), Error> {
     let Announced { id, uuid, is_prepared, awaits_hand_over, claim } = announced;
     let (thread, mut connection) = (Reserved::new("arrival")?, libvirt.connect()?);
     connection.follow(uuid);
@@ -82,8 +81,7 @@ pub fn follow(libvirt: &Libvirt, state_dir: &Path, announced: Announced) -> Resu
     }
     let stage = if is_prepared { Receiving } else { Expecting };
     arrivals.insert(uuid, Arrival { id, stage, since: Instant::now(), awaits_hand_over });
-    let unused = unused(state_dir);
-    thread.run(move || run(connection, (id, uuid), &unused, claim));
+    thread.run(move || run(connection, (id, uuid), &unused(), claim));
     Ok(())
 }
 
@@ -116,12 +114,18 @@ pub fn never_ran(uuid: Uuid) -> Option<MigrationId> {
 }
 
 /// Whether this agent or an earlier one saw that migration's QEMU end unused, and saw no other start.
-pub fn has_ended_unused(state_dir: &Path, id: MigrationId) -> bool {
-    unused(state_dir).contains(id)
+pub fn has_ended_unused(id: MigrationId) -> bool {
+    unused().contains(id)
 }
 
-fn unused(state_dir: &Path) -> History {
-    History(state_dir.join("unused-arrivals"))
+/// Notes the same of one of decant's own moves.
+pub fn note_unused(id: MigrationId) {
+    unused().set(id, true);
+}
+
+/// It outlasts a reboot, since a source that has lost power puts its disks back only on this word.
+fn unused() -> History {
+    History("/var/lib/libvirt/decant-unused-arrivals".into())
 }
 
 fn is_receiving(arrivals: &BTreeMap<Uuid, Arrival>, uuid: Uuid) -> bool {

@@ -1,6 +1,8 @@
 //! The latest migrations that ended in one way, for whoever asks after a restart of the agent.
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
 use std::path::PathBuf;
 
 use decant_api::MigrationId;
@@ -13,7 +15,7 @@ const LENGTH: usize = 1024;
 /// Keeps one change from undoing another.
 static LOCK: Mutex<()> = Mutex::new(());
 
-/// A file in `state_dir`. It needs no sync, since a migration that it lacks is only in doubt.
+/// A file that is synced at each change. A migration that it lacks is only in doubt.
 pub struct History(pub PathBuf);
 
 impl History {
@@ -23,14 +25,22 @@ impl History {
 
     pub fn set(&self, id: MigrationId, is_in: bool) {
         let (_lock, mut ids) = (LOCK.lock(), self.read());
+        if ids.contains(&id) == is_in {
+            return;
+        }
         ids.retain(|it| *it != id);
         if is_in {
             ids.push_front(id);
             ids.truncate(LENGTH);
         }
-        if let Err(error) = files::write(&self.0, &ids) {
+        if let Err(error) = self.write(&ids) {
             tracing::warn!(%id, path = ?self.0, %error, "cannot note how a migration has ended");
         }
+    }
+
+    fn write(&self, ids: &VecDeque<MigrationId>) -> io::Result<()> {
+        files::write(&self.0, ids)?;
+        self.0.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
     }
 
     fn read(&self) -> VecDeque<MigrationId> {

@@ -2,11 +2,11 @@
 
 mod admission;
 pub mod arrivals;
+pub mod ended;
 mod history;
 mod runner;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ use self::admission::Admitted;
 pub use self::admission::Refusal;
 use self::history::History;
 use super::leftover;
+use crate::config::Config;
 use crate::peers::Peers;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,6 +36,8 @@ const SUSPENDED: &str = "someone has suspended the guest, and libvirt would resu
 
 /// This host's passages: the latest of each domain, by its name.
 pub struct Passages {
+    /// This host's name.
+    host: String,
     libvirt: Libvirt,
     peers: Peers,
     all: Mutex<BTreeMap<String, Arc<OpenPassage>>>,
@@ -70,9 +73,9 @@ pub enum ResolveError {
 
 impl Passages {
     /// Goes on with what an earlier agent recorded.
-    pub fn recover(libvirt: Libvirt, peers: Peers, state_dir: &Path) -> Arc<Self> {
-        let completed = History(state_dir.join("escorted"));
-        let this = Arc::new(Self { libvirt, peers, all: Mutex::default(), completed });
+    pub fn recover(libvirt: Libvirt, peers: Peers, config: &Config) -> Arc<Self> {
+        let (host, completed) = (config.name.clone(), History(config.state_dir.join("escorted")));
+        let this = Arc::new(Self { host, libvirt, peers, all: Mutex::default(), completed });
         for record in Record::load_all() {
             let passage = Passage::recovered(record.terms(), !record.was_never_held);
             let open = OpenPassage::new(record, None, passage, false);

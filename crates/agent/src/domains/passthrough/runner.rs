@@ -8,7 +8,7 @@ use decant_domain::passthrough::{Action, Answer, Error, Here, Passage, Record, S
 use decant_http::AgentClient;
 use parking_lot::MutexGuard;
 
-use super::{CALL_DELAY, HELD, OpenPassage, POLL_INTERVAL, Passages};
+use super::{CALL_DELAY, HELD, OpenPassage, POLL_INTERVAL, Passages, ended};
 use crate::grant;
 use crate::peers::PeerError;
 
@@ -209,6 +209,10 @@ impl Runner {
         if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
             if record.uri.is_some() && decision.1 == Some(Answer::Moved) {
                 self.passages.completed.set(record.id, true);
+            }
+            let has_moved = decision.1 == Some(Answer::Moved);
+            if has_moved || decision.0 == Action::Keep && here.is_resumable() {
+                ended::note(record, &self.passages.host, has_moved);
             }
             self.if_latest(Record::remove);
         }

@@ -315,3 +315,12 @@ fn a_suspend_is_blamed_only_if_its_guest_has_stayed() {
     assert_eq!(answer(false, Ended, NeverRan), Some(Answer::AsReplied));
     assert_eq!(answer(true, Migrated, Runs), Some(Answer::Moved));
 }
+
+#[test]
+fn a_call_that_fails_while_its_postcopy_goes_on_is_answered_by_how_that_ends() {
+    let mut passage = Passage::new(BLOCKED);
+    passage.on_reply(false);
+    assert_eq!(passage.decide(Postcopy, Silent, LATE), (Wait, None));
+    assert_eq!({ passage }.decide(PostcopyPaused, Silent, LATE).1, Some(Answer::AsReplied));
+    assert_eq!(passage.decide(Migrated, Runs, LATE).1, Some(Answer::Moved));
+}

@@ -76,7 +76,8 @@ fn a_lease_follows_its_guest_when_the_destinations_libvirtd_dies() {
 
 /// Nobody holds the lease in the pause, so a cloud may take the guest for dead and start it elsewhere.
 #[test]
-fn a_guest_whose_lease_is_taken_in_the_pause_runs_on_neither_host_until_that_is_free() {
+fn known_issue_a23_a_guest_whose_lease_is_taken_in_the_pause_runs_on_neither_host_until_that_is_free()
+ {
     waits_for_lease("web", false);
 }
 

@@ -1,0 +1,13 @@
+# RQ6. A guest ran nowhere once libvirt had missed the start of its postcopy
+
+**Found by** the tester who checked a record of requests against the promises.
+
+**Showed.** In a call that was passed on, the source's libvirtd died just as QEMU switched to postcopy. The destination's copy ended unused, the source's stayed frozen, and the call hung.
+
+**Cause.** The next libvirtd dropped the job, and QEMU stayed in `finish-migrate`, with its postcopy paused. The agent waited for that state to end.
+
+**Fix.** Such a copy counts as sent, so the usual rule decides on it. If it is to run, [L38](bug-l38-blocker-freezes-a-failed-stream.md)'s way out of that state resumes it.
+
+**Still open.** That QEMU keeps its paused migration, under 10.0 and 11.1. So each later move fails, with the guest running, until the domain is restarted.
+
+**Test.** `proxy/libvirtd-restarts.py switch`.
