@@ -13,7 +13,20 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
-from rig import CALL, FINISH, PASSED_ON, RELAY, REPLY, Host, Mailbox, Message, W, hang_up, main, wait
+from rig import (
+    CALL,
+    FINISH,
+    PASSED_ON,
+    RELAY,
+    REPLY,
+    Host,
+    Mailbox,
+    Message,
+    W,
+    hang_up,
+    main,
+    wait,
+)
 
 
 def migrate(a: Host, to: str, with_postcopy: bool) -> list[str]:

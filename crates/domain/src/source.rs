@@ -43,6 +43,7 @@ use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
 use crate::survey::has_long_job;
+use crate::suspension::is_paused_for;
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status};
 use crate::{resume_blocker, start_blocker, suspension};
@@ -842,11 +843,6 @@ fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
     // The proof of the disks takes the place of libvirt's guess at which are shared.
     let engine = (Vec::new(), flags::LIVE | flags::UNSAFE);
     stream.map_or(engine, |it| (qemu::parameters(it), qemu::flags(it)))
-}
-
-/// Reads libvirtd's status file, which is there while libvirtd is not.
-pub(crate) fn is_paused_for(status: &str, reason: &str) -> bool {
-    status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
 }
 
 fn is_migrating_out(status: &str) -> bool {

@@ -10,7 +10,6 @@ use decant_api::proxy::forced_marker;
 use decant_libvirt::{Domain, DomainXml};
 
 use crate::read_status;
-use crate::source::is_paused_for;
 
 /// Begins the state of QEMU's stream, which is Perform's cookie.
 const COMMENT: &[u8] = b"<!--decant:suspended-->";
@@ -30,6 +29,11 @@ pub(crate) fn end(domain: &Domain) {
 /// Whether the guest is suspended under a migration's job, or is in that migration's own pause.
 pub(crate) fn is_paused_under_job(domain: &Domain) -> bool {
     read_status(domain).is_ok_and(|status| is_paused_for(&status, "migration"))
+}
+
+/// Reads libvirtd's status file, which is there while libvirtd is not.
+pub(crate) fn is_paused_for(status: &str, reason: &str) -> bool {
+    status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
 }
 
 /// Whether a suspend in this move only forces it through.
