@@ -15,7 +15,7 @@ if [ "$1" = ran ]; then
     fine "b has taken its word back"
 fi
 await 60 compgen -G "$W/a/var/lib/libvirt/decant/departures/*.gone" || fail "no handover"
-power_off a; power_off b; power_on a; power_on b; start_agent a
+power_off a; power_off b; power_on a; power_on b; ip neighbour flush all; start_agent a
 await 60 test ! -e "$W/a$file" || fail "a has not set the disk aside"
 ! on a decant doctor --agent-config "$W/a/agent.toml" 2>&1 | grep "rm '$file" || bug "the doctor advises removing the guest's only disk"
 start_agent b

@@ -19,7 +19,7 @@ else
 fi
 await 60 test -e "$W/resumed" || fail "it does not run on b"
 v b qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write -f 8M 1M"' >/dev/null || fail "the write"
-power_off b; [ -z "$relay" ] || end "$relay"; power_on b; start_agent b
+power_off b; [ -z "$relay" ] || end "$relay"; power_on b; on a ip neighbour flush all; ip neighbour flush all; start_agent b
 { await 90 "${resolve[@]}" && await 60 runs a web; } || fail "it does not run on a again"
 await 30 eval "v a qemu-monitor-command web query-named-block-nodes >$W/nodes && ! grep -q decant- $W/nodes" || bug "it keeps a bitmap or a node of decant's"
 v a destroy --graceful web >/dev/null || fail "the stop"
