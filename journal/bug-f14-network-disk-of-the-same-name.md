@@ -20,6 +20,7 @@ The first version failed every move of a qcow2 image to QEMU 10, since an export
 **Cost.** In the pause of a domain with network disks: three calls to libvirt on each host, one or two more for each image, and up to 640 KiB read from each image on each host.
 
 **Still open.** A call that is passed on, where no agent has a turn in the pause (`known_issue_a_call_that_is_passed_on_…`). Before the pause the guest's own writes would look like a difference, and the waiting QEMU's monitor is libvirt's.
-And a clone that differs in none of the blocks, as of a disk that is idle during the move.
+And a clone that differs in none of the blocks, as of a disk that is idle during the move. Comparing all of both images does find one, but in a trial over NBD on a busy machine that took 1.5 s for 256 MiB, which would fall in the pause.
+To refuse every passed-on call with a network disk would stop OpenNebula and CloudStack on Ceph. Comparing blocks before such a call has not been tried.
 
 **Test.** `a_disk_that_has_taken_the_name_or_the_address_…` in `lab/tests/lab/kills/network_disks.rs`, and `libvirt/network-clone.sh`.

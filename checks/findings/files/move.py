@@ -309,7 +309,7 @@ class Move:
         if self.domain.host.qemu(self.name):
             return ""
         # Only the destination knew that, and has forgotten it. So the operator renames the source's files back.
-        if home is self.source and self.destination in self.dark and self.outcome.was_committed:
+        if home is self.source and self.destination in self.dark and (self.outcome.was_committed or FINISH in self.calls_seen):
             for aside in home.path(IMAGES).glob(f"{self.name}-*.decant-old-*"):
                 aside.rename(aside.with_suffix(""))
             self.define_as_kept(home)

@@ -1,14 +1,15 @@
 #!/bin/bash
-# lost-with-local-disk.sh [link|restarted|power-cut [unattended|unmounted] [full]]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
+# lost-with-local-disk.sh [link|restarted|power-cut [unattended|unmounted] [full [PERCENT]]]: a domain with autostart and a local disk writes to that disk in postcopy, and its QEMU then dies.
 # It must not be possible to start it on the disk that lacks those writes.
 #   link       the disk's path is a link, which cannot be set aside
 #   restarted  the source's agent is down, and the old copy is destroyed and started
 #   power-cut  the source loses power first. With `unattended`, the start comes before its agent is back.
-#              With `unmounted`, that agent is back before the disk's file system. With `full`, the source's /var has no room for the move.
+#              With `unmounted`, that agent is back before the disk's file system. With `full`, the source's /var has no room for the move,
+#              not even the PERCENT that ext4 keeps for root.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 mount_images() { on a mount -n --bind "$W/images" /var/lib/libvirt/images || fail "mount"; }
-[ "$3" != full ] || { mkdir -p "$W/a/var" && mkfs.ext4 -q -m 0 "$W/var" 64M && mount -no loop "$W/var" "$W/a/var"; } || fail "ext4"
+[ "$3" != full ] || { mkdir -p "$W/a/var" && mkfs.ext4 -q -m "${4:-0}" "$W/var" 128M && mount -no loop "$W/var" "$W/a/var"; } || fail "ext4"
 host a; host b; file=/var/lib/libvirt/images/web.qcow2
 mkdir "$W/images"; mount_images
 [ "$1" != link ] || on a ln -s real $file
@@ -20,7 +21,7 @@ if [ "$3" = full ]; then
     for size in 1M 1k 1k; do dd if=/dev/zero bs=$size >>"$W/a/var/filler" 2>/dev/null; sync -f "$W/a/var"; done
     ! mkdir "$W/a/var/room" 2>/dev/null || fail "/var is not full"
 fi
-decant vm migrate web --to b --no-wait 2>&1 | grep 'No space left' && bug "it cannot leave a host whose /var is full"
+decant vm migrate web --to b --no-wait 2>&1 | grep -E 'No space left|has no room' && bug "it cannot leave a host whose /var is full"
 to_postcopy web
 throttle a 10mbit
 await 60 advances b web || fail "it does not run on b"
