@@ -41,6 +41,9 @@ Each is of 63 moves, which take about 10 minutes on a machine that is busy with 
 | 1dfdf4ba | 6 | [SO3](bug-so3-passed-on-leaves-a-stale-disk.md); [DI5](bug-di5-stream-loses-variables.md) with no dead agent; a disk that filled just before the definition made libvirt forget the running domain. |
 | 8e31ca30 | 13, of which 7 passed | [SO4](bug-so4-aborted-copy-hangs.md); a stale disk could be started on after a snapshot on a destination that gave the guest back, and after a power cut in Confirm. |
 | Just before f08bb6b6 | 8, none of which passed | [SO5](bug-so5-passed-on-keeps-its-definition.md), in six. The controller's moves by the engine were all refused, since the hosts lacked `nosymfollow` and a hook, which they now have. |
+| aff92364 | 8, of which 7 passed | A destination lost power at Finish, and the source's QEMU was killed. No host could then know where the guest had last run, and the soak lacked the operator's step. |
+| d829439f, with the tests' profile | 8, of which 7 passed | [SO6](bug-so6-failed-copy-hangs.md). The other 503 moves kept every confirmed write. |
 
 **The soak's own mistakes.** The logs that tell where a guest ran were at first not mounted, so it resumed a stale copy itself; a new domain now proves that log. Its bystanders once had autostart, and changed their own files.
 It took for hung a guest that `virsh managedsave` had saved in the pause, and the held copy of a passed-on call, which no report shows. It did not wait for the checkpoints that a restarted agent hands over after such a call.
+Its hosts had no `decant` for the hook `decant-chains` to run. And it did not rename a source's files back when only a destination that had lost power could have known that the guest never ran there.
