@@ -88,8 +88,8 @@ pub enum RequestError {
     #[error("`{vm}` cannot move while it is paused: {reason}")]
     Paused { vm: String, reason: String },
     #[error(
-        "`{vm}` cannot be moved, because {cause}; its guest may have taken the VMM over, so end it \
-         with `decant vm destroy {vm}`"
+        "`{vm}` cannot be moved, because {cause}; unless `state_dir` was changed, its guest may \
+         have taken the VMM over, so end it with `decant vm destroy {vm}`"
     )]
     Unmovable { vm: String, cause: String },
     #[error("`{0}` is not held on this host")]
