@@ -15,3 +15,5 @@ The checker allowed for this after a lost store, but not after an old one. It no
 
 The same record had [a wrong answer](bug-old-store-denies-a-vm.md) that the checker had missed. It now judges each destroy that finds no VM, and rejects that record for it.
 The first row's records that had been made by then were judged again, with no other breach. `selftest.py` had all 60 of its doctored records rejected.
+
+**A second reader** found the change sound, and a little lax: the allowance outlasts `host confirm`, and counts a removal that failed. The check of the list at rest has no such allowance.

@@ -20,7 +20,7 @@ use super::term::Term;
 
 /// An agent reports every second. After this long without a report, by its lane's clock, its host is
 /// unreachable.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A host whose earlier reports are still being taken in is not silent. Only one that lies about its
 /// clock can keep that up for this long.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -109,6 +109,11 @@ impl AgentConnection {
             tried: SetOnce::new(),
             closed: CancellationToken::new(),
         }
+    }
+
+    /// When the agent's last report came.
+    pub fn last_heard(&self) -> Option<Instant> {
+        self.clock.lock().as_ref().map(|&(.., heard)| heard)
     }
 
     /// A client for commands, once the agent has reported. Any sooner, our fencing token would

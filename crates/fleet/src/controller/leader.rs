@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
-use super::agent_connection::AgentConnection;
+use super::agent_connection::{AgentConnection, REPORT_TIMEOUT};
 use super::cpu_limit::limit_cpu;
 use super::lane::Lane;
 use super::pages::Pages;
@@ -197,8 +197,13 @@ impl Leader {
     }
 
     async fn wait_until_isolated(&self) {
-        let mut last_contact = Instant::now();
-        while last_contact.elapsed() < ISOLATION_TIMEOUT {
+        let began = Instant::now();
+        let last_word = || self.connections.lock().values().filter_map(|it| it.last_heard()).max();
+        let mut last_contact = began;
+        // A silent host counts as reachable until its report is overdue.
+        while last_contact.elapsed() + REPORT_TIMEOUT < ISOLATION_TIMEOUT
+            || last_word().unwrap_or(began).elapsed() < ISOLATION_TIMEOUT
+        {
             tokio::time::sleep(TICK).await;
             if !self.read(Fleet::is_isolated) {
                 last_contact = Instant::now();

@@ -27,7 +27,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(105);
 /// How long a rebalance's dry run waits for a new leader to hear from Nova.
 const NOVA_TIMEOUT: Duration = Duration::from_secs(20);
-const NOVA_PACE: Duration = Duration::from_millis(100);
+/// How long a drain's dry run waits for the copies that its VMs have left behind to go.
+const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
+const LOOK_PACE: Duration = Duration::from_millis(100);
 /// So many moves are asked about at once. In a big plan, it is one for each `SOURCES_PER_QUESTION`.
 const MOVES_AT_ONCE: usize = 16;
 const SOURCES_PER_QUESTION: usize = 16;
@@ -74,6 +76,9 @@ type Copies = tokio::sync::Mutex<BTreeMap<String, Vec<Image>>>;
 
 impl Leader {
     pub async fn rehearse_drain(self: &Arc<Self>, host: &str) -> Result<DrainPlan, state::Error> {
+        let cleared =
+            self.until(LOOK_PACE, |fleet| (!fleet.has_copies_leaving(host)).then_some(()));
+        _ = tokio::time::timeout(CLEARING_TIMEOUT, cleared).await;
         let mut inquiry = Inquiry::new(self);
         loop {
             let now_ms = self.term.steady_ms();
@@ -92,7 +97,7 @@ impl Leader {
         self: &Arc<Self>,
         request: &StartRebalance,
     ) -> Result<RebalancePlan, ErrorResponse> {
-        let knows_nova = self.until(NOVA_PACE, |fleet| (!fleet.is_new_to_nova()).then_some(()));
+        let knows_nova = self.until(LOOK_PACE, |fleet| (!fleet.is_new_to_nova()).then_some(()));
         _ = tokio::time::timeout(NOVA_TIMEOUT, knows_nova).await;
         let mut inquiry = Inquiry::new(self);
         loop {

@@ -3,12 +3,20 @@
 use decant_api::Phase;
 use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
 use decant_api::rollout::Unmovable;
+use decant_api::{Vm, VmState};
 
 use super::moves::MoveRecord;
 use super::{Error, Fleet, HostRecord};
 use crate::planner::{self, Refusals, Snapshot};
 
 impl Fleet {
+    /// Whether a VM that runs on this host has left a copy behind, which its source is about to end.
+    pub fn has_copies_leaving(&self, host: &str) -> bool {
+        let is_leaving = |it: &Vm| it.state == VmState::Leaving && self.is_reachable(&it.host);
+        let mut vms = self.hosts.get(host).into_iter().flat_map(|it| it.live_copies());
+        vms.any(|vm| vm.state == VmState::Running && self.copies_of(&vm.spec.name).any(is_leaving))
+    }
+
     /// Closes a host to further VMs.
     pub fn cordon(&mut self, name: &str) -> Result<(), Error> {
         self.known(name)?;
