@@ -26,7 +26,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 
 ## Tests
 
-- `history/stress.py` has run on 79 seeds, but never on 40 with one build and one checker. Seed 9114 had two breaches that looked like the harness's, and its record is lost.
+- Seed 9114 of `history/stress.py` had two breaches that looked like the harness's, and its record is lost.
 - `enroll`'s fixes have not run under a real systemd.
 - The hosts of `hosts.sh` have no cgroups mounted, so no injection works there if the script starts below the top of v1's freezer.
 - A guest that `virsh managedsave` saves on its destination between Finish and the resume is restored paused.
