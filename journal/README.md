@@ -127,6 +127,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A rebalance counts what it has done](counting-a-rebalance.md).
 - [A soak of a domain's files](files-soak.md).
 - [Finish is the handover](finish-is-the-handover.md).
+- [Forty seeds of the history's check](forty-seeds.md).
+- [The checks from outside at aff92364](record-at-aff92364.md).
 
 ## Bugs
 
@@ -134,6 +136,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 
 - [A5](bug-a5-timeout-restarts.md). A paused postcopy's timeout began again with each leader.
 - [A6](bug-a6-agent-down-ends-guest.md). Under the proxy, a source's agent that stayed down ended the guest.
+- [A7](bug-a7-backoff-counts-as-silence.md). TCP's backoff after a cut counted towards the postcopy timeout.
 - [A8](bug-a8-strangers-hold-the-standby-threads.md). Strangers held the standby threads, and no timeout ran.
 - [A10](bug-a10-cut-in-a-copy-stops-the-guest.md). A cut in a disk's copy can stop the guest for 15 s.
 - [A11](bug-a11-thin-pool-filled.md). A copy could fill a thin pool.
@@ -144,6 +147,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A23](bug-a23-no-lease-in-the-pause.md). Nobody holds a guest's lease in the pause.
 - [A24](bug-a24-device-holds-up-qemu.md). A device that gets in round the resume holds up QEMU.
 - [A27](bug-a27-doctor-passes-a-dead-address.md). The doctor exits with 0 for a migration address that cannot be reached.
+- [A28](bug-a28-downtime-by-two-clocks.md). A downtime came from two hosts' clocks.
+- [A29](bug-a29-slow-takeover.md). A takeover can take over 10 s.
 - [AN1](bug-an1-source-forgets-the-resume.md). A restarted source forgets that its copy is stale.
 - [AN2](bug-an2-spool-holds-up-the-start.md). An agent does not start while the disk of its audit spool hangs.
 - [AN3](bug-an3-second-consolidation.md). A second `host consolidate` makes the first exit with 1.
@@ -223,6 +228,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DI12](bug-di12-neighbours-files-unprotected.md). An arrival took the files of a domain whose XML was not strict.
 - [DI13](bug-di13-peer-cut-off-after-ten-seconds.md). Under the proxy, a destination hung up on its source after 10 s.
 - [DI14](bug-di14-transient-disks-stay-aside.md). A transient domain's disks stayed set aside.
+- [DK1](bug-dk1-unmounted-disk-passes-for-gone.md). A guest could start on a stale disk that was mounted late.
+- [DK2](bug-dk2-spare-lacks-writes.md). After `resolve --resume`, an incremental backup was short, or refused.
+- [DK3](bug-dk3-starts-on-the-templates-variables.md). A guest that was destroyed as it arrived could start on the template's UEFI variables.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event.
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
@@ -302,6 +310,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [HI16](bug-hi16-running-for-ever.md). A VM on a dead host stayed `running` while the lead kept changing.
 - [HI18](bug-hi18-outcome-dropped-early.md). After a takeover an outcome was forgotten too early.
 - [HI19](bug-hi19-show-picks-an-older-move.md). After a takeover `migration show VM` gave an older move.
+- [HO1](bug-ho1-export-bars-the-resume.md). A kill in the pause left a guest with a network disk paused for good.
+- [HO2](bug-ho2-slow-setup-fails-own-move.md). A slow call in a move's set-up failed it with a false reason.
+- [HO3](bug-ho3-refusal-stands-for-ever.md). A whole guest stayed paused on its destination for an error that had passed.
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
 - [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
@@ -439,6 +450,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [OP7](bug-op7-shut-down-in-backup.md). A domain was shut down in its backup.
 - [OP8](bug-op8-restart-forgotten.md). A domain that was shut down was forgotten.
 - [OP9](bug-op9-restore-opens-patching-host.md). After a restore, a VM was moved to a host in mid-patch.
+- [PK1, PK2](bug-pk1-hooks-under-security-modules.md). SELinux and AppArmor refused decant's hooks.
+- [PK3](bug-pk3-term-file-on-hung-disk.md). No agent restarts while the disk of its term file hangs.
 - [PX1](bug-px1-start-lock-in-novas-task.md). A drain killed a server that Nova was rebooting.
 - [PX2](bug-px2-unconfirmed-resize.md). The source of an unconfirmed resize was drained.
 - [PX3](bug-px3-resume-on-a-drained-host.md). A suspended server lost its RAM when it was resumed on a drained host.
@@ -450,6 +463,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [PX9](bug-px9-old-abort-ends-new-move.md). An old move's abort answered Nova's poll of the next.
 - [PX10](bug-px10-token-ends-in-move.md). Nova was given a token that expired in the move.
 - [PX11](bug-px11-last-job-has-no-figures.md). After a move by the engine, the source's last job had only zeros.
+- [PX12](bug-px12-new-verdict-fails-the-call.md). A domain that had just got a cloud's metadata failed its call to the proxy.
 - [RC1, UP2](bug-rc1-restart-on-the-source.md). A source started a guest that ran elsewhere.
 - [RC2](bug-rc2-stale-disk-put-back.md). A stale disk was put back after a passed-on postcopy.
 - [RC3](bug-rc3-only-disk-stays-aside.md). A guest that stayed has its only disk left set aside.
@@ -461,11 +475,18 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RE8](bug-re8-downtime-outlives-move.md). A cancelled stream left its downtime limit on the domain.
 - [RE9, RE10](bug-re9-waiting-call-aborts-qemu.md). A waiting call aborted Debian 12's QEMU.
 - [RE11](bug-re11-offer-hangs-domain.md). A move just after a backup's start held up the domain for 30 s.
+- [RQ1, RQ3](bug-rq1-suspend-undone-by-a-failure.md). A move that failed undid a suspend or a resume.
+- [RQ2](bug-rq2-both-hosts-lose-power.md). A guest's only disk stayed set aside, and the doctor advised removing it.
+- [RQ4](bug-rq4-root-keeps-a-passed-on-disk.md). Root kept a running guest's disk after a call that was passed on.
+- [RQ6](bug-rq6-postcopy-that-libvirt-missed.md). A guest ran nowhere once libvirt had missed the start of its postcopy.
+- [RQ7](bug-rq7-call-fails-in-a-live-postcopy.md). A call that was passed on failed, though its postcopy went on to complete.
+- [RQ8](bug-rq8-passed-on-postcopy-loses-a-host.md). A passed-on postcopy that loses a host is never ended.
 - [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
 - [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.
 - [SO3](bug-so3-passed-on-leaves-a-stale-disk.md). After a call that was passed on, a source could start the guest on its stale disk.
 - [SO4](bug-so4-aborted-copy-hangs.md). An aborted call that was passed on could hang for good.
 - [SO5](bug-so5-passed-on-keeps-its-definition.md). A passed-on call with `--undefinesource` can leave the source's definition.
+- [SO6](bug-so6-failed-copy-hangs.md). A passed-on copy can hang in the pause when the destination's QEMU dies.
 - [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
 - [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
 - [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
@@ -543,3 +564,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A guest that was given back left a definition on its destination](bug-given-back-leaves-a-definition.md).
 - [A source that lost power in Confirm started on its stale disk](bug-power-cut-in-confirm.md).
 - [A guest that was saved and restored was said to be shut off](bug-saved-guest-called-shut-off.md).
+- [A rebalance's dry run did not wait for Nova](bug-dry-run-ahead-of-nova.md).
+- [A drain disabled the compute service of another host with the same short name](bug-namesakes-service-disabled.md).
+- [After the store was put back, `vm destroy` said that a running VM did not exist](bug-old-store-denies-a-vm.md).
+- [Disabling a dead compute service passed for its heartbeat](bug-write-passes-for-a-heartbeat.md).

@@ -8,4 +8,4 @@
 
 **Fix.** The package labels its hooks `bin_t`, and `decant.cil` keeps that label. The hook starts decant through `env`, which the profile allows.
 
-**Test.** `confined::under_apparmor_a_local_overlay_is_mirrored` and its twin for SELinux. That one sets the label itself: the package's script has not run under SELinux.
+**Test.** `confined::under_apparmor_a_local_overlay_is_mirrored` and its twin for SELinux, which failed before and now pass. That one sets the label itself: the package's script has not run under SELinux.

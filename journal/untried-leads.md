@@ -15,9 +15,13 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - A record of `decant-chains` outlives its domain's departure, and may refuse a later `virsh migrate`. The check for a blank device may miss writes through a device below it.
 - An idle NFS client drops its connection, so its server may be called drained.
 - The tmpfs for each domain, the preloaded library and the new hook have not run under AppArmor or SELinux.
+- Kills leave a bitmap `decant-written` or a node `decant-sample-*` in QEMU until the next move. A destination's next agent stops no NBD server that was left.
+- A `<readonly/>` network disk that another guest writes may fail the comparison of samples.
 
 ## The proxy and the controller
 
+- A move that waits for a stopped VMM seems to keep its link's reservation for up to 10 s (the outsider's `never`, seed 653156).
+- A late abort of a passed-on call once succeeded, though the guest moved.
 - A revocation list of over 1.5 MiB, which etcd refuses, would reach the other controllers only through the agents.
 - A VM that is booted afresh where it was lost may be sent "back".
 - A leader of f0f1ece6 would list a vanished domain as `failed`.
