@@ -310,6 +310,7 @@ class Move:
             return ""
         # Only the destination knew that, and has forgotten it. So the operator renames the source's files back.
         if home is self.source and self.destination in self.dark and (self.outcome.was_committed or FINISH in self.calls_seen):
+            self.kinds.add("files renamed back by hand")
             for aside in home.path(IMAGES).glob(f"{self.name}-*.decant-old-*"):
                 aside.rename(aside.with_suffix(""))
             self.define_as_kept(home)

@@ -17,7 +17,7 @@ FILL=D96 MACHINE=pc-i440fx-10.0 boot a web "$(disk $file | sed "s|</disk>|<addre
 throttle a 40mbit
 fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$3" = full ]; then
-    await 20 test -s "$W/a/var/lib/libvirt/decant-reserve"
+    await 20 test -s "$W/a/var/lib/libvirt/decant-reserve" || bug "the agent keeps no room in reserve"
     for size in 1M 1k 1k; do dd if=/dev/zero bs=$size >>"$W/a/var/filler" 2>/dev/null; sync -f "$W/a/var"; done
     ! mkdir "$W/a/var/room" 2>/dev/null || fail "/var is not full"
 fi
@@ -31,7 +31,7 @@ await 60 advances b web || fail "it does not run on b"
 end "$(qemu_pid b web)"
 if [ "$1" = power-cut ]; then
     power_on a; [ "$2" = unmounted ] || mount_images
-    [ "$2" = unattended ] || { start_agent a; await 60 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save"; }
+    [ "$2" = unattended ] || { start_agent a; await 60 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save"; } || bug "its agent leaves the start blocker up"
     [ "$2" != unmounted ] || mount_images
 elif [ "$1" = restarted ]; then
     v a destroy web || fail "destroy"
