@@ -24,8 +24,7 @@ if [ "$2" = killed ]; then
     mkdir "$W/server" "$W/shared/unlocked" "$W"/work-{a,b}; image=$W/server/disk
     on a qemu-img create -q -f qcow2 "$image" 16M; truncate -s 32M "$image"; chown 64055:64055 "$image"
     for h in a b; do on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount; done
-    # Only the last release runs a guest whose source has loaded its bitmap again.
-    on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"; use_last_release b
+    on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"
     disk="<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 fi
 [ "$2" != unseen ] || { python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" & }
@@ -60,8 +59,11 @@ else
 fi
 end "${LIBVIRTD[$loser]}"; add_tpm $loser web; start_libvirtd $loser
 if [ "$2" = killed ]; then
+    # b would give back a guest whose source had loaded the bitmap first.
+    kill -STOP "${AGENT[a]}"; rm "$W/struck"; await 120 runs b web || fail "it does not run on b"
     v a resume web
     v a qemu-monitor-command web '{"execute":"query-named-block-nodes"}' | grep -q '"name":"one"' || fail "a has not loaded the bitmap"
+    kill -CONT "${AGENT[a]}"
 fi
 rm -f "$W/struck"
 await 90 eval 'names=$(v $loser list --all --name) && [ -z "$names" ]' || bug "$loser keeps the domain: $(state $loser web)"
