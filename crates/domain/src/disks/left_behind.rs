@@ -271,16 +271,19 @@ fn set_aside(
     Original { path, place, is_state, .. }: &Original,
     (has_left, modified): (Option<Uuid>, Option<u64>),
 ) -> io::Result<Fate> {
-    if *is_state {
+    let mut stays = || {
         let mut defined = libvirt.inactive_domains().map_err(io::Error::other)?;
         defined.retain(|it| Some(it.uuid) == has_left);
-        return Ok(Fate::Stays(defined));
+        Ok(Fate::Stays(defined))
+    };
+    if *is_state {
+        return stays();
     }
     let storage = Storage::spawn()?;
     let (file, stat) = match find_image(&storage, path) {
         Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-        // Its file system may not be mounted yet.
-        Err(_) => return users(libvirt, path, None, false).map(Fate::Stays),
+        // Its file system may not be mounted yet. libvirt then cannot tell which volume that path is.
+        Err(_) => return stays(),
         Ok(found) => found,
     };
     let now = storage.cached_stat(file)?.modified;
