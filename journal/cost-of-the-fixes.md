@@ -92,3 +92,17 @@ That rests on the third turn, the only one in which the machine had its cores: t
 
 The large domains' worst guest lost more work in every run of 64c33644 than in any of f0f1ece6.
 The first `host.toml` was stopped at a limit of 60 s, of which its set-up on cold memory took 58. Every command that ended reported `ok`.
+
+## At 06e238de
+
+This commit has no congestion window, and has [the probes of a silent source](bug-a7-backoff-counts-as-silence.md). The machine was of the same kind. Each commit ran four times in turn, after one warm-up, and its cores waited at most 2.3 s a run.
+
+**The result.** The page path shows no cost: the ranges overlap in every row. Every run reported `ok`. No libvirt domain was timed.
+
+| | figure | f0f1ece6 | 06e238de |
+| --- | --- | --- | --- |
+| `host.toml` | time, s | 8.93 (8.90 to 9.01) | 8.91 (8.90 to 9.01) |
+| | median pause, ms | 3.1 (3.0 to 3.4) | 3.2 (3.0 to 3.4) |
+| | CPU, s for each GiB | 2.69 (2.54 to 2.70) | 2.65 (2.61 to 2.72) |
+| `quiet-1g.toml` | time, s | 0.448 (0.434 to 0.470) | 0.438 (0.434 to 0.440) |
+| | pause, ms | 2.6 (2.2 to 2.6) | 2.7 (2.0 to 3.6) |
