@@ -11,12 +11,12 @@ CASE=$1 KIND=${2:-$1}
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
 # An agent that stands still relays no last page, so the stream must go round it.
 [[ $CASE = @(lazy|refused) ]] || COMMON+=$'\nfallback_migrate_uri = "tcp://{address}"'
-[ "$CASE" != qemu9 ] || TABLE="socket = '$W/old.sock'"
+[[ $CASE != @(qemu9|refused) ]] || TABLE="socket = '$W/a.sock'"
 host a; TABLE="socket = '$W/b.sock'" host b
 case $CASE in
 lazy) winner=b loser=a options='-o lazy_refcounts=on' ;;
-refused) winner=a loser=b ;;
-qemu9) python3 "$LIB/relay.py" "$W/old.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;&
+refused) winner=a loser=b; touch "$W/a-steps"; python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/a-steps" & ;;
+qemu9) python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;&
 *) winner=a loser=b ;;
 esac
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
@@ -53,8 +53,13 @@ if [ "$CASE" = refused ]; then
     before=$(cksum <"$image"); rm "$W/struck"
     await 60 grep -q 'missing or in use' "$W/b-agent.log" && ! runs b web || bug "b has taken an image that a's copy will write"
     [ "$(cksum <"$image")" = "$before" ] || bug "the copy that lost has written the image"
-    # b keeps its copy until a has heard of the refusal. Only a QEMU that is asked to end closes its images.
+    # b keeps its copy until a has heard of the refusal. a's agent is then held before it resumes its guest.
+    echo "28: touch $W/held; while [ -e $W/held ]; do sleep 0.05; done" >"$W/a-steps"
     start_agent a; await 60 test ! -e "$W/b/run/libvirt/qemu/web.xml" || bug "b keeps its copy"
+    await 60 test -e "$W/held" || fail "a does not take its guest back"
+    [ "$(cksum <"$image")" = "$before" ] || bug "the copy that lost has written the image as it ended"
+    rm "$W/held"
+    # Only a QEMU that is asked to end closes its images.
     ! grep 'terminating on signal' "$W/b/var/log/libvirt/qemu/web.log" || bug "the copy that lost may have written the image"
 else
     await 60 eval '! runs a web' || fail "the last page was not sent"

@@ -1,9 +1,31 @@
 #!/usr/bin/env -S python3 -B
 """libvirtd never notices that a client has hung up. A move that the engine declines must still be made, by QEMU's stream.
+With `libvirt` the stream is declined too, after its Begin, and libvirt must make the move.
 
 This is `fallback-fails.py` without the luck: a relay between the agent and libvirtd keeps each connection open.
 """
 from rig import *
+
+def passed_on(a: Host, b: Host) -> list[str]:
+    """b once got the domain from a host whose clock is ahead, so it takes a's attempts for old ones."""
+    b.start("agent")
+    c = Host("c", agent=False, proxy=False)
+    sh(f"gcc -O2 -shared -fPIC -o {W}/skew.so checks/outsider/skew.c")
+    open(f"{W}/skew", "wb").write(struct.pack("q", 1800))
+    c.start("agent", before=["env", f"LD_PRELOAD={W}/skew.so", f"SKEW={W}/skew"])
+    c.start("proxy")
+    for host in a, c:
+        host.define(mib=32)
+    move = "migrate --live --p2p web qemu+tcp://b/system"
+    c.virsh("start web")
+    c.virsh(move, proxied=True)
+    b.virsh("destroy web")
+    wait(lambda: not c.qemu() and not b.report()["vms"], 60, "the end of the first life")
+    a.virsh("start web")
+    said = a.virsh(move, proxied=True, check=False)
+    say(a.log("proxy"))
+    assert wait(lambda: re.search("leaving a migration to libvirt.*b refuses", a.log("proxy")), 30), f"b did not decline the stream: {said}"
+    return [] if b.state().startswith("running") else [f"web did not move: {said}"]
 
 def test():
     a = Host("a", agent=False, proxy=False, libvirtd_conf="auth_unix_rw = 'none'\nkeepalive_interval = -1\n")
@@ -11,6 +33,8 @@ def test():
     a.relay(lambda _, send, ends: send(), passes_hang_ups=False)
     a.start("agent")
     a.start("proxy")
+    if WAY == "libvirt":
+        return passed_on(a, b)
     a.allow_postcopy(), b.allow_postcopy()
     # Only an agent can prove the disks. This one refuses the engine, and its cloud overcommits it.
     text = open(f"{b.dir}/agent.toml").read()

@@ -185,6 +185,23 @@ impl Runner {
         handover.handle(input.clone());
         handover != self.handover
     }
+
+    /// Whether the handover has asked for a resume, and has yet to hear that it succeeded.
+    fn is_resuming(&self) -> bool {
+        asks_for(&self.handover, Action::ResumeGuest)
+            || self.output == Some(Output::Act(Action::ResumeGuest))
+            || self.calls.contains(&Action::ResumeGuest)
+            || self.reports.contains(&Input::Resumed)
+    }
+}
+
+fn asks_for(handover: &Handover, action: Action) -> bool {
+    let (mut handover, wanted) = (handover.clone(), Output::Act(action));
+    std::iter::from_fn(|| handover.poll_output()).any(|it| it == wanted)
+}
+
+fn kills(handover: &Handover) -> bool {
+    asks_for(handover, Action::KillGuest)
 }
 
 impl World {
@@ -268,11 +285,6 @@ impl World {
             this.refusal = if is_last { Refused::AsLastCopy } else { Refused::WithSourceAlive };
         }
         this.runner().calls.retain(|it| *it != Action::ResumeGuest);
-        let kills = |handover: &Handover| {
-            let mut handover = handover.clone();
-            std::iter::from_fn(|| handover.poll_output())
-                .any(|it| it == Output::Act(Action::KillGuest))
-        };
         let was_killing = kills(&this.runner().handover);
         this.handle(Input::Refused(SOME_CAUSE));
         if !was_killing && kills(&this.runner().handover) {
@@ -301,12 +313,15 @@ impl World {
                 }
             }
             Packet::GaveUp => {
-                let has_refused = this.refusal != Refused::Never;
+                let has_run = this.has_run;
+                let is_resuming = this.runner().is_resuming();
+                let stands_refused = this.refusal != Refused::Never && (!has_run || is_resuming);
                 let before = this.runner().handover.clone();
                 this.handle(Input::Heard(source::Step::Pausing, Some(Cause::Restarted.reason())));
                 let after = &this.runner().handover;
-                let may_end = before.step() != Step::Running || has_refused;
+                let may_end = before.step() != Step::Running || stands_refused;
                 assert!(may_end || *after == before, "it has the commit");
+                assert!(!has_run || kills(after) == kills(&before), "its guest has run");
             }
             Packet::State => this.handle(Input::State(Vec::new())),
             _ => unreachable!("{packet:?} is not for the destination"),

@@ -137,7 +137,7 @@ fn a_committed_source_that_restarts_without_its_guest_asks_the_destination() {
 #[test]
 fn a_held_copy_is_needed_through_a_cut_and_until_the_last_page() {
     let mut pair = with_every_page_missing();
-    let [resuming, healed, seen] = std::array::from_fn(|_| Flag::default());
+    let [resuming, healed, serving, pinged, seen] = std::array::from_fn(|_| Flag::default());
     *pair.new.on_resume.lock() = Some(Box::new({
         let (resuming, seen) = (resuming.clone(), seen.clone());
         move |_| {
@@ -146,15 +146,28 @@ fn a_held_copy_is_needed_through_a_cut_and_until_the_last_page() {
             Ok(())
         }
     }));
-    let is_healed = healed.clone();
+    let (is_healed, has_pinged, is_seen) = (healed.clone(), pinged.clone(), seen.clone());
     let moves = held_after(SHORT_POSTCOPY_TIMEOUT_MS, &mut pair, move |frame: &mut Frame| {
-        if frame.header.round == Round::FINAL && frame.has_data() {
+        let has_final_pages = frame.header.round == Round::FINAL && frame.has_data();
+        if has_final_pages {
             resuming.wait("the destination has the commit");
         }
-        if resuming.is_raised() && !is_healed.is_raised() { Fate::Reset } else { Fate::Pass }
+        if resuming.is_raised() && !is_healed.is_raised() {
+            return Fate::Reset;
+        }
+        if has_final_pages && !is_seen.is_raised() {
+            serving.raise();
+            return Fate::Deferred(is_seen.clone());
+        }
+        if serving.is_raised() && frame.message() == Some(ToDestination::Ping) {
+            has_pinged.raise();
+        }
+        Fate::Pass
     });
     assert!(moves.out.is_held_copy_needed());
     healed.raise();
+    pinged.wait("the source has heard its destination, and has had a tick since");
+    assert!(moves.out.is_held_copy_needed());
     seen.raise();
     until("the guest has arrived", || moves.into.local_state() == LocalState::Running);
     until("the copy is needed no more", || !moves.out.is_held_copy_needed());

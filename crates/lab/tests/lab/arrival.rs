@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{FailureKind, Migration, MigrationEngine, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Postcopy, VmOutcome, WarningKind};
-use decant_domain::{Libvirt, resume_blocker, resume_old_copy};
+use decant_domain::{Libvirt, definition, resume_blocker, resume_old_copy};
 use decant_lab::libvirt::strikes::{Action, Side};
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults};
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
@@ -271,6 +271,37 @@ fn a_guest_stays_if_its_definition_is_refused_in_the_handover() {
             assert!(failure.message.contains(&draft), "{failure:?}");
             assert_eq!(rig.settle(name)?, Some("a"));
             expect_defined_on(&rig, "a", name)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_source_keeps_a_definition_that_the_destination_cannot_sync() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 10.0, options)?;
+        let domains = CARRIERS.map(|carrier| (format!("web{}", carrier as u8), carrier));
+        for (name, carrier) in &domains {
+            start_bare(&rig, name, *carrier, "")?;
+            // The file for the lasting definition takes every write, and then cannot be made to last.
+            let uuid = virsh(&rig, "a", &["domuuid", name])?;
+            let room = format!("/etc/libvirt/qemu/{}.decant-room", uuid.trim());
+            let spoil = format!("install -D /dev/null {room}; mount -n --bind /dev/null {room}");
+            rig.script("b", &spoil)?;
+        }
+        rig.testbed.start_agents()?;
+        for (name, carrier) in &domains {
+            let warning = move_to_b(&rig, name, *carrier)?.warning.expect("it has a warning");
+            assert_eq!((warning.kind, rig.settle(name)?), (WarningKind::NotDefined, Some("b")));
+            assert_eq!(hosts_with(&rig, "--persistent", name)?, ["a"]);
+            assert_eq!(hosts_with(&rig, "--autostart", name)?, [""; 0]);
+
+            let kept = format!("/var/lib/libvirt/decant/refused/{name}.xml");
+            assert!(warning.message.contains(&kept), "{}", warning.message);
+            let count = || rig.testbed.host("b").enter(|| Ok(definition::count_refused()));
+            assert_eq!(count()?, 1);
+            virsh(&rig, "b", &["define", &kept])?;
+            assert_eq!(count()?, 0);
         }
         Ok(())
     });
