@@ -135,7 +135,9 @@ def moves(r):
             true = there[0].ran - max(t for t in there[0].parent.pauses if t < there[0].ran)
             r.judge(13, m["downtime_us"] / 1e6 > true * 0.9 - 0.005, "downtime", id, m["downtime_us"], int(true * 1e6))
     [r.judge(19, id in last or len(last) >= 1000 or lost_store(t, FAR), "forgotten", id) for id, (_, t) in told.items() if t < r.rest]
-    is_admitted = lambda g: report.get("dropped_until_ms") and lost_store(g.ran + 1, FAR)  # it went with a store, and the report says so
+    gap_ms = report.get("dropped_until_ms")
+    is_in_gap = lambda g: gap_ms and (g.ran + r.start.wall <= gap_ms / 1000 or r.near(0, FAR, ["clock"], ["controller"]))
+    is_admitted = lambda g: is_in_gap(g) and lost_store(g.ran + 1, FAR)  # it went with a store, and the report says so
     [r.judge(157, any(id == g.move for id, _ in reported) or is_admitted(g), "a move is missing", g.move, g.ran) for g in r.guests if g.move and g.ran < r.rest]
     r.judge(157, len({id for id, _ in reported}) == len(report["moves"]) and report["totals"]["completed"] == sum(end == "completed" for _, end in reported), "totals")
 
