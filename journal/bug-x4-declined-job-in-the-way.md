@@ -11,7 +11,7 @@ The agent ends the job itself before it answers the proxy, because another threa
 
 **Cost.** One more call to libvirtd for each move that is declined or fails in precopy.
 
-**Test.** `checks/findings/proxy/declined-job.py`, in which libvirtd never sees a client hang up. `fallback-fails.py` is the case that first showed it.
+**Test.** `checks/findings/proxy/declined-job.py`, in which libvirtd never sees a client hang up. With `libvirt` its call is passed on after Begin. `fallback-fails.py` is the case that first showed it.
 
 **Second reader.** The destination had the same fault: an agent that failed after Prepare only hung up, and libvirt's own migration met its QEMU ("domain is already active").
 It now ends that QEMU with a cancelled Finish (`proxy/declined-after-prepare.py`, which failed before). A Prepare that times out is still left to libvirtd.

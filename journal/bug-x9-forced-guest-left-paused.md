@@ -10,6 +10,6 @@
 
 That now holds only for a suspend by the move's own caller: see [A13](bug-a13-suspend-undone.md).
 
-**Test.** `checks/findings/libvirt/suspended-in-precopy.sh`. `proxy/left-paused.py` is the first case.
+**Test.** `checks/findings/proxy/forced-pause.py`. `proxy/left-paused.py` is the first case.
 
 **Second reader.** Suspended a guest while its destination was being prepared, and then restarted libvirtd. The move was refused, and the guest stayed paused, as its operator had asked.

@@ -67,4 +67,16 @@ Someone who wrote none of them read each change to a test, a judge or a listed c
 | `resized-while-preparing.sh`, `offline.sh`, `pauses-on-a-shared-link.py`, `the_proxys_caller_has_a_disk_copied_…`, the lab's verdict, the simulator's stories, the cases that left `open`, the known issues that were fixed, and the other scripts | More cases or assertions. | As strict, or stricter. The simulator's usual draw is unchanged. |
 | The controls of stock libvirt and QEMU, `bar-design.sh`, the tests of pivots and of agents of 39a7c91 | Deleted. | Rightly gone: they tested no code that decant still has. |
 
-Three have been restored as the table asks: `a_watch_that_nobody_reads_…`, which now fills its watch with labels, `precopy_follows_the_brownout_goal_…` and `boot-that-waits-for-storage.py`. The other seven have not.
+Three have been restored as the table asks: `a_watch_that_nobody_reads_…`, which now fills its watch with labels, `precopy_follows_the_brownout_goal_…` and `boot-that-waits-for-storage.py`. The other seven followed. Each but the model and the history check was run six times side by side.
+
+| test | as restored |
+| --- | --- |
+| `a_source_keeps_a_definition_that_the_destination_cannot_sync` | The definition's file is `/dev/null`, so it fails only after Finish. It has the old assertions, and found [a bug](bug-unsynced-definition-hangs-the-move.md). |
+| `fallback-qcow2-on-lun.sh refused` | The source is held before its resume, and the image is compared after the refused copy's end. |
+| `forced-pause.py`, for X9 | The old fault, with the suspend made by the move's caller. `left-paused.py` rests on timeouts, so it stays in `cases`. `suspended-in-precopy.sh` is listed under A13. |
+| The history check, promise 157 | The gap must reach the move, unless a controller's clock was changed. Twenty records still pass, five of them with a gap. `selftest.py` has a gap that ends too soon. |
+| `declined-job.py libvirt` | The destination declines both carriers, for an epoch from a clock that was ahead. So the call is passed on after Begin. |
+| The model's "it has the commit" | It is waived only until a resume is reported. A guest that has run is never killed by that message. |
+| `a_held_copy_is_needed_…` | It looks again once the source serves pages, which are kept back until then. |
+
+Only the first was seen to fail for a bug. No bug was put back to try the others.

@@ -48,8 +48,12 @@ impl Definer {
     }
 
     /// Puts the definition on the disk, as libvirt has it by now. Says why, if that cannot be done.
-    /// It needs no job, and may be repeated.
-    pub fn keep(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
+    /// It may be repeated. Only to take the definition back does it need a job, so it then calls `end_job`.
+    pub fn keep(
+        &self,
+        connection: &mut Connection,
+        end_job: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<Option<String>, Error> {
         let (domain, record) = (&self.copy.domain, self.copy.record());
         let Some(offered) = &self.belongings.definition else { return Ok(None) };
         // A guest that has ended here unresumed must not start on other variables than its own.
@@ -71,6 +75,7 @@ impl Definer {
         if let Some(refusal) = refusal {
             let path = definition::keep_refused(domain, offered).map_err(failed)?;
             if fleeting::is_fleeting(domain) {
+                end_job()?;
                 fleeting::withdraw(connection, domain).map_err(failed)?;
             }
             // A copy that has failed has no record any more.

@@ -260,8 +260,9 @@ impl Vmm for Arrival {
                     .into(),
             ));
         }
-        let refusal = self.definer.keep(&mut connection)?;
-        Protection::end(&self.protection, &self.copy)?;
+        let end_job = || Protection::end(&self.protection, &self.copy);
+        let refusal = self.definer.keep(&mut connection, end_job)?;
+        end_job()?;
         if refusal.is_none() {
             self.copy.set_autostart(true)?;
         }
@@ -359,7 +360,7 @@ impl Mover for Arrival {
             (End::Runs, false) => drop(self.define()?),
             // The VM is lost or in doubt. Its newest disks and variables may be here, so it stays defined.
             _ if may_be_newest => {
-                self.definer.keep(&mut connection)?;
+                self.definer.keep(&mut connection, || Ok(()))?;
                 self.restore_checkpoints(&mut connection)?;
             }
             _ => self.definer.withdraw(&mut connection)?,
