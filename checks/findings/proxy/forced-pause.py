@@ -3,7 +3,9 @@
 
 Nova has lost its connection, so it is decant that must resume the guest.
 """
-from rig import *
+
+from rig import Host, Nova, main, wait
+
 
 def test() -> list[str]:
     a, _ = Host("a", mbit=5), Host("b")
@@ -17,5 +19,6 @@ def test() -> list[str]:
     a.slow(None)
     wait(lambda: a.phase() in ("failed", "cancelled"), 120, "the move to fail")
     return [] if wait(lambda: a.state().startswith("running"), 40) else [f"the VM stayed, and is {a.state()}"]
+
 
 main(test)
