@@ -1,6 +1,8 @@
 #!/bin/bash
-# unseen-writes.sh [passed-on]: b takes a shared disk that has a checkpoint, and loses power once that has been written to.
+# unseen-writes.sh [carried] [by-stream|passed-on]: b takes a shared disk that has a checkpoint, and loses power once that has been written to.
 # An operator resumes a's held copy. A backup from the checkpoint must be possible, and must have that write.
+# With `carried` it runs libvirt 12, whose stream carries the bitmap.
+[ "$1" != carried ] || export SUITE=forky
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 [ ${#PASSED_ON[@]} = 0 ] || COMMON=$PROXY

@@ -111,11 +111,20 @@ pub fn mark_all_dirty(host: &Libvirt, domain: &Domain) -> Result<(), Error> {
         return Ok(());
     }
     let libvirt = &mut host.connect()?;
-    for spare in bitmaps(libvirt, domain)?.iter().filter(|it| it.name.starts_with(SPARE)) {
+    let all = bitmaps(libvirt, domain)?;
+    for spare in all.iter().filter(|it| it.name.starts_with(SPARE)) {
         match full_bitmap::fill(libvirt, domain, (&spare.node, &spare.name), &spare.bytes) {
             // libvirt then refuses that backup.
             Err(Error::Monitor(_)) => transact(libvirt, domain, &spare.remove())?,
             filled => filled?,
+        }
+        // QEMU keeps a bitmap that its stream has carried, and never finds that one inconsistent.
+        let name = &spare.name[SPARE.len()..];
+        if all.iter().any(|it| it.node == spare.node && it.name == name && !it.inconsistent)
+            && let Err(error) =
+                full_bitmap::fill(libvirt, domain, (&spare.node, name), &spare.bytes)
+        {
+            tracing::error!(vm = domain.name, name, %error, "a bitmap may lack writes; make a full backup");
         }
     }
     Ok(())
