@@ -80,3 +80,23 @@ Three have been restored as the table asks: `a_watch_that_nobody_reads_…`, whi
 | `a_held_copy_is_needed_…` | It looks again once the source serves pages, which are kept back until then. |
 
 Only the first was seen to fail for a bug. No bug was put back to try the others.
+
+## The changes after aa280207
+
+The one who restored those seven read everyone else's changes to a test, a judge or a listed case, up to 834272db, and ran none of them. The seven have had no second reader.
+
+| test | change | verdict, and what makes it as strict |
+| --- | --- | --- |
+| The files' soak | If the destination lost power after the commit or Finish, and the guest does not start, the soak renames the source's files back. | Weaker: a source that wrongly keeps them aside then passes. Such moves are now counted. Allow it only where the destination cannot know. |
+| The history check, promise 20 | A VM need not be listed if an old store is from when its host was removed. | Right, but a little weaker: the excuse outlasts `host confirm`, and a removal that failed counts. The check at rest stands. |
+| CO4 and CO5, and the four tests of the congestion window | The window is undone. The cases are expected to fail, and the tests are gone. | Right, but CO4's case `drain` is in no list now. Add it to `open`. |
+| `a_host_passes_for_empty_only_if_it_is` | The entry's copy is removed first, since the agent can now use that. | A little weaker: nothing covers another boot with that copy intact. Assert that the VM is then listed. |
+| `selinux.sh`, `nested.cil` | The hook gets its labels, and libvirtd may run unlabelled files. | The assertions stand, but that rule could hide a gap in the package's policy. Label those files instead. |
+| `shared-tpm.sh source killed` | The source loads its bitmap once the guest runs on the destination, which is no longer of 0.2.0. | As strict: the old copy must still be killed, with its bitmap unstored. |
+| `a_domain_moves_to_a_newer_qemu_…` | Either of QEMU's two lines of one refusal will do. | As strict: virsh must fail too. |
+| `power-cut-leaves-source-definition.sh`, `left-behind.py recorded`, the lab's `proxy.rs`, the weights of the tests of paging, the rigs | A race of the set-up is gone, or it follows a changed path. | As strict. |
+| `admission.py header`, `lost-with-local-disk.sh`, `paused-without-libvirtd.sh`, `a_downtime_that_the_source_did_not_measure_…`, the history check's promise 18, the three restored tests | More is asserted. | Stricter. Two waits of the second could time out unnoticed, which is mended. |
+| `barred-copy-stores-bitmaps.sh released`, `suspend-is-undone.sh passed-on`, `config-drive.py`, `reported.py libvirt`, `audit-after-refusals.sh`, `known_issue_h13_…` | They must now pass: the first two by a refusal with its cause. | Stricter. |
+| `arrival-hangs-libvirtd.sh` | `agent-dies` takes the place of `virsh`. | Stricter: it runs decant. |
+
+Three new cases depend on time. `refusal-that-passes.sh` never checks that the resume was refused, so it can pass untested. `both-lose-power.sh` must cut the power before the source gives up its pause. `cut-off-leader.py` has 1 s of slack, and is only in `cases`.
