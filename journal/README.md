@@ -396,6 +396,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
+- [LT1](bug-lt1-unmounted-pool.md). A guest could start on a stale volume of a pool that was mounted late.
+- [LT3](bug-lt3-old-definition-stale-variables.md). An old definition can start a guest without its UEFI variables.
+- [LT4](bug-lt4-dry-run-old-host.md). A dry run promises to move shared bitmaps to a host of 0.2.0.
+- [LT5](bug-lt5-put-back-lacks-checkpoints.md). A UEFI guest is put back without its checkpoints.
+- [LT6](bug-lt6-unmounted-never-set-aside.md). A stale disk that is mounted late bars the return of its guest.
+- [LT7](bug-lt7-carried-bitmap-lacks-writes.md). Under libvirt 12, a backup after `resolve --resume` was short.
+- [LT8](bug-lt8-held-copy-root-owns-disk.md). A held copy cannot resume, since root owns its disk.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again.
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
@@ -452,6 +459,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [OP9](bug-op9-restore-opens-patching-host.md). After a restore, a VM was moved to a host in mid-patch.
 - [PK1, PK2](bug-pk1-hooks-under-security-modules.md). SELinux and AppArmor refused decant's hooks.
 - [PK3](bug-pk3-term-file-on-hung-disk.md). No agent restarts while the disk of its term file hangs.
+- [PK4](bug-pk4-doctor-after-a-move.md). Just after a move, the doctor and a dry run called a drain blocked.
 - [PX1](bug-px1-start-lock-in-novas-task.md). A drain killed a server that Nova was rebooting.
 - [PX2](bug-px2-unconfirmed-resize.md). The source of an unconfirmed resize was drained.
 - [PX3](bug-px3-resume-on-a-drained-host.md). A suspended server lost its RAM when it was resumed on a drained host.
@@ -481,6 +489,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RQ6](bug-rq6-postcopy-that-libvirt-missed.md). A guest ran nowhere once libvirt had missed the start of its postcopy.
 - [RQ7](bug-rq7-call-fails-in-a-live-postcopy.md). A call that was passed on failed, though its postcopy went on to complete.
 - [RQ8](bug-rq8-passed-on-postcopy-loses-a-host.md). A passed-on postcopy that loses a host is never ended.
+- [RQ9](bug-rq9-cut-off-leader-stays.md). A leader that was cut off from all agents led for longer than 10 s.
 - [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
 - [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.
 - [SO3](bug-so3-passed-on-leaves-a-stale-disk.md). After a call that was passed on, a source could start the guest on its stale disk.
@@ -568,3 +577,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A drain disabled the compute service of another host with the same short name](bug-namesakes-service-disabled.md).
 - [After the store was put back, `vm destroy` said that a running VM did not exist](bug-old-store-denies-a-vm.md).
 - [Disabling a dead compute service passed for its heartbeat](bug-write-passes-for-a-heartbeat.md).
+- [A move did not end if its definition could not be synced](bug-unsynced-definition-hangs-the-move.md).

@@ -8,7 +8,7 @@ python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/st
 boot a web "$(disk $file)"; v a autostart web >/dev/null
 fleet a b; await 60 listed web || fail "web is not listed"
 [ "$1" = ran ] || echo "xen-save-devices-state: kill -STOP ${AGENT[b]}" >"$W/steps"
-await 30 decant vm migrate web --to b --postcopy never --no-wait || fail "no move"
+await 30 decant vm migrate web --to b --postcopy never --max-downtime 8s --no-wait || fail "no move"
 if [ "$1" = ran ]; then
     await 60 runs b web || fail "it does not run on b"
     [ "$(ls -A "$W/b/var/lib/libvirt/decant/unfinished" 2>&1)" = "" ] || bug "b would say that the guest never ran"
