@@ -396,6 +396,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
+- [LA1](bug-la1-libvirtd-down-in-postcopy.md). A passed-on postcopy's call fails though its guest has moved.
+- [LA2](bug-la2-never-ran-for-any-host.md). Any host hears that another's guest never ran.
 - [LT1](bug-lt1-unmounted-pool.md). A guest could start on a stale volume of a pool that was mounted late.
 - [LT3](bug-lt3-old-definition-stale-variables.md). An old definition can start a guest without its UEFI variables.
 - [LT4](bug-lt4-dry-run-old-host.md). A dry run promises to move shared bitmaps to a host of 0.2.0.

@@ -21,6 +21,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 ## The proxy and the controller
 
 - A move that waits for a stopped VMM seems to keep its link's reservation for up to 10 s (the outsider's `never`, seed 653156).
+- An aborted passed-on call is reported as failed, not cancelled, and advises `decant vm migrate`. Such moves show 0 KiB of memory and 16 streams.
 - A late abort of a passed-on call once succeeded, though the guest moved.
 - A revocation list of over 1.5 MiB, which etcd refuses, would reach the other controllers only through the agents.
 - A VM that is booted afresh where it was lost may be sent "back".
