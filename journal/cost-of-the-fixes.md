@@ -64,7 +64,7 @@ Here the ranges overlap in every row.
 - **The store's writes on a real disk.** `scale` keeps etcd's data on a tmpfs, so a write's flush costs nothing there.
 - A whole rollout, or more than 1,000 hosts.
 - Moves by QEMU's stream, through the proxy or under OpenStack; network disks and TPMs; real memory; other link rates.
-- Any commit after 64c33644, which is below.
+- Any commit after 834272db, which is below.
 
 ## At 64c33644
 
@@ -106,3 +106,36 @@ This commit has no congestion window, and has [the probes of a silent source](bu
 | | CPU, s for each GiB | 2.69 (2.54 to 2.70) | 2.65 (2.61 to 2.72) |
 | `quiet-1g.toml` | time, s | 0.448 (0.434 to 0.470) | 0.438 (0.434 to 0.440) |
 | | pause, ms | 2.6 (2.2 to 2.6) | 2.7 (2.0 to 3.6) |
+
+## At 834272db
+
+Since 64c33644, every move by the engine has gained a `statvfs`, and the pause of a domain with a local disk a sync of a directory.
+The machine was of the same kind. Each commit, with its own lab, ran the two drains three times in turn, with no warm-up, and then:
+
+    sudo target/release/decant-lab libvirt --domains local-disk --moves 4
+
+**The result.** **A large domain's pause is probably about 10 ms longer, and a drain's end takes 60 to 86 ms longer.** The small domains' pause is unclear. With a local disk it may be longer, but the moves are too few to say by how much.
+
+Each cell has the three turns in order. Only in the first did the machine have its cores.
+
+| | figure | f0f1ece6 | 834272db |
+| --- | --- | --- | --- |
+| The machine | wait for the host's cores, s | 0.3, 18, 41 | 4.1, 17, 25 |
+| Small domains | time, s | 2.52, 3.51, 5.03 | 3.63, 3.55, 3.85 |
+| | median pause, ms | 32.4, 57.8, 97.4 | 47.5, 39.5, 43.8 |
+| | worst pause, ms | 79.4, 118.5, 282.7 | 75.5, 64.0, 68.3 |
+| | end, ms | 218, 227, 217 | 291, 286, 303 |
+| Large domains | time, s | none, 10.14, 10.06 | 10.10, 10.27, 10.73 |
+| | median pause, ms | none, 48.1, 46.3 | 57.0, 58.1, 69.9 |
+| | worst pause, ms | none, 63.3, 60.4 | 83.9, 106.6, 97.9 |
+| | end, ms | none, 215, 216 | 303, 295, 301 |
+| | worst guest's lost work, s | none, 0.22, 0.42 | 0.60, 0.66, 0.75 |
+| Local disks, 512 MiB of RAM | first move's pause, with postcopy forced, ms | 161, 144, 133 | 198, 427, none |
+| | second move's pause, ms | 136, 164, 146 | 217, 464, none |
+
+The large domains paused longer, and their worst guest lost more work, in every run of 834272db than in either of f0f1ece6. Their median pause grew by 10 and 24 ms in the two turns that have both.
+The small domains' grew by 15 ms in the first turn, much as at 64c33644. In the two disturbed turns it was shorter than f0f1ece6's.
+
+- **The first large drain of f0f1ece6** was stopped at a limit of 80 s, set-up included. Every drain that ended reported `ok`.
+- **Every run with local disks** was stopped at a limit of 40 s, before the lab's final checks, and the last was left out for lack of time. Only the second of 834272db finished a third move. That paused for 141 ms, within f0f1ece6's range.
+- **The sync and the `statvfs` were not timed alone.** The figures compare all 218 commits at once. Nor was it checked that a sync reaches a real disk on the lab's hosts.
