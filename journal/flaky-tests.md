@@ -104,6 +104,10 @@ The emulated machine lacked processor time. Its two tests now run first, and alo
 `a_guest_stays_if_its_definition_is_refused_in_the_handover` got "the VMM has exited" for its cause. A Finish that fails ends QEMU before it answers, and a thread that publishes pages can meet that exit first.
 An exit during the resume is now left for the resume to report, as one during the load is. `a_resume_that_fails_gives_its_reason_though_the_exit_was_seen_first` failed before.
 
+The test later failed in the same words, so that was not its only cause. The agent refuses this definition before Finish, and had hung up on libvirt by the time that it looked at the domain.
+libvirt drops the job first and ends QEMU next. Between the two the domain looked like one that had passed Finish, so the agent offered it back, and the exit then replaced the cause.
+The agent now keeps that connection until it has decided. With the look delayed until the job had gone, or for a second, the test failed at once before the fix, and passed after it.
+
 ## A power cut in two steps
 
 `power-cut-leaves-source-definition.sh pause` killed the agent and libvirtd, and the rest of the host a moment later. By the code, the agent's guard then has time to take the guest back and lower its start blocker, which is right.

@@ -84,9 +84,12 @@ impl Arrival {
         self.is_loading.store(true, Ordering::Relaxed);
         // It takes a millisecond to start, and the guest is paused.
         let helper = std::thread::Builder::new().name("start-helper".into()).spawn(Storage::spawn);
-        let waiting = self.waiting.lock().take();
-        let admitted =
-            waiting.map_or_else(|| self.rejoin(), |it| self.finish(it)).and_then(|mut it| {
+        // libvirt ends the QEMU once this is dropped, which `give_back` would take for a Finish.
+        let mut waiting = self.waiting.lock().take();
+        let admitted = waiting
+            .as_mut()
+            .map_or_else(|| self.rejoin(), |it| self.finish(it))
+            .and_then(|mut it| {
                 let state = it.state(&self.copy.domain)?;
                 let has_run = matches!(
                     state,
@@ -126,7 +129,7 @@ impl Arrival {
     }
 
     /// Makes the loaded QEMU an ordinary, paused domain, which has its definition.
-    fn finish(&self, Waiting { mut job, carrier, .. }: Waiting) -> Result<Connection, Trouble> {
+    fn finish(&self, Waiting { job, carrier, .. }: &mut Waiting) -> Result<Connection, Trouble> {
         let domain = &self.copy.domain;
         self.copy.record().proven.iter().try_for_each(|it| it.before_finish())?;
         let (mut flags, cookie) = match carrier {
@@ -136,11 +139,11 @@ impl Arrival {
                 (flags::LIVE, self.invitation.as_ref().map(cookie))
             }
             Carrier::Stream { flags, cookie, .. } => {
-                (flags, cookie.map(String::from_utf8).transpose()?)
+                (*flags, cookie.take().map(String::from_utf8).transpose()?)
             }
         };
         let mut cookie = cookie.unwrap_or_default();
-        if let Some(definition) = self.definer.before_finish(&mut job)? {
+        if let Some(definition) = self.definer.before_finish(job)? {
             cookie = with_definition(&cookie, domain, definition)?;
             flags |= flags::PERSIST_DEST;
             // The file of its UEFI variables can only be written after Finish.
