@@ -9,7 +9,7 @@ From then on `virsh list` hung there, and the host could not be drained. No gues
 Another thread had that lock at the fork, as is likeliest in the first starts, so the child waited for ever. By default libvirtd has called virtlogd by then. So this needs both `lock_manager` and `stdio_handler = "file"`, as the lab has them.
 
 **Fix.** On a host with a `lock_manager`, the agent has libvirtd make one call to virtlockd, by asking it to open virtlockd's socket as if that were another libvirtd's. virtlockd refuses, and libvirtd has the types from then on, so its children take no such lock.
-The agent does that whenever it connects anew to list the domains, and for a domain that arrives before then. The lab does it before it starts its first domains, which it does side by side and with no agent.
+The agent does that whenever it connects anew to list the domains, and for a domain that arrives before then.
 
 One Prepare at a time was not built. Other threads register types too, and the fallback's Prepare comes from the source's libvirtd.
 
@@ -43,3 +43,6 @@ Only a host with no agent still hangs: in `arrival-hangs-libvirtd.sh SUITE agent
 **Stock libvirt hangs on the same steps.** `arrival-hangs-libvirtd.sh` keeps one thread of libvirtd inside `g_object_unref` while another forks for an arriving QEMU.
 The child and `virsh list` then hang, after decant's move and after `virsh migrate` alike, on Debian 12 and 13. Without virtlockd the domain arrives. A first try held GLib's read-write locks, and hung nothing: this lock is a mutex.
 Only Debian 12 has hung without that help. An agent's calls give libvirtd more objects to free, so they may make it likelier, which was not measured.
+
+**libvirt 12.8 refuses the agent's call,** so there a fresh libvirtd's first start can still hang, and the agent then fails it after 10 s. [A test met that.](flaky-tests.md#a-first-start-under-debian-testing)
+A lockspace directory in `qemu-lockd.conf` has libvirtd call virtlockd as it starts, in any version. The lab's hosts have one.

@@ -121,3 +121,16 @@ The destination now reads the header before any QEMU starts, so the caller gets 
 ## A refusal in several lines
 
 `a_domain_moves_to_a_newer_qemu_…` looked for a later line of QEMU's refusal. At a load of 100 the move ended with only the first, which names the cause. The test now takes either.
+
+## A first start under Debian testing
+
+In `a_guest_that_is_resumed_by_hand_…_under_debian_testing` the first `virsh start` got "Process exited prior to exec", 10 s after the agents had started. That is when an agent ends [a child of libvirtd that hangs](bug-l21-first-starts-hang-libvirtd.md).
+We suspected a healthy child, but one with a single thread that waits on a futex for 5 s is not. The cause is that libvirt 12.8 refuses the call by which the lab and the agent keep children from GLib's type lock.
+With `type-lock.c`, the first child took that lock under Debian testing, and not under Debian 13. So every test under testing was open to this, at each start of a libvirtd.
+
+The lab's libvirtd now has a lockspace to register as it starts. With that no child took the lock.
+
+## An order that was given twice
+
+The emulated machine once stood still for longer than the API's ping waits, so the answer to an order was lost. `paging::huge_pages_…` repeated the order, which was refused, since the VM was moving.
+`Testbed::order_move` now looks for the move first.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, VmState};
-use decant_domain::Libvirt;
 
 use super::domain::{DEVICE_DIRECTORY, Devices, Domain, LOCAL_DIRECTORY};
 use super::storage_server::StorageServer;
@@ -133,8 +132,6 @@ impl Rig {
         for host in &rig.testbed.hosts {
             host.enter(|| Ok(fs::write("/etc/hosts", &names)?))?;
             rig.await_libvirtd(&host.name)?;
-            // The first domains are started side by side, before any agent could do this.
-            rig.retry("virtlockd to answer", || host.enter(|| Ok(Libvirt::default().prime()?)))?;
         }
         Ok(rig)
     }
@@ -212,7 +209,7 @@ impl Rig {
     pub fn send(&self, name: &str, to: &str, postcopy: Postcopy) -> Result<MigrationId> {
         let parameters = crate::qemu::parameters(postcopy);
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
-        Ok(self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id)
+        self.testbed.order_move(name, &request)
     }
 
     /// Has decant start a move, and ends its precopy when hardly a page has gone.
@@ -225,7 +222,7 @@ impl Rig {
         let parameters =
             Parameters { bandwidth: Some(rate), ..crate::qemu::parameters(Postcopy::Force) };
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
-        let id = self.testbed.insist(async |api| api.migrate_vm(name, &request).await)?.id;
+        let id = self.testbed.order_move(name, &request)?;
         let has_ended = self.retry("its precopy", || {
             let migration = self.testbed.runtime.block_on(self.testbed.api.migration(id))?;
             ensure!(migration.stats.sent_bytes > 0 || migration.phase.is_over());

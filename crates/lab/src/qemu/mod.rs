@@ -94,7 +94,7 @@ impl Rig {
     /// Starts to move the VM, with these goals.
     pub fn send_with(&self, to: &str, parameters: Parameters) -> Result<MigrationId> {
         let request = MigrateVm { destination: Some(to.into()), parameters: Some(parameters) };
-        Ok(self.testbed.insist(async |api| api.migrate_vm(VM, &request).await)?.id)
+        self.testbed.order_move(VM, &request)
     }
 
     /// Waits until the controller's account of a migration meets a condition.

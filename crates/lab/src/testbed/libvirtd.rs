@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -10,12 +11,14 @@ use anyhow::Result;
 use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
 
 use super::{Daemon, Options};
+use crate::qemu::poll;
 use crate::sandbox::DIRECTORY;
 
 /// The user and group that Debian gives QEMU.
 pub const QEMU_UID: u32 = 64055;
 
 const HUGETLBFS: &str = "/run/hugepages";
+const LOCKS_SOCKET: &str = "/run/libvirt/virtlockd-sock";
 
 /// libvirt's daemons on one host.
 pub struct Libvirtd {
@@ -92,6 +95,9 @@ impl Libvirtd {
                      swtpm_user = 'libvirt-qemu'\nswtpm_group = 'libvirt-qemu'\n"
                 ),
             ),
+            // No disk is leased there. But libvirtd calls virtlockd as it starts, to register that
+            // lockspace. If a child of its made the first call, that could hang before its exec.
+            ("libvirt/qemu-lockd.conf", "scsi_lockspace_dir = '/run/scsi-leases'\n".into()),
         ];
         files.iter().try_for_each(|(path, text)| fs::write(etc.join(path), text))?;
 
@@ -141,7 +147,12 @@ impl Libvirtd {
 
     /// Starts the daemons that do not run. The calling thread must be on the host.
     pub(super) fn start(&self) -> Result<()> {
-        [&self.locks, &self.daemon].into_iter().chain(&self.proxy).try_for_each(Daemon::start)
+        if self.locks.pid().is_none() {
+            self.locks.start()?;
+            // libvirtd exits if it cannot register its lockspace.
+            poll("virtlockd to listen", || Ok(UnixStream::connect(LOCKS_SOCKET).ok()))?;
+        }
+        [&self.daemon].into_iter().chain(&self.proxy).try_for_each(Daemon::start)
     }
 
     pub(super) fn kill(&self) -> Result<()> {

@@ -19,14 +19,15 @@ mod rps;
 mod shaper;
 mod trust;
 
+use std::cell::OnceCell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use decant_api::controller::{AddHost, StartVm};
-use decant_api::{Parameters, Problem, ProblemKind, VmSpec};
+use decant_api::controller::{AddHost, MigrateVm, StartVm};
+use decant_api::{MigrationId, Parameters, Problem, ProblemKind, VmSpec};
 use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
 use tokio::runtime::Runtime;
@@ -256,6 +257,36 @@ impl Testbed {
                 answer => return Ok(answer?),
             }
         }
+    }
+
+    /// Insists on one move. An order whose answer was lost is not repeated if it has made that move.
+    pub fn order_move(&self, vm: &str, order: &MigrateVm) -> Result<MigrationId> {
+        let before_lost_answer = OnceCell::<Vec<_>>::new();
+        let new_among = |moves: &[MigrationId]| {
+            let before = before_lost_answer.get()?;
+            moves.iter().copied().find(|id| !before.contains(id))
+        };
+        self.insist(async |api| {
+            let moves = async || {
+                let all = api.migrations().await?.into_iter();
+                Ok(Vec::from_iter(all.filter(|it| it.vm == vm).map(|it| it.id)))
+            };
+            let before = moves().await?;
+            if let Some(id) = new_among(&before) {
+                return Ok(id);
+            }
+            match api.migrate_vm(vm, order).await {
+                Err(lost @ Unanswered { sent: true, .. }) => {
+                    before_lost_answer.get_or_init(|| before);
+                    Err(lost)
+                }
+                // The first order may have been carried out just ahead of this one.
+                Err(refusal) if before_lost_answer.get().is_some() => {
+                    new_among(&moves().await?).ok_or(refusal)
+                }
+                answer => Ok(answer?.id),
+            }
+        })
     }
 
     /// Tells the controller of every host.

@@ -148,7 +148,7 @@ fn move_and_kill_on_a(rig: &Rig, name: &str, to: &str, in_postcopy: bool) -> Res
     let (postcopy, bandwidth) = (Postcopy::Force, Some(1 << 20));
     let parameters = Some(Parameters { postcopy, bandwidth, ..Parameters::default() });
     let order = MigrateVm { destination: Some(to.into()), parameters };
-    let id = rig.testbed.insist(async |api| api.migrate_vm(name, &order).await)?.id;
+    let id = rig.testbed.order_move(name, &order)?;
     let reach = |what: &str, holds: fn(&Migration) -> bool| {
         let migration = rig.retry(what, || {
             let migration = rig.testbed.insist(async |api| api.migration(id).await)?;

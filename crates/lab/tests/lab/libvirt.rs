@@ -133,8 +133,7 @@ fn libvirts_own_migration_can_be_cancelled_ends_with_the_agents_and_copies_a_loc
                 ..Parameters::default()
             };
             let request = MigrateVm { destination: Some("b".into()), parameters: Some(parameters) };
-            let id =
-                rig.testbed.insist(async |api| api.migrate_vm(&domain.name, &request).await)?.id;
+            let id = rig.testbed.order_move(&domain.name, &request)?;
             rig.retry("progress to show", || {
                 ensure!(runtime.block_on(api.migration(id))?.stats.sent_bytes > 0);
                 Ok(id)

@@ -42,7 +42,7 @@ fn in_precopy() -> Arc<Testbed> {
     testbed.boot().unwrap();
     let parameters = Parameters { bandwidth: Some(6 << 20), ..Parameters::default() };
     let order = MigrateVm { destination: None, parameters: Some(parameters) };
-    testbed.insist(async |api| api.migrate_vm("vm", &order).await).unwrap();
+    testbed.order_move("vm", &order).unwrap();
     eventually("pages to be sent", || first_move(&testbed).stats.sent_bytes > 4 << 20);
     testbed
 }

@@ -88,7 +88,7 @@ pub fn migrate_within(seconds: f64, testbed: &Testbed, order: &MigrateVm) -> Mig
 
 /// Returns once the move has ended, in whatever way, and the fleet is at rest.
 pub fn attempt_within(seconds: f64, testbed: &Testbed, order: &MigrateVm) -> Migration {
-    let id = testbed.insist(async |api| api.migrate_vm("vm", order).await).unwrap().id;
+    let id = testbed.order_move("vm", order).unwrap();
     let migration = || testbed.insist(async |api| api.migration(id).await).unwrap();
     within(seconds, "the migration to end", || migration().phase.is_over());
     assert_eq!(run::settle(testbed, clock::now() + PATIENCE).unwrap(), []);

@@ -22,7 +22,7 @@ fn swap_in_mid_move() {
     agents.iter().for_each(|&agent| hosts.add(agent as i32).unwrap());
     testbed.boot().unwrap();
     let order = MigrateVm { destination: Some("b".into()), parameters: None };
-    testbed.insist(async |api| api.migrate_vm("vm", &order).await).unwrap();
+    testbed.order_move("vm", &order).unwrap();
 
     for agent in agents {
         let read = |file| fs::read_to_string(format!("/proc/{agent}/{file}")).unwrap();
