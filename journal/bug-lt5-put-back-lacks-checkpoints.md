@@ -1,11 +1,11 @@
-# LT5. A UEFI guest is put back without its checkpoints
+# LT5. A UEFI guest was put back without its checkpoints
 
 **Showed.** Its source lost power in the pause. The definition came back, and the bitmaps were sound, but libvirt listed no checkpoint.
 
 **Found by** the tester of the latest fixes.
 
-**Cause,** by reading. A definition that is set aside is undefined with its checkpoints, which nothing saves.
+**Cause.** A definition that is set aside is undefined with its checkpoints, which nothing saved.
 
-**Open, with no attempt yet.**
+**Fix.** Each is saved beside the definition, and put back with it (`disks/aside_definition.rs`). The note of what to put back is now written before the undefine, so a crash between the two loses neither.
 
-**Test.** `libvirt/put-back-lacks-checkpoints.sh` is expected to fail.
+**Test.** `libvirt/put-back-lacks-checkpoints.sh`.

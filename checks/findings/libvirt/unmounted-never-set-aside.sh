@@ -1,6 +1,6 @@
 #!/bin/bash
-# [control]: the source loses power just after the commit, and the guest runs on b. a's agent is back before the disk's file system (after it,
-# with `control`). The old file must be set aside and listed, so that the guest can come back.
+# The source loses power just after the commit, and the guest runs on b. a's agent is back before the disk's file system. Once that is mounted,
+# the old file must be set aside and listed, so that the guest can come back.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 mount_images() { on a mount -n --bind "$W/images" /var/lib/libvirt/images || fail mount; }
@@ -10,10 +10,11 @@ d=$(disk $file); qemu-io -c "write 0 1M" "$W/images/web.qcow2" >/dev/null; boot 
 echo "306: kill -STOP ${AGENT[a]}" >"$W/steps"
 await 30 decant vm migrate web --to b --postcopy never --no-wait || fail "no move"
 await 60 runs b web || fail "it does not run on b"
-power_off a; power_on a; ip neigh flush all; on b ip neigh flush all; [ "$1" != control ] || mount_images
-start_agent a; await 40 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save"; sleep 3
-[ "$1" = control ] || mount_images; sleep 12; ls "$W/images"
-on a decant doctor --agent-config "$W/a/agent.toml" 2>&1 | grep web
-await 30 eval "! decant host list | grep -q unreachable" || fail "a is not back"; decant host list; decant migration list; decant vm list
-migrate web a; runs a web || bug "the stale disk keeps its name, is not listed, and bars the guest's return"
+power_off a; power_on a; ip neighbour flush all; on b ip neighbour flush all
+start_agent a; await 60 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save" || fail "a does not end the move"
+mount_images
+await 60 test ! -e "$W/images/web.qcow2" || bug "the stale disk keeps its name, and bars the guest's return"
+on a decant doctor --agent-config "$W/a/agent.toml" 2>&1 | grep "$file.decant-old" || bug "the stale disk is not listed"
+await 60 eval "! decant host list | grep -q unreachable" || fail "a is not back"
+migrate web a; runs a web || bug "the guest cannot come back"
 fine "it has come back"

@@ -16,6 +16,7 @@ use super::fleeting::{self, Claim};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
 use crate::disks::own_files::OwnFiles;
+use crate::disks::unwritten_variables;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::definition_probe;
@@ -42,6 +43,9 @@ impl Definer {
             })?;
         } else {
             replaced_definition = self.set_aside_any_other(connection)?;
+            if let Some(proven) = self.copy.record().proven {
+                unwritten_variables::note(&self.copy.domain, &proven.state).map_err(failed)?;
+            }
         }
         self.copy.change(|record| Record { is_defined: true, replaced_definition, ..record })?;
         Ok(Some(offered))
@@ -57,15 +61,18 @@ impl Definer {
         let (domain, record) = (&self.copy.domain, self.copy.record());
         let Some(offered) = &self.belongings.definition else { return Ok(None) };
         // A guest that has ended here unresumed must not start on other variables than its own.
-        if let (Side::Destination { may_have_run: false }, Some(proven)) =
-            (record.side, &record.proven)
-            && !self.copy.is_alive()
-            && proven.state.lacks_variables().map_err(failed)?
-        {
+        let state = record.proven.map(|it| it.state).unwrap_or_default();
+        let lacks_variables = !self.copy.is_alive() && state.lacks_variables().map_err(failed)?;
+        if lacks_variables && record.side == (Side::Destination { may_have_run: false }) {
             return self.withdraw(connection).map(|()| None);
         }
         // Without that state the source must keep its definition, and so its TPM's.
-        let refusal = match record.proven.map_or(Ok(()), |it| it.state.sync()) {
+        let refusal = match state.sync() {
+            _ if lacks_variables => Some(
+                "the guest was stopped before its UEFI variables were written there; restore it, if \
+                 it was saved, or copy them from the source"
+                    .into(),
+            ),
             Err(why) => Some(why),
             Ok(()) if record.is_defined => {
                 fleeting::make_lasting(domain).err().map(|it| it.to_string())

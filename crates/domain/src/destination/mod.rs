@@ -41,6 +41,7 @@ use crate::disks::arriving::ArrivingDisks;
 use crate::disks::network::destination::while_probing;
 use crate::disks::network::samples::samples_in;
 use crate::disks::proven_files::ProvenFiles;
+use crate::disks::unwritten_variables;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
@@ -363,8 +364,13 @@ impl Mover for Arrival {
                 self.definer.keep(&mut connection, || Ok(()))?;
                 self.restore_checkpoints(&mut connection)?;
             }
-            _ => self.definer.withdraw(&mut connection)?,
+            _ => {
+                self.definer.withdraw(&mut connection)?;
+                unwritten_variables::forget(self.copy.domain.uuid);
+            }
         }
+        unwritten_variables::settle(&mut connection, &self.copy.domain)
+            .map_err(|error| Error::failed("be kept from starting", error))?;
         start_blocker::lower(&self.copy.domain);
         start_blocker::clear_flag(&mut connection, &self.copy.domain);
         self.definer.release();

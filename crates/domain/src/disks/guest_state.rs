@@ -134,6 +134,11 @@ impl GuestState {
         })
     }
 
+    /// Whether the guest has UEFI variables that are not on the shared storage.
+    pub fn has_own_variables(&self) -> bool {
+        !self.variables.is_empty()
+    }
+
     /// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the
     /// guest's own as that first runs.
     pub fn lacks_variables(&self) -> io::Result<bool> {

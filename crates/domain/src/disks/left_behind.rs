@@ -9,32 +9,31 @@
 //! A destination that loses power as the guest arrives has a whole copy that no domain names. That may
 //! hold the guest's newest writes, so it keeps its name until the same domain needs the place again.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use decant_libvirt::{Connection, Domain, Uuid};
+use decant_libvirt::{Domain, Uuid};
 use decant_vmm::disks::{find_image, place_id};
 use decant_vmm::storage::{Stat, Storage};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::definition::{Stamp, undefine_inactive};
 use crate::destination::fleeting::is_claimed;
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
+use crate::disks::records::{all_records, find, read, record, write};
 use crate::disks::reserve::{self, with_room};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
+use crate::disks::{aside_definition, unwritten_variables};
 use crate::{Libvirt, find_qemu, start_blocker};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
-/// set aside, and then `UUID.aside`. A destination has `UUID.arriving` until its move is concluded.
-const DIRECTORY: &str = "/var/lib/libvirt/decant/departures";
+/// set aside, and then `UUID.aside`. `UUID.missing` has those that it has yet to find. A destination has
+/// `UUID.arriving` until its move is concluded.
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
 const ASIDE: &str = "aside";
+const MISSING: &str = "missing";
 const ARRIVING: &str = "arriving";
 
 /// Has a file for each domain whose old files are left to the proxy's caller: see [`note_completion`].
@@ -70,6 +69,15 @@ struct Aside {
     /// Where the file was. `None` for the domain's definition.
     path: Option<PathBuf>,
     name: PathBuf,
+    /// Of a definition, parents first.
+    #[serde(default)]
+    checkpoints: Vec<PathBuf>,
+}
+
+impl Aside {
+    fn file(original: Original, name: PathBuf) -> Self {
+        Self { path: Some(original.path), name, checkpoints: Vec::new() }
+    }
 }
 
 /// What has become of an [`Original`].
@@ -77,8 +85,10 @@ enum Fate {
     /// Its path means another file.
     Absent,
     Renamed(PathBuf),
-    /// It cannot be found or renamed, or another domain needs it. These name it.
-    Stays(Vec<Domain>),
+    /// Its file system may not be mounted yet.
+    Missing,
+    /// It cannot be renamed, or another domain needs it. It says whether the domain that has left may name it.
+    Stays(bool),
 }
 
 /// One entry of [`OLD_CLAIMS`].
@@ -93,7 +103,7 @@ struct OldClaim {
 /// Records which files a move of the domain would leave behind, in place of any earlier move's.
 pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Result<()> {
     let _tidying = TIDYING.lock();
-    for state in [LEAVING, GONE, ASIDE] {
+    for state in [LEAVING, GONE, ASIDE, MISSING] {
         _ = fs::remove_file(record(domain.uuid, state));
     }
     _ = fs::remove_file(completion(domain.uuid));
@@ -150,7 +160,8 @@ pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Resu
 
 /// What has been set aside for guests that are not known to have arrived elsewhere.
 pub fn files_in_doubt() -> Vec<PathBuf> {
-    all_records(ASIDE).flat_map(|it| read::<Aside>(&it)).flatten().map(|it| it.name).collect()
+    let asides = all_records(ASIDE).flat_map(|it| read::<Aside>(&it.1)).flatten();
+    asides.flat_map(|it| it.checkpoints.into_iter().chain([it.name])).collect()
 }
 
 impl Libvirt {
@@ -170,15 +181,16 @@ impl Libvirt {
         note_handover(domain, false)?;
         let mut libvirt = self.connect().map_err(io::Error::other)?;
         start_blocker::clear_flag(&mut libvirt, domain);
+        _ = fs::remove_file(record(domain.uuid, MISSING));
         let Some(record) = find(domain.uuid, ASIDE) else { return Ok(()) };
         // An operator may have seen to any of them.
-        for Aside { path, name } in read::<Aside>(&record)?.iter().filter(|it| it.name.exists()) {
-            match path {
-                Some(path) if !path.try_exists()? => rename(name, path)?,
-                None if !libvirt.is_persistent(domain).map_err(io::Error::other)? => {
-                    libvirt.define(&fs::read_to_string(name)?).map_err(io::Error::other)?;
+        for it in read::<Aside>(&record)?.iter().filter(|it| it.name.exists()) {
+            match &it.path {
+                Some(path) if !path.try_exists()? => rename(&it.name, path)?,
+                Some(_) => {}
+                None => {
+                    aside_definition::put_back(&mut libvirt, domain, (&it.name, &it.checkpoints))?
                 }
-                _ => {}
             }
         }
         fs::remove_file(record)
@@ -191,10 +203,13 @@ impl Libvirt {
         let own = OwnFiles::of_host();
         let tidied = (own.remove_partial_copies(Booking::is_written))
             .and(self.finish_departures(&own))
+            .and(self.find_missing(&own))
+            .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {
                 is_claimed(it)
                     || crate::passthrough::record::Record::is_open(it)
                     || find(it.uuid, GONE).is_some()
+                    || unwritten_variables::is_noted(it.uuid)
             }))
             .and(self.convert_old_claims(&own));
         if let Err(error) = tidied {
@@ -205,10 +220,8 @@ impl Libvirt {
 
     fn finish_departures(&self, own: &OwnFiles) -> io::Result<()> {
         let mut outcome = Ok(());
-        for record in all_records(GONE) {
-            if let Some(uuid) = record.file_stem().and_then(|it| it.to_str()?.parse().ok()) {
-                outcome = outcome.and(self.finish_departure(own, uuid, &record));
-            }
+        for (uuid, record) in all_records(GONE) {
+            outcome = outcome.and(self.finish_departure(own, uuid, &record));
         }
         outcome
     }
@@ -234,19 +247,59 @@ impl Libvirt {
         let mut asides = read::<Aside>(&note).unwrap_or_default();
         let mut originals = read::<Original>(record)?;
         originals.retain(|it| asides.iter().all(|done| done.path.as_ref() != Some(&it.path)));
+        let (mut missing, mut is_startable) = (Vec::new(), false);
         for original in originals {
-            asides.extend(match set_aside(own, &mut libvirt, &original, (Some(uuid), None))? {
-                Fate::Absent => None,
-                Fate::Renamed(name) => Some(Aside { path: Some(original.path), name }),
-                Fate::Stays(users) => match users.iter().find(|it| it.uuid == uuid) {
-                    Some(domain) => set_aside_definition(own, &mut libvirt, domain)?,
-                    None => None,
-                },
-            });
+            match set_aside(own, self, &original, (Some(uuid), None))? {
+                Fate::Absent => {}
+                Fate::Renamed(name) => asides.push(Aside::file(original, name)),
+                Fate::Missing => missing.push(original),
+                Fate::Stays(is_named) => is_startable |= is_named,
+            }
             // Without it, only an operator can put them back.
             _ = with_room(|| write(&note, &asides));
         }
+        // libvirt cannot tell which volume a missing path is, so the definition goes whatever it names.
+        if is_startable || !missing.is_empty() {
+            let defined = libvirt.inactive_domains().map_err(io::Error::other)?;
+            if let Some(domain) = defined.iter().find(|it| it.uuid == uuid)
+                && let Some((name, checkpoints)) = aside_definition::save(&mut libvirt, domain)?
+            {
+                asides.push(Aside { path: None, name: name.clone(), checkpoints });
+                _ = with_room(|| write(&note, &asides));
+                aside_definition::remove(&mut libvirt, domain, &name)?;
+            }
+        }
+        if !missing.is_empty() {
+            _ = with_room(|| write(&record.with_extension(MISSING), &missing));
+        }
         fs::remove_file(record)
+    }
+
+    /// Sets aside the files that have turned up since their domains left. One that any domain names by
+    /// now stays.
+    fn find_missing(&self, own: &OwnFiles) -> io::Result<()> {
+        for (uuid, record) in all_records(MISSING) {
+            let (originals, mut missing) = (read::<Original>(&record)?, Vec::new());
+            let count = originals.len();
+            for original in originals {
+                match set_aside(own, self, &original, (None, None))? {
+                    Fate::Renamed(name) => {
+                        let Some(note) = find(uuid, ASIDE) else { continue };
+                        let mut asides = read::<Aside>(&note)?;
+                        asides.push(Aside::file(original, name));
+                        _ = with_room(|| write(&note, &asides));
+                    }
+                    Fate::Missing => missing.push(original),
+                    _ => {}
+                }
+            }
+            if missing.is_empty() {
+                fs::remove_file(record)?;
+            } else if missing.len() < count {
+                with_room(|| write(&record, &missing))?;
+            }
+        }
+        Ok(())
     }
 
     /// A claimed file that was written after its domain had gone is someone else's, and stays.
@@ -254,10 +307,9 @@ impl Libvirt {
         if !fs::exists(OLD_CLAIMS)? {
             return Ok(());
         }
-        let mut libvirt = self.connect().map_err(io::Error::other)?;
         let claims = read::<OldClaim>(OLD_CLAIMS.as_ref())?;
         for OldClaim { original, sealed } in claims.iter().filter(|it| it.sealed.is_some()) {
-            set_aside(own, &mut libvirt, original, (None, *sealed))?;
+            set_aside(own, self, original, (None, *sealed))?;
         }
         fs::remove_file(OLD_CLAIMS)
     }
@@ -267,23 +319,17 @@ impl Libvirt {
 /// No domain but the one that `has_left` may name it.
 fn set_aside(
     own: &OwnFiles,
-    libvirt: &mut Connection,
+    libvirt: &Libvirt,
     Original { path, place, is_state, .. }: &Original,
     (has_left, modified): (Option<Uuid>, Option<u64>),
 ) -> io::Result<Fate> {
-    let mut stays = || {
-        let mut defined = libvirt.inactive_domains().map_err(io::Error::other)?;
-        defined.retain(|it| Some(it.uuid) == has_left);
-        Ok(Fate::Stays(defined))
-    };
     if *is_state {
-        return stays();
+        return Ok(Fate::Stays(true));
     }
     let storage = Storage::spawn()?;
     let (file, stat) = match find_image(&storage, path) {
         Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-        // Its file system may not be mounted yet. libvirt then cannot tell which volume that path is.
-        Err(_) => return stays(),
+        Err(_) => return Ok(Fate::Missing),
         Ok(found) => found,
     };
     let now = storage.cached_stat(file)?.modified;
@@ -293,58 +339,16 @@ fn set_aside(
     if place_id(&stat)? != *place || modified.is_some_and(|then| then != now) {
         return Ok(Fate::Absent);
     }
-    let users = users(libvirt, path, Some(&stat), false)?;
+    let users = users(&mut libvirt.connect().map_err(io::Error::other)?, path, Some(&stat), false)?;
     if !is_plain
         || Booking::is_written(&storage.real_path(file)?)
         || users.iter().any(|it| Some(it.uuid) != has_left)
     {
-        return Ok(Fate::Stays(users));
+        return Ok(Fate::Stays(users.iter().any(|it| Some(it.uuid) == has_left)));
     }
     let name = own.set_aside(path)?;
     tracing::info!(path = ?name, "set aside the old copy of a disk; remove it once nobody needs it");
     Ok(Fate::Renamed(name))
-}
-
-fn set_aside_definition(
-    own: &OwnFiles,
-    libvirt: &mut Connection,
-    domain: &Domain,
-) -> io::Result<Option<Aside>> {
-    let Some(xml) = libvirt.definition(domain).map_err(io::Error::other)? else { return Ok(None) };
-    let file = format!("{}.xml", domain.name);
-    let name = with_room(|| own.save_contents(file.as_ref(), xml.as_bytes()))?;
-    undefine_inactive(libvirt, domain, Some(Stamp::of(domain).map_err(io::Error::other)?))
-        .map_err(io::Error::other)?;
-    tracing::warn!(path = ?name, "set aside a definition that names the old copy of a disk");
-    Ok(Some(Aside { path: None, name }))
-}
-
-fn write(path: &Path, files: &[impl Serialize]) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(path))?;
-    let mut file = File::create(path)?;
-    let written = file.write_all(&serde_json::to_vec(files)?).and_then(|()| file.sync_all());
-    written.and_then(|()| sync_directory(path)).inspect_err(|_| _ = fs::remove_file(path))
-}
-
-/// A damaged record names no file, so none is touched.
-fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
-    Ok(serde_json::from_slice(&fs::read(path)?).unwrap_or_else(|error| {
-        tracing::warn!(?path, %error, "ignoring a damaged record of copied disks");
-        Vec::new()
-    }))
-}
-
-fn record(uuid: Uuid, state: &str) -> PathBuf {
-    Path::new(DIRECTORY).join(format!("{uuid}.{state}"))
-}
-
-fn find(uuid: Uuid, state: &str) -> Option<PathBuf> {
-    Some(record(uuid, state)).filter(|it| it.exists())
-}
-
-fn all_records(state: &str) -> impl Iterator<Item = PathBuf> {
-    let entries = fs::read_dir(DIRECTORY).into_iter().flatten().flatten();
-    entries.map(|it| it.path()).filter(move |it| it.extension() == Some(state.as_ref()))
 }
 
 fn completion(uuid: Uuid) -> PathBuf {

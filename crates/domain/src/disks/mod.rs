@@ -7,6 +7,7 @@
 
 pub(crate) mod activation;
 pub(crate) mod arriving;
+mod aside_definition;
 pub(crate) mod bases;
 pub(crate) mod bitmap_storage;
 pub(crate) mod bitmaps;
@@ -38,11 +39,13 @@ pub(crate) mod proven_files;
 pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
 pub(crate) mod real_paths;
+mod records;
 pub(crate) mod reserve;
 pub(crate) mod space;
 pub(crate) mod tpm;
 pub mod unfinished;
 pub(crate) mod unlocked;
+pub(crate) mod unwritten_variables;
 pub(crate) mod users;
 
 fn text(error: impl ToString) -> String {
