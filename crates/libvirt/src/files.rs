@@ -22,6 +22,8 @@ const TPM_DIRECTORY: &str = "/var/lib/libvirt/swtpm";
 
 /// Where libvirt keeps each domain's UEFI variables, unless its XML names a place.
 const NVRAM_DIRECTORY: &str = "/var/lib/libvirt/qemu/nvram";
+/// The same for those that are [not in flash](DomainXml::variable_store).
+const VARSTORE_DIRECTORY: &str = "/var/lib/libvirt/qemu/varstore";
 
 /// A file that libvirt or QEMU opens for a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,7 +69,7 @@ impl NamedFile {
     }
 
     fn variables(path: PathBuf, is_qcow2: bool) -> Self {
-        let (role, on_every_host) = (Role::Plain, &[NVRAM_DIRECTORY]);
+        let (role, on_every_host) = (Role::Plain, &[NVRAM_DIRECTORY, VARSTORE_DIRECTORY]);
         Self { role, is_written: true, on_every_host, ..Self::backing(path, is_qcow2) }
     }
 
@@ -92,11 +94,11 @@ impl NamedFile {
             ("loader", _) if element.attribute("readonly") == Some("yes") => {
                 Self { is_qcow2, on_every_host: &["/usr/share"], ..plain }
             }
-            ("nvram", Some(_)) => {
+            ("nvram", Some(_)) | ("varstore", Some("template")) => {
                 let is_qcow2 = is_qcow2 || says_qcow2("templateFormat");
                 Self { is_qcow2, on_every_host: &["/usr/share"], ..plain }
             }
-            ("nvram", None) => Self::variables(plain.path, is_qcow2),
+            ("nvram", None) | ("varstore", _) => Self::variables(plain.path, is_qcow2),
             ("log", _) => Self { is_written: true, on_every_host: &[LOG_DIRECTORY], ..plain },
             ("backend", _) => {
                 let on_every_host = &["/dev/urandom", "/dev/random"];
@@ -165,6 +167,13 @@ impl DomainXml<'_> {
     /// The files that libvirt may choose for UEFI variables whose path is left out. Which of them
     /// depends on the host's firmware.
     fn default_variables(&self) -> Vec<NamedFile> {
+        if self.has("os/varstore") {
+            let default = |name| format!("{VARSTORE_DIRECTORY}/{name}.json").into();
+            let name = self.all("name").next().filter(|_| self.variable_store().is_none());
+            return Vec::from_iter(
+                name.map(|it| NamedFile::variables(default(text_of(it)), false)),
+            );
+        }
         let says = |path, name, value| self.all(path).any(|it| it.attribute(name) == Some(value));
         let may_have = self.has("os/nvram")
             || says("os", "firmware", "efi")
@@ -230,7 +239,7 @@ impl DomainXml<'_> {
         })
     }
 
-    /// The files other than disks that hold the guest's state: those that are mapped, flash, and a TPM's.
+    /// The files other than disks that hold the guest's state: those that are mapped, UEFI variables, and a TPM's.
     pub fn state_files(&self) -> Vec<PathBuf> {
         let is_written = |it: &Node<'_, '_>| {
             it.attribute("type") == Some("pflash") && it.attribute("readonly") != Some("yes")
@@ -239,7 +248,7 @@ impl DomainXml<'_> {
         let nvram = self.all("os/nvram/source");
         let nvram = nvram.filter_map(|it| it.attribute("file").or(it.attribute("dev")));
         let tpm = self.all("devices/tpm/backend/source").filter_map(|it| it.attribute("path"));
-        let named = nvram.chain(tpm).map(PathBuf::from);
+        let named = nvram.chain(tpm).map(PathBuf::from).chain(self.variable_store());
         let files = flash.map(|it| text_of(it).into()).chain(named).chain(self.mapped_files());
         files.filter(|it: &PathBuf| it.is_absolute()).collect()
     }

@@ -1,4 +1,4 @@
-//! Where a domain's XML has the guest's state that is on no disk: its flash, and its TPM's.
+//! Where a domain's XML has the guest's state that is on no disk: its UEFI variables, and its TPM's.
 
 use std::path::PathBuf;
 
@@ -34,6 +34,12 @@ impl DomainXml<'_> {
         code.map(|it| chip("system.flash0", it)).into_iter().chain(variables).collect()
     }
 
+    /// The file in which QEMU itself keeps the guest's UEFI variables, in place of flash. It writes that as
+    /// it loads the devices' state, and ignores an error.
+    pub fn variable_store(&self) -> Option<PathBuf> {
+        self.all("os/varstore").find_map(|it| it.attribute("path")).map(PathBuf::from)
+    }
+
     /// The file with an emulated TPM's permanent state, whether swtpm has a directory or that one file.
     pub fn tpm_state(&self) -> Option<PathBuf> {
         let single = || self.all("devices/tpm/backend/source").find_map(|it| it.attribute("path"));
@@ -62,5 +68,20 @@ mod tests {
         let both = "<loader type='pflash'>/both</loader>";
         assert_eq!(found(both), [("system.flash0", Some("/both".into()))]);
         assert_eq!(found(code), []);
+    }
+
+    #[test]
+    fn a_migration_replaces_a_variable_store_and_not_its_template() {
+        for (attribute, path) in
+            [("path='/vars'", "/vars"), ("", "/var/lib/libvirt/qemu/varstore/web.json")]
+        {
+            let os = format!("<os firmware='efi'><varstore template='/blank' {attribute}/></os>");
+            let xml = format!("<domain><name>web</name>{os}</domain>");
+            let xml = DomainXml::parse(&xml).unwrap();
+            let written = xml.files().into_iter().filter(|it| it.is_written).map(|it| it.path);
+            for files in [xml.overwritten_files(), xml.replaced_files(), written.collect()] {
+                assert_eq!(files, [PathBuf::from(path)]);
+            }
+        }
     }
 }

@@ -13,6 +13,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
 use rustix::fs::{FileType, OFlags};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -94,7 +95,8 @@ impl Libvirt {
 
 /// The files with a domain's UEFI variables and its TPM's state.
 pub(crate) fn files_of(xml: &DomainXml<'_>) -> Vec<PathBuf> {
-    xml.writable_flash().into_iter().filter_map(|it| it.path).chain(xml.tpm_state()).collect()
+    let flash = xml.writable_flash().into_iter().filter_map(|it| it.path);
+    flash.chain(xml.variable_store()).chain(xml.tpm_state()).collect()
 }
 
 /// The files that get that state on a destination.
@@ -110,6 +112,9 @@ pub(crate) struct GuestState {
     /// Of those, the files of the UEFI variables, as Prepare has left them.
     #[serde(default)]
     variables: Vec<(PathBuf, Fingerprint)>,
+    /// The same for [those that are not in flash](DomainXml::variable_store).
+    #[serde(default)]
+    store: Option<(PathBuf, Fingerprint)>,
 }
 
 impl GuestState {
@@ -126,7 +131,10 @@ impl GuestState {
                 variables.extend(fingerprint(storage, &path)?.map(|old| (path, old)));
             }
         }
+        let store = xml.variable_store().filter(|it| !is_within(it, shared));
+        let template = store.as_ref().map(|it| fingerprint(storage, it)).transpose()?;
         Ok(Self {
+            store: store.zip(template.flatten()),
             tpm: tpm.transpose()?,
             single_tpm: single.zip(old.flatten()),
             unshared,
@@ -147,8 +155,19 @@ impl GuestState {
         })
     }
 
-    /// Fails unless swtpm has written the state that QEMU has loaded.
+    /// Fails unless QEMU and swtpm have written the state that QEMU has loaded.
     pub fn check_written(&self, storage: &Storage) -> Result<(), DiskError> {
+        if let Some((path, old)) = &self.store {
+            let is_whole = |json: &[u8]| serde_json::from_slice::<IgnoredAny>(json).is_ok();
+            if !read(storage, path)?
+                .is_some_and(|(stat, json)| stat.modified != old.0 && is_whole(&json))
+            {
+                return Err(DiskError::Refused(format!(
+                    "QEMU has not written the UEFI variables to `{}`; see whether that disk is full",
+                    path.display()
+                )));
+            }
+        }
         let path = match (&self.tpm, &self.single_tpm) {
             (Some((path, old)), _) if [None, *old].contains(&version(storage, path)?) => path,
             (_, Some((path, old))) if fingerprint(storage, path)?.is_none_or(|it| it == *old) => {

@@ -13,7 +13,10 @@ impl DomainXml<'_> {
         let is_flash = |it: &PathBuf| !self.mapped_files().contains(it);
         let state = if self.all("devices/tpm/backend").any(is_emulated) {
             "the state of its TPM"
-        } else if self.all("os/nvram").next().is_some() || self.state_files().iter().any(is_flash) {
+        } else if self.has("os/nvram")
+            || self.has("os/varstore")
+            || self.state_files().iter().any(is_flash)
+        {
             "its UEFI variables"
         } else {
             return Ok(());
@@ -69,6 +72,7 @@ mod tests {
                 false,
             ),
             ("<os><nvram/></os>", false),
+            ("<os><varstore/></os>", false),
             ("<os><loader type='pflash'>/flash</loader></os>", false),
             ("<os><loader type='pflash' readonly='yes' stateless='yes'>/code</loader></os>", true),
             ("<devices><memory><source><path>/dev/dax0</path></source></memory></devices>", true),
