@@ -134,3 +134,7 @@ The lab's libvirtd now has a lockspace to register as it starts. With that no ch
 
 The emulated machine once stood still for longer than the API's ping waits, so the answer to an order was lost. `paging::huge_pages_…` repeated the order, which was refused, since the VM was moving.
 `Testbed::order_move` now looks for the move first.
+
+## A handover on a slow link
+
+`shutdown-called-lost.sh` met [CO8](bug-co8-long-frames-after-zeros.md), a real bug, to which each script that throttles a move was open.

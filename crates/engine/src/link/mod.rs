@@ -85,8 +85,9 @@ pub struct Flow {
     /// Bytes of answers to page faults that are not yet counted in the scheduler. A fault must not
     /// wait for its lock.
     urgent_bytes: AtomicUsize,
-    /// The scheduler's latest answer, which workers read for each task.
+    /// The scheduler's latest answers, which workers read for each task.
     frame_bytes: AtomicUsize,
+    bearable_frame_bytes: AtomicUsize,
 }
 
 /// Marks a guest as in postcopy on this host, until it is dropped. Sources are then told to pace.
@@ -120,6 +121,7 @@ impl Link {
             told_claim: Mutex::default(),
             urgent_bytes: 0.into(),
             frame_bytes: 0.into(),
+            bearable_frame_bytes: 0.into(),
         }
     }
 
@@ -371,6 +373,11 @@ impl Flow {
         self.frame_bytes.load(Relaxed)
     }
 
+    /// The most that it may have, if its pages do not shrink as was expected.
+    pub fn bearable_frame_bytes(&self) -> usize {
+        self.bearable_frame_bytes.load(Relaxed)
+    }
+
     /// Whether the network is what limits it.
     pub fn is_link_bound(&self) -> bool {
         self.with(|scheduler, now| scheduler.is_link_bound(self.id, now))
@@ -389,7 +396,9 @@ impl Flow {
     fn with<T>(&self, act: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
         let (mut scheduler, now) = (self.link.0.scheduler.lock(), Instant::now());
         let outcome = act(&mut scheduler, now);
-        self.frame_bytes.store(scheduler.path_of(self.id).frame_bytes(), Relaxed);
+        let path = scheduler.path_of(self.id);
+        self.frame_bytes.store(path.frame_bytes(), Relaxed);
+        self.bearable_frame_bytes.store(path.bearable_frame_bytes(), Relaxed);
         outcome
     }
 }

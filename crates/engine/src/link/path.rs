@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use decant_api::Parameters;
 use decant_protocol::cast::{floor, narrow};
 use decant_protocol::message::Advice;
 
@@ -20,6 +21,10 @@ const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 /// On a path with jitter a frame may take half the jitter, up to this, since a page fault hardly
 /// notices that.
 const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
+
+/// A frame whose pages do not shrink as was expected may take this long. One on each of 64 streams then
+/// still arrives before it times out.
+const BEARABLE_FRAME_TIME: Duration = Duration::from_millis(4);
 
 /// The host's own link is saturated when this much data, at a path's rate, waits in the qdisc. TCP Small
 /// Queues lets a millisecond or more wait there. A burst of ACKs puts a few frames there on any link.
@@ -104,6 +109,7 @@ pub struct Path {
     pub queues: SocketQueues,
     pub last_used: Instant,
     acked_at: Option<Instant>,
+    acked_bytes: usize,
     verdict: Option<Verdict>,
     /// The path has had no trial, or its rate has changed much since the last.
     needs_trial: bool,
@@ -135,6 +141,7 @@ impl Path {
             estimator: Estimator::new(now),
             queues: SocketQueues::default(),
             last_used: now,
+            acked_bytes: 0,
             acked_at: None,
             verdict: None,
             needs_trial: true,
@@ -175,6 +182,7 @@ impl Path {
     /// app-limited.
     pub fn on_ack(&mut self, bytes: usize, now: Instant) -> bool {
         self.acked_at = Some(now);
+        self.acked_bytes += bytes;
         let Some(sample) = self.estimator.on_ack(bytes, now) else { return false };
         self.is_lagging &= !sample.is_app_limited;
         if let Some(trial) = &mut self.trial {
@@ -434,6 +442,14 @@ impl Path {
         narrow(floor(rate * time.as_secs_f64()))
     }
 
+    /// The first rates may be those of a burst, and a path that is never filled has no capacity. So all
+    /// streams together are also given no more at once than the path has carried so far.
+    pub fn bearable_frame_bytes(&self) -> usize {
+        let earned = self.acked_bytes / usize::from(Parameters::MAX_STREAMS);
+        let bearable = |rate| narrow(floor(rate * BEARABLE_FRAME_TIME.as_secs_f64()));
+        self.estimator.capacity().map_or(earned, |rate| earned.min(bearable(rate)))
+    }
+
     /// A new migration starts at the rate of the last, and needs no samples of its own.
     fn expected_rate(&self) -> f64 {
         self.estimator.rate().max(self.rate().unwrap_or(0.0))
@@ -441,5 +457,36 @@ impl Path {
 
     fn fair_rate(&self) -> Option<f64> {
         self.advice.0.share.map(|share| share.rate as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::estimator::Sample;
+
+    const MIB: usize = 1 << 20;
+
+    /// A path that has carried so much, all in one burst.
+    fn having_carried(bytes: usize) -> Path {
+        let now = Instant::now();
+        let mut path = Path::new(now);
+        (1..=64).for_each(|us| _ = path.on_ack(bytes / 64, now + Duration::from_micros(us)));
+        path
+    }
+
+    #[test]
+    fn a_shapers_burst_earns_no_long_frames() {
+        assert!(having_carried(MIB / 4).bearable_frame_bytes() <= 32 << 10);
+    }
+
+    #[test]
+    fn a_path_that_carries_much_bears_long_frames_unless_it_is_found_slow() {
+        let mut path = having_carried(32 * MIB);
+        assert_eq!(path.bearable_frame_bytes(), MIB / 2);
+        let rate = 1.25e6;
+        let sample = Sample { rate, send_rate: rate, rtt: Duration::ZERO, is_app_limited: false };
+        path.estimator.record(sample);
+        assert_eq!(path.bearable_frame_bytes(), 5000);
     }
 }

@@ -171,7 +171,10 @@ impl Workers {
     fn work(&self, buffers: &mut Option<Buffers>) -> bool {
         let core = CORES.take(self.dialer.this.id(), self.outbox().is_paused());
         let frame_bytes = self.frame_bytes();
-        let batch_pages = frame_bytes / self.wire_bytes_per_page.load(Relaxed);
+        // Batches are cut well before they are read. Where zeros give way to data, every stream takes
+        // one whose pages do not shrink. On a slow link all would time out, and their copies flood it.
+        let most_pages = self.dialer.flow.bearable_frame_bytes().max(frame_bytes) / PAGE_BYTES;
+        let batch_pages = most_pages.min(frame_bytes / self.wire_bytes_per_page.load(Relaxed));
         match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
             Some(Task::Scan(chunks)) => self.outbox().scan(&chunks),
             Some(Task::LastScan(range)) => self.outbox().last_scan(range),
