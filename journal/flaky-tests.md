@@ -138,3 +138,10 @@ The emulated machine once stood still for longer than the API's ping waits, so t
 ## A handover on a slow link
 
 `shutdown-called-lost.sh` met [CO8](bug-co8-long-frames-after-zeros.md), a real bug, to which each script that throttles a move was open.
+
+## Holes that were filled too soon
+
+`an_unarmed_chunk_…_on_debians_kernel` failed at a load of 70, with no wrong page. Its planted bug needs a hole that is filled after its scan. The move took 95 s, and the guest fills all its holes in about 40.
+
+The guest now fills a quarter of them so slowly that they outlast the deadline, and the others as fast as before. With a start 50 s late and a link five times slower, the bug left 2 wrong pages before, and 33 to 43 now.
+Nine other planted bugs each left at least 81 wrong pages, in six runs each at a load of 70.
