@@ -54,8 +54,8 @@ pub struct Agent {
     disks: disks::Pending,
     /// What the last survey found, so that a report waits for no disk. Lock it after the host.
     leftovers: Mutex<Vec<(MigrationId, String)>>,
-    /// See [`Report::never_ran`].
-    never_ran: Mutex<Vec<MigrationId>>,
+    /// See [`Report::never_ran`]. Each is with its source.
+    never_ran: Mutex<Vec<(MigrationId, String)>>,
     /// Lock it last.
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
@@ -234,7 +234,7 @@ impl Agent {
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             scanned_us,
             migrations,
-            never_ran: self.never_ran.lock().clone(),
+            never_ran: self.never_ran.lock().iter().map(|(id, _)| *id).collect(),
             untidy: self.untidy(&host.inventory),
             memory_stats: self.memory_stats.lock().clone(),
         }

@@ -244,13 +244,14 @@ async fn incoming_granted(
 }
 
 async fn granted_disks(
+    caller: Caller,
     access: Access,
     audit: Audit,
     Json(it): Json<GrantedDisks>,
 ) -> Reply<Vec<Finding>> {
     static TURNS: Semaphore = Semaphore::const_new(16);
     let has_ticket = it.ticket.is_some();
-    let examine = move |agent: &Agent| agent.granted_disks(&it, &audit);
+    let examine = move |agent: &Agent| agent.granted_disks(&it, &caller, &audit);
     if has_ticket { access.run(examine).await } else { access.run_in_turn(&TURNS, examine).await }
 }
 
@@ -262,9 +263,13 @@ async fn granted_arrival(
     access.run(move |agent| agent.granted_arrival(&it, &audit)).await.map(drop)
 }
 
-async fn domain_state(access: Access, Path(uuid): Path<String>) -> Reply<DomainState> {
+async fn domain_state(
+    caller: Caller,
+    access: Access,
+    Path(uuid): Path<String>,
+) -> Reply<DomainState> {
     static TURNS: Semaphore = Semaphore::const_new(4);
-    access.run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid)).await
+    access.run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid, &caller)).await
 }
 
 async fn arrival(
@@ -272,10 +277,7 @@ async fn arrival(
     Access(agent): Access,
     Path(id): Path<MigrationId>,
 ) -> Reply<Arrival> {
-    let is_caller = |host: &str| {
-        caller.require(|who| matches!(who, Principal::Host(name) if name == host)).is_ok()
-    };
-    Ok(Json(agent.arrival(id, is_caller)))
+    Ok(Json(agent.arrival(id, &caller)))
 }
 
 async fn outgoing(access: Access, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {

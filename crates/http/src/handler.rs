@@ -63,6 +63,19 @@ pub(crate) struct PeerCertificate {
 }
 
 impl Caller {
+    /// The name on the caller's certificate. It is empty if there is none.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Anyone => "",
+            Self::Verified(principal) => principal.name(),
+        }
+    }
+
+    /// Whether the caller may speak for that host.
+    pub fn is_host(&self, host: &str) -> bool {
+        self.require(|who| matches!(who, Principal::Host(name) if name == host)).is_ok()
+    }
+
     /// Refuses a caller whose certificate is not `allowed`.
     pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), ErrorResponse> {
         match self {

@@ -14,6 +14,7 @@ use decant_api::proxy::{DiskProgress, Steer};
 use decant_api::{Migration, MigrationId, Phase, Problem, ProblemKind, VmOutcome};
 use decant_domain::Libvirt;
 use decant_engine::DestinationStep;
+use decant_http::Caller;
 use decant_trust::Identity;
 
 pub use self::obstacle::{CannotCarry, StartError};
@@ -35,8 +36,12 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Agent {
     /// What became of a move on this host. Only its other host is told.
-    pub fn arrival(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
-        if arrivals::has_ended_unused(id) || self.never_ran.lock().contains(&id) {
+    pub fn arrival(&self, id: MigrationId, caller: &Caller) -> Arrival {
+        let is_caller = |host: &str| caller.is_host(host);
+        let is_its_own = |(unused, source): &(_, String)| *unused == id && is_caller(source);
+        if arrivals::ended_unused().iter().any(is_its_own)
+            || self.never_ran.lock().iter().any(is_its_own)
+        {
             return Arrival::NeverRan;
         }
         let migration = self.find(id).map(|it| it.migration());
@@ -70,7 +75,7 @@ impl Agent {
             let untidy = agent.untidy(&agent.host.lock().inventory);
             let unused = agent.unused_arrivals();
             drop(agent);
-            unused.difference(&noted).copied().for_each(arrivals::note_unused);
+            unused.difference(&noted).cloned().for_each(arrivals::note_unused);
             noted = unused;
             unknown.retain(|id| untidy.contains(id));
             for id in untidy {
@@ -88,13 +93,18 @@ impl Agent {
         }
     }
 
-    /// The moves to this host whose guests never ran here.
-    fn unused_arrivals(&self) -> BTreeSet<MigrationId> {
+    /// The moves to this host whose guests never ran here, each with its source.
+    fn unused_arrivals(&self) -> BTreeSet<(MigrationId, String)> {
         let is_unused = |it: &Migration| {
             it.destination == self.config.name
                 && it.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Stayed)
         };
-        self.moves().iter().map(|it| it.migration()).filter(is_unused).map(|it| it.id).collect()
+        self.moves()
+            .iter()
+            .map(|it| it.migration())
+            .filter(is_unused)
+            .map(|it| (it.id, it.source))
+            .collect()
     }
 
     /// How this host reaches the destinations of its proxy's callers.

@@ -10,14 +10,14 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use decant_api::MigrationId;
-use decant_api::agent::IncomingDomain;
+use decant_api::agent::{Attempt, IncomingDomain};
 use decant_libvirt::{Domain, DomainXml, Uuid};
 
 use crate::ArrivingDisks;
 use crate::disks::guest_state::files_of;
 use crate::disks::own_files::sync_directory;
 
-/// Has a link for each domain, whose target is its latest move and the agent that took that.
+/// Has a link for each domain, whose target is its latest move, the agent that took that, and its source.
 const DIRECTORY: &str = "/var/lib/libvirt/decant/unfinished";
 
 static THIS_AGENT: LazyLock<String> = LazyLock::new(|| rand::random::<u64>().to_string());
@@ -34,7 +34,8 @@ pub fn note(
     }
     fs::DirBuilder::new().recursive(true).mode(0o755).create(DIRECTORY)?;
     forget(uuid)?;
-    symlink(format!("{} {}", incoming.attempt.id, *THIS_AGENT), link(uuid))?;
+    let Attempt { id, source, .. } = &incoming.attempt;
+    symlink(format!("{id} {} {source}", *THIS_AGENT), link(uuid))?;
     link(uuid).ancestors().take(3).try_for_each(sync_directory)
 }
 
@@ -46,12 +47,13 @@ pub(crate) fn forget(uuid: Uuid) -> io::Result<()> {
     }
 }
 
-/// The moves that an earlier agent took, and never brought to Finish.
-pub fn list() -> Vec<MigrationId> {
+/// The moves that an earlier agent took, and never brought to Finish, each with its source.
+pub fn list() -> Vec<(MigrationId, String)> {
     let read = |link: fs::DirEntry| {
         let target = fs::read_link(link.path()).ok()?;
-        let (id, _) = target.to_str()?.split_once(' ').filter(|it| it.1 != *THIS_AGENT)?;
-        id.to_owned().try_into().ok()
+        let (id, rest) = target.to_str()?.split_once(' ')?;
+        let (_, source) = rest.split_once(' ').filter(|it| it.0 != *THIS_AGENT)?;
+        Some((id.to_owned().try_into().ok()?, source.into()))
     };
     fs::read_dir(DIRECTORY).into_iter().flatten().flatten().filter_map(read).collect()
 }

@@ -5,7 +5,7 @@ use decant_api::disks::Finding;
 use decant_api::{Problem, ProblemKind};
 use decant_domain::passthrough::Reception;
 use decant_domain::{Chooser, DomainQemu, Libvirt, Reservation, definition, overwritten_files};
-use decant_http::AuditEntry;
+use decant_http::{AuditEntry, Caller};
 use decant_libvirt::{Connection, Domain, PauseReason, State, Uuid};
 
 use super::departure::copies_in;
@@ -55,6 +55,7 @@ impl Agent {
     pub fn granted_disks(
         &self,
         request: &GrantedDisks,
+        caller: &Caller,
         audit: &AuditEntry,
     ) -> Result<Vec<Finding>, Problem> {
         let libvirt = self.proxied_libvirt()?;
@@ -90,7 +91,8 @@ impl Agent {
             };
             let is_prepared = arriving.is_some();
             let awaits_hand_over = !is_prepared && !request.needs_no_hand_over;
-            let announced = Announced { id, uuid, is_prepared, awaits_hand_over, claim };
+            let source = caller.name().into();
+            let announced = Announced { id, source, uuid, is_prepared, awaits_hand_over, claim };
             arrivals::follow(libvirt, announced).map_err(internal)?;
             // Afterwards, so that a stop either waits for the arrival or is seen here.
             if awaits_hand_over {
@@ -147,7 +149,7 @@ impl Agent {
     }
 
     /// For a source that has no URI by which to ask this host's libvirtd, or needs its agent's word.
-    pub fn domain_state(&self, uuid: &str) -> Result<DomainState, Problem> {
+    pub fn domain_state(&self, uuid: &str, caller: &Caller) -> Result<DomainState, Problem> {
         let uuid = uuid.parse::<decant_libvirt::Uuid>().map_err(invalid)?;
         let (libvirt, peers) = self.peers(None)?;
         let uri = format!("qemu+unix:///system?socket={}", libvirt.socket.display());
@@ -157,11 +159,9 @@ impl Agent {
             state.is_some() && peers.virsh.is_defined(&uri, &uuid.to_string()).map_err(internal)?;
         // The source may remove its own definition on this word.
         definition::sync().map_err(internal)?;
-        Ok(DomainState {
-            is_defined,
-            state,
-            never_ran: has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten(),
-        })
+        let unused = has_no_qemu.then(|| arrivals::never_ran(uuid)).flatten();
+        let never_ran = unused.filter(|(_, source)| caller.is_host(source)).map(|(id, _)| id);
+        Ok(DomainState { is_defined, state, never_ran })
     }
 }
 

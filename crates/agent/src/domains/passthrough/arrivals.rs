@@ -27,6 +27,7 @@ static CHANGED: Condvar = Condvar::new();
 
 struct Arrival {
     id: MigrationId,
+    source: String,
     stage: ArrivalStage,
     /// When the stage began.
     since: Instant,
@@ -37,6 +38,8 @@ struct Arrival {
 /// What a source has announced.
 pub struct Announced {
     pub id: MigrationId,
+    /// No other host is told that the guest never ran.
+    pub source: String,
     pub uuid: Uuid,
     /// Whether libvirt has started the QEMU already, so that the source needed no grant.
     pub is_prepared: bool,
@@ -68,7 +71,7 @@ pub enum Error {
 
 /// Follows the domain's events from now on.
 pub fn follow(libvirt: &Libvirt, announced: Announced) -> Result<(), Error> {
-    let Announced { id, uuid, is_prepared, awaits_hand_over, claim } = announced;
+    let Announced { id, source, uuid, is_prepared, awaits_hand_over, claim } = announced;
     let (thread, mut connection) = (Reserved::new("arrival")?, libvirt.connect()?);
     connection.follow(uuid);
     connection.subscribe()?;
@@ -80,8 +83,8 @@ pub fn follow(libvirt: &Libvirt, announced: Announced) -> Result<(), Error> {
         return Err(Error::Followed);
     }
     let stage = if is_prepared { Receiving } else { Expecting };
-    arrivals.insert(uuid, Arrival { id, stage, since: Instant::now(), awaits_hand_over });
-    thread.run(move || run(connection, (id, uuid), &unused(), claim));
+    arrivals.insert(uuid, Arrival { id, source, stage, since: Instant::now(), awaits_hand_over });
+    thread.run(move || run(connection, (id, uuid), claim));
     Ok(())
 }
 
@@ -105,27 +108,28 @@ pub fn needs_agent() -> bool {
     })
 }
 
-/// The binding word: the migration whose QEMU has ended here unused, and was the domain's last.
+/// The binding word: the migration whose QEMU has ended here unused, and was the domain's last; and its source.
 /// Ask once libvirt shows no QEMU.
-pub fn never_ran(uuid: Uuid) -> Option<MigrationId> {
+pub fn never_ran(uuid: Uuid) -> Option<(MigrationId, String)> {
     let mut arrivals = ARRIVALS.lock();
     CHANGED.wait_while_for(&mut arrivals, |all| is_receiving(all, uuid), EVENT_DELAY);
-    arrivals.get(&uuid).filter(|it| it.stage == NeverRan).map(|it| it.id)
+    arrivals.get(&uuid).filter(|it| it.stage == NeverRan).map(|it| (it.id, it.source.clone()))
 }
 
-/// Whether this agent or an earlier one saw that migration's QEMU end unused, and saw no other start.
-pub fn has_ended_unused(id: MigrationId) -> bool {
-    unused().contains(id)
+/// The migrations whose QEMUs this agent or an earlier one saw end unused, and saw no other start; and
+/// their sources.
+pub fn ended_unused() -> Vec<(MigrationId, String)> {
+    unused().read()
 }
 
 /// Notes the same of one of decant's own moves.
-pub fn note_unused(id: MigrationId) {
-    unused().set(id, true);
+pub fn note_unused(arrival: (MigrationId, String)) {
+    unused().set(arrival, true);
 }
 
 /// It outlasts a reboot, since a source that has lost power puts its disks back only on this word.
-fn unused() -> History {
-    History("/var/lib/libvirt/decant-unused-arrivals".into())
+fn unused() -> History<(MigrationId, String)> {
+    History::at("/var/lib/libvirt/decant-unused-arrivals".into())
 }
 
 fn is_receiving(arrivals: &BTreeMap<Uuid, Arrival>, uuid: Uuid) -> bool {
@@ -136,12 +140,7 @@ fn is_active(connection: &mut Connection, uuid: Uuid) -> Result<bool, decant_lib
     Ok(connection.active_domains()?.iter().any(|it| it.uuid == uuid))
 }
 
-fn run(
-    mut connection: Connection,
-    (id, uuid): (MigrationId, Uuid),
-    unused: &History,
-    claim: Claim,
-) {
+fn run(mut connection: Connection, (id, uuid): (MigrationId, Uuid), claim: Claim) {
     let mut claim = Some(claim);
     loop {
         let events = next_events(&mut connection, uuid);
@@ -153,7 +152,7 @@ fn run(
         };
         if stage != arrival.stage {
             if events.is_ok() && [stage, arrival.stage].contains(&NeverRan) {
-                unused.set(id, stage == NeverRan);
+                unused().set((id, arrival.source.clone()), stage == NeverRan);
             }
             (arrival.stage, arrival.since) = (stage, Instant::now());
             claim.take_if(|_| matches!(stage, NeverRan | MayHaveRun));

@@ -1,12 +1,15 @@
 //! The latest migrations that ended in one way, for whoever asks after a restart of the agent.
 
-use std::collections::VecDeque;
+use std::fmt::Debug;
 use std::fs::File;
 use std::io;
+use std::marker::PhantomData;
 use std::path::PathBuf;
 
 use decant_api::MigrationId;
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::files;
 
@@ -16,34 +19,39 @@ const LENGTH: usize = 1024;
 static LOCK: Mutex<()> = Mutex::new(());
 
 /// A file that is synced at each change. A migration that it lacks is only in doubt.
-pub struct History(pub PathBuf);
+pub struct History<T = MigrationId>(PathBuf, PhantomData<T>);
 
-impl History {
-    pub fn contains(&self, id: MigrationId) -> bool {
-        self.read().contains(&id)
+impl<T: Debug + PartialEq + Serialize + DeserializeOwned + Clone> History<T> {
+    pub fn at(path: PathBuf) -> Self {
+        Self(path, PhantomData)
     }
 
-    pub fn set(&self, id: MigrationId, is_in: bool) {
-        let (_lock, mut ids) = (LOCK.lock(), self.read());
-        if ids.contains(&id) == is_in {
+    pub fn contains(&self, migration: T) -> bool {
+        self.read().contains(&migration)
+    }
+
+    pub fn set(&self, migration: T, is_in: bool) {
+        let (_lock, mut all) = (LOCK.lock(), self.read());
+        if all.contains(&migration) == is_in {
             return;
         }
-        ids.retain(|it| *it != id);
+        all.retain(|it| *it != migration);
         if is_in {
-            ids.push_front(id);
-            ids.truncate(LENGTH);
+            all.insert(0, migration.clone());
+            all.truncate(LENGTH);
         }
-        if let Err(error) = self.write(&ids) {
-            tracing::warn!(%id, path = ?self.0, %error, "cannot note how a migration has ended");
+        if let Err(error) = self.write(&all) {
+            tracing::warn!(?migration, path = ?self.0, %error, "cannot note how a migration has ended");
         }
     }
 
-    fn write(&self, ids: &VecDeque<MigrationId>) -> io::Result<()> {
-        files::write(&self.0, ids)?;
+    fn write(&self, all: &[T]) -> io::Result<()> {
+        files::write(&self.0, &all)?;
         self.0.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
     }
 
-    fn read(&self) -> VecDeque<MigrationId> {
+    /// The latest come first.
+    pub fn read(&self) -> Vec<T> {
         files::read_unless_damaged(&self.0).ok().flatten().unwrap_or_default()
     }
 }

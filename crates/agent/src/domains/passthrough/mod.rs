@@ -74,7 +74,8 @@ pub enum ResolveError {
 impl Passages {
     /// Goes on with what an earlier agent recorded.
     pub fn recover(libvirt: Libvirt, peers: Peers, config: &Config) -> Arc<Self> {
-        let (host, completed) = (config.name.clone(), History(config.state_dir.join("escorted")));
+        let (host, completed) =
+            (config.name.clone(), History::at(config.state_dir.join("escorted")));
         let this = Arc::new(Self { host, libvirt, peers, all: Mutex::default(), completed });
         for record in Record::load_all() {
             let passage = Passage::recovered(record.terms(), !record.was_never_held);
