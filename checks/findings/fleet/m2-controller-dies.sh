@@ -1,6 +1,7 @@
 #!/bin/bash
-# usage: before|during [etcd]. The controller is killed just before it starts a hook, or while that runs, and is started again.
-# With etcd another controller leads by then. The hook must run once, and its host be patched.
+# usage: before|during [etcd|lost]. The controller is killed just before it starts a hook, or while that runs, and is started again.
+# With etcd another controller leads by then. With `lost` its records of hooks are gone, as with its machine.
+# The hook must run once, and its host be patched.
 . "$(dirname "$0")/lib/fleet.sh"; . $HERE/hook.sh
 if [ $1 = before ]; then
     # Whichever of these a controller starts first kills it instead.
@@ -16,6 +17,7 @@ PATH=$W/shims:$PATH controller; new_host a; add a
 decant rollout start a --patch-timeout 60s --no-reboot --no-wait >/dev/null 2>&1
 if [ $1 = before ]; then must '[ -e $W/killed ]'; else must '[ $(hooks_alive a) = 1 ]'; fi
 stop c1
+[ "$2" = lost ] && rm -r $W/c1.hooks
 [ "$2" = etcd ] && must grep -q leading $W/c2.log
 touch $W/go; must '[ $(hooks_alive a) = 0 ]'; controller
 within 30 '[ $(stage_of a) = patched ]'; show decant rollout status; runs=$(wc -l <$W/hooks)

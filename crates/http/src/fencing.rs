@@ -1,12 +1,12 @@
 //! Fencing tokens: an agent refuses the commands of a controller that may no longer lead.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -19,11 +19,9 @@ use decant_trust::Principal;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Caller, ErrorResponse};
+use crate::{Caller, ErrorResponse, term_file};
 
 pub(crate) const TOKEN_HEADER: &str = "decant-fence";
-/// The least time between two writes of the term to the disk, which guests may share.
-const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Checks the [`FencingToken`] of each request to an agent, and counts the controllers' commands that it
 /// let in.
@@ -56,7 +54,7 @@ impl FenceGate {
         let latest = saved.filter(|&(term, _)| term <= limit).max().unwrap_or_default();
         let (latest, (wake_writer, wakes)) = (Arc::new(Mutex::new(latest)), sync_channel(1));
         let position = latest.clone();
-        let write = move || keep_on_disk(&lasting_file, &position, wakes);
+        let write = move || term_file::keep(&lasting_file, || *position.lock(), wakes);
         if let Err(error) = thread::Builder::new().name("term".into()).spawn(write) {
             tracing::warn!(%error, "cannot keep the controller's term on a disk");
         }
@@ -102,33 +100,6 @@ pub fn check_token(token: &FencingToken, boot: &str, now: Watermark) -> Result<(
         return Ok(());
     };
     Err(ErrorResponse::new(ProblemKind::Unavailable, format!("the command was refused: {cause}")))
-}
-
-fn keep_on_disk(file: &Path, latest: &Mutex<Position>, wakes: Receiver<()>) {
-    let directory = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-    let write = |(term, store_revision): Position| {
-        fs::create_dir_all(directory)?;
-        let draft = file.with_added_extension("new");
-        fs::write(&draft, format!("[{term},{store_revision}]"))?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(draft, file)?;
-        File::open(directory)?.sync_all()
-    };
-    let mut has_warned = false;
-    for () in wakes {
-        let position = *latest.lock();
-        if let Err(error) = write(position)
-            && !std::mem::replace(&mut has_warned, true)
-        {
-            tracing::warn!(
-                %error,
-                ?file,
-                "cannot keep the controller's term, so after a reboot this host could not tell that \
-                 the store was lost; give `--term-file` a place on a disk"
-            );
-        }
-        thread::sleep(WRITE_INTERVAL);
-    }
 }
 
 async fn admit(

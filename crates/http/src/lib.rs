@@ -18,6 +18,7 @@ mod revocations;
 pub mod routes;
 mod server;
 mod side_runtime;
+mod term_file;
 
 use std::time::Duration;
 
