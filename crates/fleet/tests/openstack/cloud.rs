@@ -55,6 +55,8 @@ pub struct Cloud {
     pub forbids_switches: bool,
     /// Someone disables the service of `c`, just after the next list of all has been made.
     pub is_c_about_to_be_disabled: bool,
+    /// Someone disables a service just before the next write to it arrives.
+    pub is_next_write_overtaken: bool,
     /// How many such lists have been made.
     pub listings: usize,
     /// While this is set, such lists fail.
@@ -174,6 +176,9 @@ impl Cloud {
             })) }),
             ("PUT", _) if self.forbids_switches => return refusal(403, "Policy doesn't allow it."),
             ("PUT", ["os-services", host]) => {
+                if std::mem::take(&mut self.is_next_write_overtaken) {
+                    self.disabled.insert(host.to_string(), "bad DIMM".into());
+                }
                 self.disabled.remove(*host);
                 self.disabled.extend(
                     body["disabled_reason"].as_str().map(|it| (host.to_string(), it.into())),

@@ -147,6 +147,15 @@ async fn a_service_that_someone_disables_just_after_it_was_listed_is_not_switche
 }
 
 #[tokio::test]
+#[should_panic(expected = "their change is overwritten")]
+async fn known_issue_a22_a_service_that_someone_disables_just_before_the_write_stays_theirs() {
+    let site = Site::start(|cloud| cloud.is_next_write_overtaken = true).await;
+    site.api.cordon("c").await.unwrap();
+    eventually(async || !site.cloud.lock().is_next_write_overtaken).await;
+    assert_eq!(site.cloud.lock().disabled["c"], "bad DIMM", "their change is overwritten");
+}
+
+#[tokio::test]
 async fn a_spread_asks_nova_and_goes_round_a_host_that_its_scheduler_refuses() {
     let site = Site::start(|cloud| cloud.invalid_hosts = vec!["b"]).await;
     site.api
