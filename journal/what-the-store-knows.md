@@ -16,6 +16,14 @@ K33, K34, M29, O6, and then HI1 to HI5, HI10, HI13 to HI16, HI18 and HI19. Two o
 `state/takeover_tests.rs` holds this to its purpose. After each step of a random run, a leader is rebuilt from the store, and must list the same VMs, moves, drained hosts and failures.
 Another, which hears fewer hosts, must still say nothing false.
 
+**That test fails on f0f1ece6.** Its file compiles unchanged in a copy of that commit, given a `mod` line. Of its 300 seeds, which all pass today:
+
+| run on f0f1ece6 | seeds that fail | first failure |
+| --- | --- | --- |
+| As it is | 296 | A VM that is being booted is not listed. |
+| Without the checks of truth, so that only the rebuilt leader is compared | 296 | The rebuilt leader lacks a boot that is under way. |
+| The same, and compared only while no boot is under way | 287 | Of many kinds: a silent host has no VMs, `failed` becomes `unknown`, `running` becomes `incoming`, `in-doubt` becomes active. In 55 the answers differ only in their order or number. |
+
 **The options.**
 
 | option | why not |
