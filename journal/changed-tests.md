@@ -83,7 +83,7 @@ Only the first was seen to fail for a bug. No bug was put back to try the others
 
 ## The changes after aa280207
 
-The one who restored those seven read everyone else's changes to a test, a judge or a listed case, up to 834272db, and ran none of them. The seven have had no second reader.
+The one who restored those seven read everyone else's changes to a test, a judge or a listed case, up to 834272db, and ran none of them.
 
 | test | change | verdict, and what makes it as strict |
 | --- | --- | --- |
@@ -100,3 +100,29 @@ The one who restored those seven read everyone else's changes to a test, a judge
 | `arrival-hangs-libvirtd.sh` | `agent-dies` takes the place of `virsh`. | Stricter: it runs decant. |
 
 Three new cases depend on time. `refusal-that-passes.sh` never checks that the resume was refused, so it can pass untested. `both-lose-power.sh` must cut the power before the source gives up its pause. `cut-off-leader.py` has 1 s of slack, and is only in `cases`.
+
+## A second reader of the restored tests
+
+Someone who wrote none of these compared each with the test that it restores, or with its earlier form. They were read, and no bug was put back.
+
+| test | verdict |
+| --- | --- |
+| `a_source_keeps_a_definition_that_the_destination_cannot_sync` | As strict. It has every assertion of the test at 41214852, for both carriers, and its domains do have autostart to lose. |
+| `fallback-qcow2-on-lun.sh refused` | As strict. The image is compared after the refused copy has ended, while the relay holds the source's resume. A resume that never comes fails the set-up. |
+| `forced-pause.py` | As strict as `suspended-in-precopy.sh` was: the same fault and limits. A guest that is not paused in precopy, or a move that does not fail, fails the set-up. |
+| The history check, promise 157 | As strict as the promise, but that a change of a controller's clock at any time waives the gap's end. |
+| `declined-job.py libvirt` | As strict. It demands the proxy's word that the call was passed on for the destination's refusal, which follows Begin, and then a guest that runs there. |
+| The model's "it has the commit" | As strict. The waiver ends once a resume is reported, and the second assertion has none. |
+| `a_held_copy_is_needed_…` | As strict. The second look waits for events, and the last pages are kept back until after it. |
+| `both-lose-power.sh`, with `--max-downtime 8s` | As strict. Only the set-up changed: the source gives up its pause after 16 s, not 10. If it does so before the power is cut, the set-up fails. |
+| `refusal-that-passes.sh` | It could pass untested: if the destination began to read 3 s late, the server was back in time. |
+
+That reader also changed these, which have had no second reader.
+
+| test | change |
+| --- | --- |
+| `refusal-that-passes.sh` | The server stands still until the destination has given up its read, and the refusal must be in the log. |
+| The history check, promise 20 | The excuse ends at `host confirm`, and needs a removal that worked. `selftest.py` has a record for each, which the earlier checker accepted. What is left of it is a host that neither the store nor the operator has named, whose VMs no controller can know. |
+| `a_host_passes_for_empty_only_if_it_is` | It first claims another boot with the entry's copy intact, and the VM must be listed. |
+| `term-file-on-hung-disk.sh` | It waits until something waits for the disk, not for 3 s, and the killed agent must end. |
+| `a_stopping_agent_ends_a_precopy_…` | It failed once, at a load of 73, on a connection that an agent had closed. It made 16 MiB of noise on the thread that answers that agent's pings, which is the likely cause. Another thread now does that. |

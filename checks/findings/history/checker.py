@@ -38,10 +38,18 @@ def guests(r):
 
 
 def is_forgotten(r: Record, host: str, call: Row) -> bool:
-    """Whether the store has gone back to a time when the host was removed, and nobody has added it since."""
+    """Whether the store has gone back to a time when the host was removed, and nobody has since added it or said `host confirm`."""
+    def has_worked(removal: Row) -> bool:
+        """One that got no answer has worked if the next answer is that there is no such host."""
+        answers = sorted((c for c in r.asked("host remove", host, removal.asked) if c.rc in (0, 2, 3)), key=lambda c: c.t)
+        return bool(answers) and answers[0].rc != 3
+
     def was_removed(t: float) -> bool:
-        return any(not [c for c in r.said("host add", host) if removal.t < c.asked and c.t < t] for removal in r.may_have("host remove", host, 0, t + 1))
-    return any(was_removed(f.back_to) and not [c for c in r.said("host add", host) if f.t + 1 < c.asked and c.t < call.asked] for f in r.near(0, call.t, ["old-store"]))
+        removals = filter(has_worked, r.may_have("host remove", host, 0, t + 1))
+        return any(not [c for c in r.said("host add", host) if removal.t < c.asked and c.t < t] for removal in removals)
+
+    ends = r.said("host add", host) + r.said("host confirm")
+    return any(was_removed(f.back_to) and not [c for c in ends if f.t + 1 < c.asked and c.t < call.asked] for f in r.near(0, call.t, ["old-store"]))
 
 
 def answers(r):

@@ -255,7 +255,14 @@ async fn a_host_passes_for_empty_only_if_it_is() {
     host.api.start_vm(&spec("vm", 2)).await.unwrap();
     let (before, vmm) = (host.api.report().await.unwrap(), host.vmms().remove(0));
     host.kill_agent();
-    fs::write(host.path("state/boot"), r#"["another kernel", "another boot"]"#).unwrap();
+    let claim_reboot = |host: &Host| {
+        fs::write(host.path("state/boot"), r#"["another kernel", "another boot"]"#).unwrap()
+    };
+    claim_reboot(&host);
+    assert_eq!(states(&host.restart().await), [VmState::Running]);
+
+    host.kill_agent();
+    claim_reboot(&host);
     rustix::fs::removexattr(&host.files("memory")[0], life::ENTRY_COPY).unwrap();
     let refusal = host.agent_command().output();
     vmm.kill();

@@ -34,8 +34,13 @@ async fn a_stopping_agent_ends_a_precopy_and_finishes_a_postcopy() {
     let ([mut a, b], _certs) = hosts(["a", "b"]).await;
     a.reconfigure("bandwidth = '20mbit'").await;
     let mut vm = a.api.start_vm(&spec("vm", 16)).await.unwrap();
-    let noise: Vec<u8> = (0..16 << 20).map(|_| rand::random()).collect();
-    ram(&a).write_all_at(&noise, 0).unwrap();
+    // An agent hangs up on a client whose thread is too busy to answer its pings.
+    let (ram, mut noise) = (ram(&a), vec![0u8; 16 << 20]);
+    let fill = move || {
+        rand::fill(&mut noise[..]);
+        ram.write_all_at(&noise, 0).unwrap();
+    };
+    tokio::task::spawn_blocking(fill).await.unwrap();
     for (id, postcopy, end) in
         [(1, Postcopy::Never, Phase::Failed), (2, Postcopy::Force, Phase::Completed)]
     {
