@@ -445,6 +445,9 @@ pub struct Needs {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub overwritten_files: Vec<std::path::PathBuf>,
+    /// What only a destination that is [current](Consent::is_current) would see to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_upgrade: Option<String>,
 }
 
 /// The answer of a destination that would take a VM.
@@ -452,6 +455,9 @@ pub struct Needs {
 pub struct Consent {
     /// Why the domain could come only by libvirt's own migration.
     pub engine_refusal: Option<String>,
+    /// Whether the destination is newer than 0.2.0.
+    #[serde(default)]
+    pub is_current: bool,
 }
 
 /// Tells the destination to prepare for a domain.

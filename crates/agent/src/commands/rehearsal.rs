@@ -22,6 +22,7 @@ impl Agent {
             offer: None,
             images_with_bitmaps: Vec::new(),
             overwritten_files: Vec::new(),
+            needs_upgrade: None,
         };
         if !vm.may_have_disks() {
             return Ok(needs);
@@ -33,6 +34,8 @@ impl Agent {
             let bitmaps = libvirt.connect().and_then(|mut it| plan.with_bitmaps(&mut it, &domain));
             let files = libvirt.connect().and_then(|mut it| overwritten_files(&mut it, &domain));
             needs.overwritten_files = files.map_err(internal)?;
+            let needs_upgrade = Departure::needs_upgrade(libvirt, &domain).map_err(internal)?;
+            needs.needs_upgrade = needs_upgrade.map(String::from);
             if vm.engine() == Some(MigrationEngine::Decant) {
                 needs.offer = Some(Departure::offer(libvirt, &domain).map_err(internal)?);
                 // The engine does not ask for them.
@@ -52,14 +55,15 @@ impl Agent {
     }
 
     pub fn rehearse_incoming(&self, needs: &Needs) -> Result<Consent, Problem> {
-        let Needs { vm, images, other_copies, offer, images_with_bitmaps, overwritten_files } =
-            needs;
+        let Needs {
+            vm, images, other_copies, offer, images_with_bitmaps, overwritten_files, ..
+        } = needs;
         if vm.vmm != LIBVIRT {
             let launcher = self.launcher(vm)?;
             if vm.may_have_disks() {
                 launcher.verify_disks(&vm.settings, images).map_err(refusal)?;
             }
-            return Ok(Consent::default());
+            return Ok(Consent { engine_refusal: None, is_current: true });
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
         let local = libvirt.rehearse_disks(&domain, images, other_copies).map_err(conflict)?;
@@ -80,6 +84,6 @@ impl Agent {
         let unowned = libvirt.check_unowned(overwritten_files, |it| it.name != domain.name);
         unowned.map_err(internal)?.map_err(internal)?;
         offer.iter().try_for_each(|it| libvirt.check_secrets(&it.xml)).map_err(conflict)?;
-        Ok(Consent { engine_refusal })
+        Ok(Consent { engine_refusal, is_current: true })
     }
 }

@@ -21,6 +21,7 @@ use crate::disks::arriving::ArrivingDisks;
 use crate::disks::bitmap_storage::NEEDS_CHECKING;
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports;
+use crate::disks::network::samples::NEEDS_COMPARING;
 use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
@@ -197,9 +198,8 @@ impl Arrival {
 
 /// Where a waiting QEMU maps the RAM that the engine is to fill.
 fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> {
-    let names = Vec::from_iter(
-        names.iter().filter(|it| ![flash::NEEDS_STORING, NEEDS_CHECKING].contains(&it.as_str())),
-    );
+    let checks = [flash::NEEDS_STORING, NEEDS_CHECKING, NEEDS_COMPARING];
+    let names = Vec::from_iter(names.iter().filter(|it| !checks.contains(&it.as_str())));
     // A record with no region is that of QEMU's stream.
     if names.is_empty() {
         return Err(failed("it was offered with no RAM"));

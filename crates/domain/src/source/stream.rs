@@ -15,6 +15,7 @@ use crate::carrier::flash::{FlashWatch, NEEDS_STORING, is_welcome};
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
 use crate::disks::bitmap_storage::{NEEDS_CHECKING, NodesWithBitmaps};
+use crate::disks::network::samples::NEEDS_COMPARING;
 use crate::disks::network::stream_watch::StreamWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
@@ -163,6 +164,9 @@ impl StreamSender for Departure {
         }
         if !with_bitmaps.is_empty() && !is_welcome(&invitation.cookie) {
             return Err(Error::failed(ACTION, format!("nothing would check {NEEDS_CHECKING}")));
+        }
+        if !self.sampler.is_empty() && !is_welcome(&invitation.cookie) {
+            return Err(Error::failed(ACTION, format!("nothing would compare {NEEDS_COMPARING}")));
         }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
         let servers =

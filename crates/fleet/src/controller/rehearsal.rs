@@ -243,12 +243,17 @@ impl Leader {
             // They also go by themselves, after a while.
             _ = self.ask(source, async |agent| agent.unmark_disks(rehearsal.id).await).await;
         }
-        match consent.map(|it| it.engine_refusal) {
+        let unchecked = needs.needs_upgrade.map(|it| format!("nothing would see to {it}"));
+        let why_not = consent.map(|consent| {
+            let unchecked = unchecked.filter(|_| !consent.is_current).map(|it| (it, false));
+            unchecked.or(consent.engine_refusal.map(|it| (it, true)))
+        });
+        match why_not {
             Ok(None) => Answer::Consent,
-            Ok(Some(mut why)) => {
+            Ok(Some((mut why, is_of_engine))) => {
                 why = why.chars().take(1000).collect();
                 state::make_printable(&mut why);
-                refusal(Some(destination), why, true)
+                refusal(Some(destination), why, is_of_engine)
             }
             Err(error) => judge(destination, error),
         }

@@ -25,6 +25,11 @@ use crate::carrier::sockets::private_directory;
 use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
 
+/// Stands among the regions of a guest that has such an image. A destination of the last release, which
+/// would ignore the samples, finds no such RAM, and refuses the move with these words.
+pub(crate) const NEEDS_COMPARING: &str =
+    "the blocks of a network disk; upgrade decant on the destination";
+
 /// Has what the guest writes during the move.
 const BITMAP: &str = "decant-written";
 
@@ -86,6 +91,12 @@ impl Image {
     }
 }
 
+/// Whether blocks of a disk that is not copied are compared. Other guests write to a shareable one, in the
+/// pause too.
+pub(crate) fn is_compared(disk: &Disk) -> bool {
+    !disk.is_shareable && provable(disk).next().is_some()
+}
+
 /// The source's part.
 #[derive(Clone, Default)]
 pub(crate) struct Sampler(Vec<Image>);
@@ -98,8 +109,7 @@ impl Sampler {
         is_copied: impl Fn(&Disk) -> bool,
     ) -> Result<Self, Error> {
         let mut disks = job.disks(domain, false)?;
-        // Other guests write to a shareable disk, in the pause too.
-        disks.retain(|it| !it.is_shareable && !is_copied(it));
+        disks.retain(|it| is_compared(it) && !is_copied(it));
         if disks.iter().any(|it| it.format == "qcow2" && it.image.is_none()) {
             // The destination writes to such an image as it opens it. Its bitmaps prove it instead.
             let with_bitmaps =
