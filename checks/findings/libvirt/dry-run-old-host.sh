@@ -14,6 +14,7 @@ if [ "$1" = plain ]; then
     migrate web b; runs b web || bug "it has not moved"
     fine "it has moved, as promised"
 fi
+# shellcheck disable=SC2317,SC2329 # `await` calls it.
 is_answered() { decant host drain a --dry-run >"$W/plan" 2>&1 || grep -q 'upgrade decant' "$W/plan"; }
 await 60 is_answered || fail "no answer: $(cat "$W/plan")"
 cat "$W/plan"; migrate web b
