@@ -13,3 +13,7 @@ libvirt will not remove one that has snapshots, so it is first replaced by one t
 **Cost.** Three syncs in the pause of a UEFI domain whose destination has a definition of it. libvirt syncs that definition there already.
 
 **Test.** `libvirt/unresumed-variables.sh` with `defined`, `defined snapshot`, `defined power-cut` and `saved`.
+
+**Two leads of the same kind** were run, each with the destination's agent dead after Finish, and lost nothing.
+A guest that is saved by `virsh managedsave` before a reboot loses its definition with `/run`. But its source is held, and with the source's definition the image was restored and the guest read its disk right.
+A guest that is migrated on has no checkpoints, as after any `virsh migrate`. Its source keeps them, and the move says so.
