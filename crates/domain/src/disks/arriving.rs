@@ -189,7 +189,8 @@ impl Libvirt {
                 }
             }
             // A caller's XML may name the chain, which then counts in place of the header's.
-            let lies_on = target.lies_on.as_ref().filter(|_| chooser == Chooser::Decant);
+            let counts = chooser == Chooser::Decant || target.wanted.is_flat;
+            let lies_on = target.lies_on.as_ref().filter(|_| counts);
             let is_proven = |base| {
                 find_image(storage, base)
                     .is_ok_and(|(_, file)| proven.iter().any(|it| it.0.1.is_same(&file)))

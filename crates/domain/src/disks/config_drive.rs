@@ -21,7 +21,7 @@ use crate::disks::users::users;
 const MAX_BYTES: u64 = 1400 << 10;
 
 impl DiskPlan {
-    /// On the source: the file at `path` in Base64, if it is all of such a disk, and the call copies others.
+    /// On the source: the file at `path` in Base64, if it is all of such a disk.
     pub(crate) fn contents_to_send(
         &self,
         storage: &Storage,
@@ -29,7 +29,7 @@ impl DiskPlan {
     ) -> io::Result<Option<String>> {
         let is_alone = |target| self.images.iter().filter(|it| it.target == target).count() == 1;
         let is_whole = self.images.iter().any(|it| it.path == path && is_alone(&*it.target));
-        if !is_whole || self.copied().next().is_none() {
+        if !is_whole {
             return Ok(None);
         }
         let ((file, stat), mut contents) = (find_image(storage, path)?, Vec::new());

@@ -11,7 +11,7 @@ use decant_vmm::storage::Storage;
 
 use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
-use crate::disks::flattening::flatten;
+use crate::disks::flattening::{check_nothing_shows_through, flatten, mark_flat};
 use crate::disks::marking::{
     Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
 };
@@ -32,6 +32,8 @@ pub struct Examined {
     pub may_miss_growth: bool,
     /// The qcow2 files whose locks do not reach the destination.
     pub unlocked: Vec<PathBuf>,
+    /// Whether a disk is copied whole, though the caller has asked for its top image alone.
+    pub is_flattened: bool,
 }
 
 impl Libvirt {
@@ -64,12 +66,10 @@ impl Libvirt {
         carrier: MigrationEngine,
         order: Order<'_>,
         examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<(Marks, Vec<Image>), String> {
+    ) -> Result<Examined, String> {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
-        let Examined { marks, images, .. } =
-            self.have_examined(&mut libvirt, domain, (&plan, order), Some(carrier), examine)?;
-        Ok((marks, images))
+        self.have_examined(&mut libvirt, domain, (&plan, order), Some(carrier), examine)
     }
 
     fn have_examined(
@@ -80,7 +80,14 @@ impl Libvirt {
         carrier: Option<MigrationEngine>,
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
+        let (flat, defined) =
+            (plan.flat_copies(), definition.disks(libvirt, domain).map_err(text)?);
+        // The engine's copy writes the zeros too.
+        if carrier != Some(MigrationEngine::Decant) {
+            check_nothing_shows_through(&flat, &defined)?;
+        }
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
+        mark_flat(&flat, &mut marked);
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         note_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
@@ -96,17 +103,24 @@ impl Libvirt {
                 ));
             }
         }
-        let (mut settled, mut asked): (Vec<_>, _) =
+        let (mut settled, mut asked): (Vec<_>, Vec<_>) =
             marked.into_iter().partition(|it| matches!(it.image.expected, Expected::Vacant { .. }));
-        let (images, unlocked) = Default::default();
-        let mut examined = Examined { marks, images, may_miss_growth: false, unlocked };
+        let (images, unlocked, is_flattened) = Default::default();
+        let mut examined =
+            Examined { marks, images, may_miss_growth: false, unlocked, is_flattened };
         let mut differences = Vec::new();
         while !asked.is_empty() {
-            let findings = examine(asked.iter().map(|it| it.image.clone()).collect())?;
-            if findings.len() != asked.len() {
+            // A request has room for one disk's contents.
+            let has_contents = |it: &Marked| {
+                matches!(it.image.expected, Expected::Identical { contents: Some(_), .. })
+            };
+            let count = asked.iter().position(has_contents).map_or(asked.len(), |it| it + 1);
+            let batch = Vec::from_iter(asked.drain(..count));
+            let findings = examine(batch.iter().map(|it| it.image.clone()).collect())?;
+            if findings.len() != batch.len() {
                 return Err("the destination did not answer for every image".into());
             }
-            for (mut marked, finding) in std::mem::take(&mut asked).into_iter().zip(findings) {
+            for (mut marked, finding) in batch.into_iter().zip(findings) {
                 match examined.note(plan, &mut marked, finding) {
                     Ok(true) => settled.extend((!marked.image.only_defined).then_some(marked)),
                     Ok(false) => asked.push(marked),
@@ -121,7 +135,8 @@ impl Libvirt {
             if !differences.is_empty() {
                 let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
                 let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
-                let flattened = plan.flattened_for(&differences, &sent)?;
+                let flattened = plan.flattened_for(&differences, &[sent, defined].concat())?;
+                examined.is_flattened = true;
                 flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;
             }
             check_fit_to_leave(examined.marks.pid(), Purpose::Move).map_err(text)?;
@@ -236,6 +251,9 @@ impl Examined {
         match finding.difference {
             None if image.only_defined => {}
             None => {
+                if let Expected::Identical { contents, .. } = &mut image.expected {
+                    *contents = None;
+                }
                 self.may_miss_growth |= *handling == Handling::Shared && finding.may_miss_growth;
                 self.unlocked.extend(finding.is_unlocked.then(|| path.clone()));
             }

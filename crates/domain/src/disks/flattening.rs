@@ -14,7 +14,8 @@ use crate::disks::plan::{DiskPlan, Handling, Located};
 
 impl DiskPlan {
     /// The disks to copy whole, so that none needs an image that differs. Fails with the difference of one
-    /// that is needed all the same. The destination opens any chain that is listed in the disks `sent`.
+    /// that is needed all the same. The destination opens any chain that is listed in the disks `sent`,
+    /// which are those of its XML and of its definition.
     pub(crate) fn flattened_for(
         &self,
         differences: &[(PathBuf, String)],
@@ -25,8 +26,10 @@ impl DiskPlan {
                 matches!(&it.handling, Handling::Copied { disk, .. }
                     if disk.target == *target && disk.on_network.is_empty())
             };
+            let mut same = sent.iter().filter(|it| it.target == *target).peekable();
             self.images.iter().any(is_copied)
-                && sent.iter().any(|it| it.target == *target && it.below.is_empty())
+                && same.peek().is_some()
+                && same.all(|it| it.below.is_empty())
         };
         let differing =
             self.images.iter().filter(|image| differences.iter().any(|it| it.0 == image.path));
@@ -37,10 +40,44 @@ impl DiskPlan {
         }
     }
 
+    /// The disks whose copies have all that the guest sees, with no proven image below them.
+    pub(crate) fn flat_copies(&self) -> Vec<&str> {
+        let is_flat = |image: &&Located| {
+            let Handling::Copied { disk, is_top_only, .. } = &image.handling else { return false };
+            let mut same = self.images.iter().filter(|it| it.target == image.target);
+            (!is_top_only || disk.backing_formats.is_empty()) && same.all(Located::is_copied)
+        };
+        self.images.iter().filter(is_flat).map(|it| it.target.as_str()).collect()
+    }
+
     fn is_only_below(&self, targets: &[&str], path: &Path) -> bool {
         let mut uses = self.images.iter().filter(|it| it.path == path).peekable();
         uses.peek().is_some() && uses.all(|it| !it.is_copied() && targets.contains(&&*it.target))
     }
+}
+
+/// Keeps the copies of those `targets` off any backing file that the header at their place names.
+pub(crate) fn mark_flat(targets: &[&str], marked: &mut [Marked]) {
+    for Marked { image, handling, .. } in marked {
+        if let Handling::Copied { disk, .. } = handling
+            && let Expected::Vacant { is_flat, .. } = &mut image.expected
+        {
+            *is_flat |= targets.contains(&&*disk.target);
+        }
+    }
+}
+
+/// Fails if the `defined` disks put a backing file below one of the `flat` copies. libvirt's copy may leave
+/// zeros unwritten in an image that lies on nothing, so that file would show through at the next start.
+pub(crate) fn check_nothing_shows_through(flat: &[&str], defined: &[Disk]) -> Result<(), String> {
+    let mut overlays = defined.iter().filter(|it| !it.backing_formats.is_empty());
+    overlays.find(|it| flat.contains(&&*it.target)).map_or(Ok(()), |Disk { target, .. }| {
+        Err(format!(
+            "the definition that would go along lists a backing file for {target}, whose data \
+             would show through the whole copy at the next start; take that `<backingStore>` out \
+             of the definition, or pass `--persistent-xml` without it"
+        ))
+    })
 }
 
 /// Drops the proofs of what lies below those `targets`, and has the destination expect whole copies.
@@ -51,11 +88,11 @@ pub(crate) fn flatten(
     marked: &mut Vec<Marked>,
 ) -> Result<(), Error> {
     marked.retain(|it| !plan.is_only_below(targets, &it.path));
+    mark_flat(targets, marked);
     for Marked { image, path, handling } in marked {
         if let Handling::Copied { disk, format, .. } = handling
             && let Expected::Vacant { is_flat, thin_bytes: space, .. } = &mut image.expected
         {
-            *is_flat = targets.contains(&&*disk.target);
             // QEMU's stream copies all disks in one manner.
             if *is_flat || carrier == MigrationEngine::Libvirt {
                 *space = thin_bytes(libvirt, (disk, path), format, false, Some(carrier))?;
@@ -63,4 +100,68 @@ pub(crate) fn flatten(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN: &str = "<source file='/top'/>";
+    const OVERLAY: &str = "<source file='/top'/>\
+                           <backingStore><format type='raw'/><source file='/base'/></backingStore>";
+
+    fn disks(disk: &str) -> Vec<Disk> {
+        let xml =
+            format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>");
+        Disk::all_in(&xml).unwrap()
+    }
+
+    fn plan(disk: &str, is_top_only: bool, proves_base: bool) -> DiskPlan {
+        let located = |path: &str, handling| Located {
+            target: "vda".into(),
+            path: path.into(),
+            there: decant_libvirt::disks::Source::File(path.into()),
+            handling,
+        };
+        let (disk, format) = (disks(disk).remove(0).into(), "qcow2".into());
+        let mut images = vec![located("/top", Handling::Copied { disk, format, is_top_only })];
+        images.extend(proves_base.then(|| located("/base", Handling::SharedOrCompared)));
+        DiskPlan::of_images(images)
+    }
+
+    #[test]
+    fn a_copy_with_no_proven_image_below_it_lies_on_nothing() {
+        for (disk, is_top_only, proves_base, is_flat) in [
+            (OVERLAY, false, false, true),
+            (PLAIN, false, false, true),
+            (PLAIN, true, false, true),
+            (OVERLAY, false, true, false),
+            (OVERLAY, true, true, false),
+            // Its base is on the network, say.
+            (OVERLAY, true, false, false),
+        ] {
+            let plan = plan(disk, is_top_only, proves_base);
+            assert_eq!(
+                plan.flat_copies() == ["vda"],
+                is_flat,
+                "{disk} {is_top_only} {proves_base}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_definition_puts_no_backing_file_below_a_flat_copy() {
+        check_nothing_shows_through(&["vda"], &disks(OVERLAY)).unwrap_err();
+        check_nothing_shows_through(&["vda"], &disks(PLAIN)).unwrap();
+        check_nothing_shows_through(&["vdb"], &disks(OVERLAY)).unwrap();
+    }
+
+    #[test]
+    fn a_base_that_only_the_definition_lists_may_not_differ() {
+        let (plan, differences) = (plan(OVERLAY, true, true), [("/base".into(), "differs".into())]);
+        let flattened =
+            |defined| plan.flattened_for(&differences, &[disks(PLAIN), disks(defined)].concat());
+        assert_eq!(flattened(PLAIN), Ok(vec!["vda"]));
+        assert_eq!(flattened(OVERLAY), Err("differs".into()));
+    }
 }

@@ -11,7 +11,7 @@ use decant_api::stream::{Stream, StreamValue};
 use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::definition::Stamp;
 use decant_domain::workarounds::interrupts;
-use decant_domain::{Definition, Departure, End, LIBRARIES, Libvirt, Mover, Purpose};
+use decant_domain::{Definition, Departure, End, Examined, LIBRARIES, Libvirt, Mover, Purpose};
 use decant_engine::Guest;
 use decant_http::AgentClient;
 use decant_libvirt::{Domain, DomainXml, XmlView, flags};
@@ -122,7 +122,9 @@ impl SetUp<'_> {
         }
         self.start(&own, sent, |sent| {
             if order.copies != Copies::None {
-                return self.mark_callers_disks(MigrationEngine::Decant);
+                return self
+                    .mark_callers_disks(MigrationEngine::Decant)
+                    .map(|it| (it.marks, it.images));
             }
             libvirt.check_same_places(domain, &sent.xml).map_err(refusal)?;
             let marked = libvirt.mark_disks(domain, None, Purpose::Move);
@@ -135,9 +137,10 @@ impl SetUp<'_> {
 
     fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
         let Self { libvirt, domain, .. } = self;
-        let (marks, images) = self.mark_callers_disks(MigrationEngine::Libvirt)?;
+        let Examined { marks, images, is_flattened, .. } =
+            self.mark_callers_disks(MigrationEngine::Libvirt)?;
         let mut stream = self.complete(stream.clone())?;
-        if images.iter().any(|it| matches!(it.expected, Expected::Vacant { is_flat: true, .. })) {
+        if is_flattened {
             stream.flags = stream.flags & !flags::NON_SHARED_INC | flags::NON_SHARED_DISK;
         }
         let own = Departure::offer_stream(libvirt, domain, stream);
@@ -146,10 +149,7 @@ impl SetUp<'_> {
     }
 
     /// Proves the disks where the caller has put them, whatever this host's lists say.
-    fn mark_callers_disks(
-        &self,
-        carrier: MigrationEngine,
-    ) -> Result<(Marks, Vec<Image>), StartError> {
+    fn mark_callers_disks(&self, carrier: MigrationEngine) -> Result<Examined, StartError> {
         let Self { libvirt, order, domain, peers, .. } = self;
         let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
         let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
@@ -175,9 +175,9 @@ impl SetUp<'_> {
         Ok(stream)
     }
 
-    fn definition(&self) -> Definition {
-        let is_sources = self.order.persists && self.order.persistent_xml.is_none();
-        if is_sources { Definition::Goes } else { Definition::Stays }
+    fn definition(&self) -> Definition<'_> {
+        let Order { persists, persistent_xml, .. } = self.order;
+        Definition::of_call(*persists, persistent_xml.as_deref(), Definition::Goes)
     }
 
     /// Opens the job for the domain's `own` offer, has the destination prepare for what is `sent`, and

@@ -143,7 +143,7 @@ impl Admission<'_> {
     ) -> Result<Record, Refusal> {
         let (Self { call, domain, .. }, libvirt) = (self, &self.passages.libvirt);
         let checkpoints = connection.checkpoints(domain)?;
-        let Examined { marks: _marks, images, may_miss_growth, unlocked: unlocked_files } =
+        let Examined { marks: _marks, images, may_miss_growth, unlocked: unlocked_files, .. } =
             self.prove_disks()?;
         // Only the destination's agent can avert these.
         let risk = may_miss_growth.then_some(GROWTH).or(checkpoints.first().map(|_| CHECKPOINTS));
@@ -205,11 +205,8 @@ impl Admission<'_> {
     /// See [`decant_domain::Libvirt::prove_passed_on`].
     fn prove_disks(&self) -> Result<Examined, Refusal> {
         let call = self.call;
-        let definition = match call.uri {
-            _ if !call.persists || call.persistent_xml.is_some() => Definition::Stays,
-            Some(_) => Definition::Goes,
-            None => Definition::GoesUnproven,
-        };
+        let goes = if call.uri.is_some() { Definition::Goes } else { Definition::GoesUnproven };
+        let definition = Definition::of_call(call.persists, call.persistent_xml.as_deref(), goes);
         let xml = call.destination_xml.as_deref();
         let (shared, _) = self.passages.libvirt.split_copies(&self.domain, &call.copies, xml)?;
         if let Some(target) = shared.first() {

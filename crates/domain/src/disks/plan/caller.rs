@@ -17,7 +17,7 @@ use crate::disks::network::plan::{NetworkPlan, check_no_user, is_empty_drive, to
 use crate::disks::text;
 
 /// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
-pub type Order<'a> = (&'a Copies, Option<&'a str>, Definition);
+pub type Order<'a> = (&'a Copies, Option<&'a str>, Definition<'a>);
 
 /// An image that the destination must have already.
 #[derive(Debug, PartialEq)]
@@ -30,13 +30,39 @@ struct Uncopied {
 
 /// What becomes of the source's definition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Definition {
-    /// The destination gets none, or one that the caller has written.
+pub enum Definition<'a> {
+    /// The destination gets none.
     Stays,
+    /// The destination gets this one, which the caller has written.
+    Replaced(&'a str),
     /// The destination gets it.
     Goes,
     /// The destination gets it, but answers only for the images of the domain that it has prepared.
     GoesUnproven,
+}
+
+impl<'a> Definition<'a> {
+    /// By the caller's `--persistent` and `--persistent-xml`. `goes` is for the source's own.
+    pub fn of_call(persists: bool, written: Option<&'a str>, goes: Self) -> Self {
+        if persists { written.map_or(goes, Self::Replaced) } else { Self::Stays }
+    }
+
+    fn goes(self) -> bool {
+        matches!(self, Self::Goes | Self::GoesUnproven)
+    }
+
+    /// The disks in the definition that the destination gets.
+    pub(crate) fn disks(
+        self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+    ) -> Result<Vec<Disk>, decant_libvirt::Error> {
+        match self {
+            Self::Stays => Ok(Vec::new()),
+            Self::Replaced(xml) => Disk::all_in(xml),
+            Self::Goes | Self::GoesUnproven => libvirt.disks(domain, true),
+        }
+    }
 }
 
 impl Libvirt {
@@ -48,11 +74,11 @@ impl Libvirt {
         (copies, destination_xml, definition): Order<'_>,
     ) -> Result<DiskPlan, String> {
         let own = libvirt.disks(domain, false).map_err(text)?;
-        let defined = match definition {
-            Definition::Stays => Vec::new(),
-            _ => libvirt.disks(domain, true).map_err(text)?,
+        let defined = match definition.goes() {
+            true => libvirt.disks(domain, true).map_err(text)?,
+            false => Vec::new(),
         };
-        if let Some(xml) = destination_xml.filter(|_| definition != Definition::Stays) {
+        if let Some(xml) = destination_xml.filter(|_| definition.goes()) {
             self.check_definition_fits(domain, xml)?;
         }
         let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
@@ -91,8 +117,8 @@ impl Libvirt {
         for copy in network.copies.iter().filter(|it| it.theirs.local_servers.is_empty()) {
             check_no_user(libvirt, domain, &copy.place.location)?;
         }
-        let mut defined = only_defined(libvirt, &own, &defined).map_err(text)?;
-        if definition != Definition::Stays
+        let mut defined = only_defined(libvirt, &images, &defined).map_err(text)?;
+        if definition.goes()
             && let Some(going) = libvirt.definition(domain).map_err(text)?
         {
             let [live, going] = [&xml, &going].map(|it| DomainXml::parse(it).map_err(text));
@@ -155,17 +181,16 @@ impl Handling {
     }
 }
 
-/// The images of the `defined` disks that the `live` ones lack.
+/// The images of the `defined` disks that the running domain's plan lacks.
 fn only_defined(
     libvirt: &mut Connection,
-    live: &[Disk],
+    planned: &[Located],
     defined: &[Disk],
 ) -> Result<Vec<Defined>, decant_libvirt::Error> {
-    let live = live.iter().flat_map(Disk::sources).filter_map(|it| libvirt.path_of(it).ok()?);
-    let (live, mut images) = (Vec::from_iter(live), Vec::new());
+    let (live, mut images) = (Vec::from_iter(planned.iter().map(|it| &it.path)), Vec::new());
     for disk in defined {
         for source in disk.sources() {
-            let Some(path) = libvirt.path_of(source)?.filter(|it| !live.contains(it)) else {
+            let Some(path) = libvirt.path_of(source)?.filter(|it| !live.contains(&it)) else {
                 continue;
             };
             let handling = Handling::for_caller(disk.writes_to(source));
@@ -241,6 +266,20 @@ fn check_paths_kept(
             && defined.iter().flat_map(|it| &it.on_network).any(|it| it.location == *here)
         {
             return Err(still_names(here));
+        }
+        let layout = |it: &Disk| (it.format.clone(), it.is_encrypted, it.offset);
+        let is_here = |it: &&Disk| {
+            it.image.is_some() && it.image == other.image
+                || top(it).zip(top(other)).is_some_and(|(a, b)| a.location == b.location)
+        };
+        if layout(other) != layout(disk)
+            && defined.iter().filter(is_here).any(|it| layout(it) != layout(other))
+        {
+            return Err(format!(
+                "the XML for the destination gives {}'s image another format, encryption or slice \
+                 than the definition that would go along; pass `--persistent-xml` too",
+                disk.target
+            ));
         }
         // The caller's XML may leave out backing files, which then have the same paths.
         if other.image == disk.image && other.below.iter().all(|it| disk.below.contains(it)) {
@@ -393,6 +432,15 @@ mod tests {
             let checked = check_paths_kept(&own, &there, &next, path_of);
             assert_eq!(checked.is_ok(), goes, "{theirs} {defined}");
         }
+    }
+
+    #[test]
+    fn a_definition_does_not_go_along_if_it_would_read_a_copy_in_its_old_format() {
+        let of = |format| disks(&[&format!("<driver type='{format}'/><source file='/a'/>")]);
+        let (raw, qcow2) = (of("raw"), of("qcow2"));
+        check_paths_kept(&raw, &qcow2, &raw, |_| None).unwrap_err();
+        check_paths_kept(&raw, &qcow2, &qcow2, |_| None).unwrap();
+        check_paths_kept(&raw, &raw, &raw, |_| None).unwrap();
     }
 
     #[test]

@@ -84,6 +84,12 @@ pub struct DiskPlan {
 }
 
 impl DiskPlan {
+    #[cfg(test)]
+    pub(crate) fn of_images(images: Vec<Located>) -> Self {
+        let (defined, network, sizes) = Default::default();
+        Self { chooser: Chooser::Caller, images, defined, network, sizes, refusal: None }
+    }
+
     /// The disks that libvirt's own migration must copy, such as `vda`.
     pub fn copied(&self) -> impl Iterator<Item = &str> {
         let to_files = self.images.iter().filter(|it| it.is_copied()).map(|it| it.target.as_str());

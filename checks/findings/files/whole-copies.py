@@ -1,0 +1,75 @@
+#!/usr/bin/env -S SUITE=forky PYTHONPATH=checks/findings/proxy python3 -B
+"""whole-copies.py CASE [WAY]: after a whole copy through the proxy, the guest's next start must find its data.
+
+back       the overlay leaves by the engine, and returns to the place of its old file, whose header names a base
+defined    its definition lists its base, and its live XML does not
+missing    the same, and the destination lacks that base
+format     `--xml` copies a raw disk into a qcow2 file at the same path
+"""
+
+import sys
+from pathlib import Path
+
+import rig
+from domain import IMAGES, SHARED, Domain
+from plain import WAY, WHOLE, Pick, migrate, restart, start_hosts
+
+
+def start_with_zeros_over_data(host):
+    """As after a guest's mkfs or fstrim."""
+    domain = Domain("web", host, Pick(), by_stream=WAY == "proxy-stream" and "back" not in sys.argv, has_state=False)
+    host.virsh("destroy web --graceful")
+    host.sh(f"qemu-io -c 'write -z 16M 1M' {domain.disks['vdc']}")
+    domain.read_console()
+    domain.ledger.cells = {cell: values for cell, values in domain.ledger.cells.items() if cell[1] < 256}
+    assert not domain.start(host)
+    return domain
+
+
+def make_places(domain, host):
+    for disk in "vda", "vdc":
+        domain.create_image(host, disk, False)
+
+
+def back(a, b):
+    domain = start_with_zeros_over_data(a)
+    make_places(domain, b)
+    assert not migrate(domain, b, way="proxy-engine")
+    if WAY == "proxy-engine":
+        a.sh(f"rm {IMAGES}/base.qcow2")
+    assert not migrate(domain, a)
+    return restart(domain)
+
+
+def defined(a, b):
+    domain = start_with_zeros_over_data(a)
+    a.sh("virsh dumpxml web >/run/web.xml; virsh define /run/web.xml")
+    make_places(domain, b)
+    said = migrate(domain, b)
+    if "missing" in sys.argv:
+        assert not said or "base.qcow2" in said, said
+    else:
+        assert not said or WAY != "proxy-engine" and "<backingStore>" in said, said
+    return restart(domain)
+
+
+def missing(a, b):
+    b.sh(f"rm {IMAGES}/base.qcow2")
+    return defined(a, b)
+
+
+def other_format(a, b):
+    pick = Pick()
+    pick.format = "raw"
+    domain = Domain("web", a, pick, by_stream=WAY == "proxy-stream", has_state=False)
+    xml = Path(SHARED, "new.xml")
+    xml.write_text(a.virsh("dumpxml web --migratable").replace("type='raw'", "type='qcow2'", 1))
+    b.sh(f"qemu-img create -f qcow2 {domain.disks['vda']} 18M")
+    domain.create_image(b, "vdc", False)
+    if said := migrate(domain, b, f"{WHOLE} --xml {xml}"):
+        assert "--persistent-xml" in said, said
+        assert not migrate(domain, b, f"{WHOLE} --xml {xml} --persistent-xml {xml}")
+    return restart(domain)
+
+
+rig.main(lambda: {"back": back, "defined": defined, "missing": missing, "format": other_format}[sys.argv[1]](*start_hosts()))
