@@ -9,4 +9,4 @@
 **Fix.** An image of the definition is proven unless the plan has it already. The engine writes the zeros, so it still makes such a move.
 libvirt's own copy is refused if the destination's definition, the caller's `persistent_xml` included, lists a backing file below it. Nor does the proxy flatten such a disk.
 
-**Tests.** `files/whole-copies.py defined` and `missing`, which failed before, and those of `disks/flattening.rs`.
+**Tests.** `files/copied-chains.py defined` and `missing`, which failed before, and those of `disks/flattening.rs`.

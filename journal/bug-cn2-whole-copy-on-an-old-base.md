@@ -8,4 +8,4 @@
 
 **Fix.** The source marks each copy as flat that has all the guest's data and no proven image below it. The destination makes such a file with no backing file, and refuses a place whose header it cannot replace.
 
-**Tests.** `files/whole-copies.py back`, which failed before, and `a_copy_with_no_proven_image_below_it_lies_on_nothing`.
+**Tests.** `files/copied-chains.py back`, which failed before, and `a_copy_with_no_proven_image_below_it_lies_on_nothing`.

@@ -8,4 +8,4 @@
 
 **Fix.** It compares the format, the encryption and the slice too, and the refusal asks for `--persistent-xml`.
 
-**Tests.** `files/whole-copies.py format`, which failed before, and `a_definition_does_not_go_along_if_it_would_read_a_copy_in_its_old_format`.
+**Tests.** `files/copied-chains.py format`, which failed before, and `a_definition_does_not_go_along_if_it_would_read_a_copy_in_its_old_format`.

@@ -126,3 +126,8 @@ That reader also changed these, which have had no second reader.
 | `a_host_passes_for_empty_only_if_it_is` | It first claims another boot with the entry's copy intact, and the VM must be listed. |
 | `term-file-on-hung-disk.sh` | It waits until something waits for the disk, not for 3 s, and the killed agent must end. |
 | `a_stopping_agent_ends_a_precopy_…` | It failed once, at a load of 73, on a connection that an agent had closed. It made 16 MiB of noise on the thread that answers that agent's pings, which is the likely cause. Another thread now does that. |
+
+## A whole copy onto an overlay
+
+`proxy/admission.py header` asked that a whole copy onto a header which names another disk be refused. Since [CN2](bug-cn2-whole-copy-on-an-old-base.md) a caller that is peer to peer gets a new file there, with no backing file.
+The script now asks for the same refusals of a copy of the top image, where the caller is peer to peer. Of the whole copy it asks for a refusal without `--p2p`, and otherwise for a file that lies on nothing.

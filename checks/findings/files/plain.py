@@ -14,13 +14,13 @@ WHOLE = "--copy-storage-all --migrate-disks vda,vdc"
 
 
 class Pick(random.Random):
-    """Takes a local base, a format for the plain disks, and otherwise the first choice."""
+    """Takes a local or a shared base, a format for the plain disks, and otherwise the first choice."""
 
-    format = "qcow2"
+    format, shares_base = "qcow2", False
 
     def choice(self, of: Sequence[str]) -> str:
         if "a shared base" in of:
-            return of[1]
+            return of[0] if self.shares_base else of[1]
         return self.format if self.format in of else of[0]
 
 

@@ -116,10 +116,14 @@ def device(a, b):
 
 
 def header(a, b):
-    a.sh("qemu-img create -qf qcow2 /var/web 16M; chmod 666 /var/web")
+    a.sh(f"truncate -s 16M {W}/shared/base; qemu-img create -qf qcow2 -F raw -b {W}/shared/base /var/web; chmod 666 /var/web {W}/shared/base")
     b.sh("truncate -s 16M /var/db; qemu-img create -qf qcow2 -F raw -b /var/db /var/web; chmod 666 /var/db /var/web")
     define(a, "type='raw'/><source file='[^']*'", "type='qcow2'/><source file='/var/web'"), a.virsh("start web")
-    return refusals(a, b, OWN + FOR_LIBVIRT, "/var/db", "--copy-storage-all")
+    if bugs := refusals(a, b, OWN + FOR_LIBVIRT[:1], "/var/db", "--copy-storage-inc") or refusals(a, b, [""], "lies on a backing file", "--copy-storage-all"):
+        return bugs
+    # A whole copy needs no backing file, so a file that has none takes that one's place.
+    assert not migrate(a, f"{FOR_LIBVIRT[0]} --copy-storage-all")
+    return ["the whole copy lies on another disk"] * ("backing file" in b.sh("qemu-img info -U /var/web"))
 
 
 def mount(a, b):

@@ -131,6 +131,9 @@ pub enum Expected {
         /// proxy's caller has chosen.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_flat: bool,
+        /// What the header at the place may name, where the XML lists a chain and the definition does not.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        below: Option<Below>,
     },
 }
 
@@ -279,6 +282,16 @@ pub struct Base {
     pub format: String,
     /// The space that a copy without them will take.
     pub top_bytes: u64,
+}
+
+/// The image on which a copy is made. The domain's next start finds it only by the copy's header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Below {
+    /// Its path on the destination.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    /// Whether the copy leaves out its data, so that a header with no backing file will not do.
+    pub is_needed: bool,
 }
 
 /// What a destination has found at an image's path.

@@ -198,6 +198,7 @@ impl Libvirt {
             if let Some(base) = lies_on.filter(|it| !is_proven(it)) {
                 return Err(unproven_base(&path, base));
             }
+            target.check_header(storage).map_err(DiskError::of_target(&path))?;
             targets.push(target);
         }
         let is_compared = |it: &&Image| matches!(it.expected, Expected::Identical { .. });
@@ -526,6 +527,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         original,
         original_holds_data,
         is_flat,
+        below,
         ..
     } = image.expected.clone()
     else {
@@ -542,6 +544,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         original,
         original_holds_data,
         is_flat,
+        below,
         backing: None,
     })
 }

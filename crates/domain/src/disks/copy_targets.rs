@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use decant_api::disks::Expected;
+use decant_api::disks::{Below, Expected};
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::{Relation, find_image, relate_to_original};
 use decant_vmm::storage::{Stat, Storage};
@@ -42,6 +42,8 @@ pub(crate) struct Wanted {
     pub original_holds_data: bool,
     /// Whether it must not lie on a backing file that the caller has chosen.
     pub is_flat: bool,
+    /// The only image that its header may name.
+    pub below: Option<Below>,
     /// The proven backing file for a new overlay, and its format.
     pub backing: Option<(PathBuf, String)>,
 }
@@ -202,6 +204,28 @@ impl Target {
             is_empty_overlay: false,
             lies_on: None,
         }
+    }
+
+    /// Fails unless the header that the copy will have leads to the image on which it is made.
+    pub fn check_header(&self, storage: &Storage) -> io::Result<()> {
+        let Wanted { path, backing, below: Some(below), .. } = &self.wanted else { return Ok(()) };
+        let made_on = backing.as_ref().map(|it| path.with_file_name(&it.0));
+        let named = match self.lies_on.as_ref().or(made_on.as_ref()) {
+            Some(base) => {
+                let right = find_image(storage, &below.path)?.1;
+                if find_image(storage, base).is_ok_and(|it| it.1.is_same(&right)) {
+                    return Ok(());
+                }
+                format!("`{}`", base.display())
+            }
+            None if below.is_needed => "no backing file".into(),
+            None => return Ok(()),
+        };
+        Err(io::Error::other(format!(
+            "the domain's next start would follow its header, which names {named}; make it anew, \
+             with `qemu-img create -b {}`",
+            below.path.display()
+        )))
     }
 
     /// What to book for it. A device takes nobody's space, unless it is a thin volume.

@@ -88,6 +88,9 @@ impl Libvirt {
         }
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
         mark_flat(&flat, &mut marked);
+        let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
+        let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
+        plan.mark_below((&sent, &defined), carrier, &mut marked);
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         note_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
@@ -133,8 +136,6 @@ impl Libvirt {
         }
         if let Some(carrier) = carrier {
             if !differences.is_empty() {
-                let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-                let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
                 let flattened = plan.flattened_for(&differences, &[sent, defined].concat())?;
                 examined.is_flattened = true;
                 flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;

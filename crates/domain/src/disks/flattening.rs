@@ -1,12 +1,15 @@
-//! The proxy's caller may ask for a copy of an overlay alone, onto a backing file that has other contents
+//! What a copy lies on, in a move that the proxy's caller has set up. The domain's next start must find the
+//! chain on which the copy was made: in its definition, or else in the copy's header.
+//!
+//! That caller may ask for a copy of an overlay alone, onto a backing file that has other contents
 //! on the destination. Each of Nova's hosts makes its own for swap and for ephemeral disks. The copy then
 //! takes in all that the guest sees, and needs no backing file.
 
 use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
-use decant_api::disks::Expected;
-use decant_libvirt::disks::Disk;
+use decant_api::disks::{Below, Expected};
+use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Error};
 
 use crate::disks::marking::{Marked, thin_bytes};
@@ -50,10 +53,42 @@ impl DiskPlan {
         self.images.iter().filter(is_flat).map(|it| it.target.as_str()).collect()
     }
 
+    /// Says what each copy's header may name, if the disks `sent` list its chain, so that the waiting QEMU
+    /// ignores that header, and the `defined` ones do not.
+    pub(crate) fn mark_below(
+        &self,
+        (sent, defined): (&[Disk], &[Disk]),
+        carrier: Option<MigrationEngine>,
+        marked: &mut [Marked],
+    ) {
+        for Marked { image, handling, .. } in marked {
+            if let Handling::Copied { disk, is_top_only, .. } = handling
+                && let Expected::Vacant { below, .. } = &mut image.expected
+                && lists_chain(sent, disk)
+                && !lists_chain(defined, disk)
+                && disk.on_network.is_empty()
+                && let Some(base) =
+                    self.images.iter().find(|it| it.target == disk.target && !it.is_copied())
+            {
+                let path = match &base.there {
+                    Source::File(path) | Source::Device(path) => path.clone(),
+                    Source::Volume(..) => base.path.clone(),
+                };
+                // The engine copies all of the disk into an image that lies on nothing.
+                let is_needed = *is_top_only && carrier != Some(MigrationEngine::Decant);
+                *below = Some(Below { path, is_needed });
+            }
+        }
+    }
+
     fn is_only_below(&self, targets: &[&str], path: &Path) -> bool {
         let mut uses = self.images.iter().filter(|it| it.path == path).peekable();
         uses.peek().is_some() && uses.all(|it| !it.is_copied() && targets.contains(&&*it.target))
     }
+}
+
+fn lists_chain(disks: &[Disk], disk: &Disk) -> bool {
+    disks.iter().any(|it| it.target == disk.target && !it.below.is_empty())
 }
 
 /// Keeps the copies of those `targets` off any backing file that the header at their place names.
@@ -120,7 +155,7 @@ mod tests {
         let located = |path: &str, handling| Located {
             target: "vda".into(),
             path: path.into(),
-            there: decant_libvirt::disks::Source::File(path.into()),
+            there: Source::File(path.into()),
             handling,
         };
         let (disk, format) = (disks(disk).remove(0).into(), "qcow2".into());

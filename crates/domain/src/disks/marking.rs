@@ -115,6 +115,7 @@ impl Libvirt {
                     }),
                     base: None,
                     is_flat: false,
+                    below: None,
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));

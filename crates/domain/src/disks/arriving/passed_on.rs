@@ -42,7 +42,7 @@ impl Libvirt {
         disks.leave_to_libvirt();
         occupied.map_or(Ok(disks), |path| {
             let remedy = "put a blank image there, or migrate with `--p2p` to have it set aside";
-            Err(format!("`{path}` holds other data; {remedy}").into())
+            Err(format!("`{path}` holds other data, or lies on a backing file; {remedy}").into())
         })
     }
 }

@@ -1,9 +1,10 @@
 #!/usr/bin/env -S SUITE=forky PYTHONPATH=checks/findings/proxy python3 -B
-"""whole-copies.py CASE [WAY]: after a whole copy through the proxy, the guest's next start must find its data.
+"""copied-chains.py CASE [WAY]: after a copy through the proxy, the guest's next start must find its data.
 
 back       the overlay leaves by the engine, and returns to the place of its old file, whose header names a base
 defined    its definition lists its base, and its live XML does not
 missing    the same, and the destination lacks that base
+header     its live XML lists its base, and its top image is copied to a place whose header names another, or with `flat` none
 format     `--xml` copies a raw disk into a qcow2 file at the same path
 """
 
@@ -58,6 +59,25 @@ def missing(a, b):
     return defined(a, b)
 
 
+def header(a, b):
+    pick = Pick()
+    pick.shares_base = True
+    domain, top = Domain("web", a, pick, has_state=False), WHOLE.replace("-all", "-inc")
+    for disk in "vda", "vdc":
+        domain.create_image(b, disk)
+    assert not migrate(domain, b, top, way="proxy-engine")
+    assert "base.qcow2" in b.virsh("dumpxml --migratable web")
+    if "flat" in sys.argv:
+        domain.create_image(a, "vdc", False)
+    else:
+        a.sh(f"cd {SHARED}; qemu-img create -f qcow2 old.qcow2 18M; qemu-io -c 'write -P 0xee 0 18M' old.qcow2; qemu-img rebase -u -F qcow2 -b $PWD/old.qcow2 {domain.disks['vdc']}")
+    if said := migrate(domain, a, top):
+        assert "would follow its header" in said, said
+        domain.create_image(a, "vdc")
+        assert not migrate(domain, a, top)
+    return restart(domain)
+
+
 def other_format(a, b):
     pick = Pick()
     pick.format = "raw"
@@ -72,4 +92,4 @@ def other_format(a, b):
     return restart(domain)
 
 
-rig.main(lambda: {"back": back, "defined": defined, "missing": missing, "format": other_format}[sys.argv[1]](*start_hosts()))
+rig.main(lambda: {"back": back, "defined": defined, "missing": missing, "header": header, "format": other_format}[sys.argv[1]](*start_hosts()))
