@@ -145,3 +145,8 @@ The emulated machine once stood still for longer than the API's ping waits, so t
 
 The guest now fills a quarter of them so slowly that they outlast the deadline, and the others as fast as before. With a start 50 s late and a link five times slower, the bug left 2 wrong pages before, and 33 to 43 now.
 Nine other planted bugs each left at least 81 wrong pages, in six runs each at a load of 70.
+
+## A test that missed its agent's pings
+
+`a_stopping_agent_ends_a_precopy_…` got a broken pipe at loads of 73 and 130. It made its guest's data on its runtime's only thread, so its client answered no ping for 5 s, and the agent hung up.
+Each client of the agent's tests now has a thread of its own.

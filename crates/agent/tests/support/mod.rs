@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Report;
-use decant_http::AgentClient;
+use decant_http::{AgentClient, SideRuntime};
 use decant_memory::{Mapping, create_userfaultfd};
 use decant_trust::{Authority, Identity, Principal};
 use decant_vmm::Process;
@@ -282,5 +282,7 @@ pub async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
 fn client(host: &str, address: SocketAddr, certs: &Path, caller: &Principal) -> AgentClient {
     let directory = tempfile::tempdir().unwrap();
     Authority::open_or_create(certs).unwrap().issue(caller, directory.path()).unwrap();
+    // An agent hangs up on a client that misses its pings, as on a thread that a test keeps busy.
     AgentClient::new(host, address, Some(&Identity::load(directory.path()).unwrap()))
+        .on(SideRuntime::start("client"))
 }
