@@ -45,6 +45,7 @@ pub fn recover(
     let mut host = HostState::new(inventory, engine, files, changes.clone());
     let libvirt = config.vmm.libvirt.as_ref();
     host.set_knows_domains(libvirt.is_none());
+    libvirt.into_iter().for_each(Libvirt::remove_left_ram_files);
     let mut accounted_for = Vec::new();
     for vm_dir in &vm_dirs {
         restore_identity(vm_dir).map_err(unusable(&vm_dir.path))?;

@@ -13,6 +13,9 @@ use crate::Libvirt;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::selinux::label_as_tmpfs;
 
+const LINKS: &str = "/run/libvirt";
+const PREFIX: &str = "decant-ram-";
+
 /// While it is kept, the library puts the RAM of a domain that starts here in shared files. At any
 /// other start it leaves the RAM as the XML has it.
 ///
@@ -31,10 +34,7 @@ impl RamFiles {
         confinement: Confinement,
     ) -> io::Result<Self> {
         install_library(confinement)?;
-        let name = format!("decant-ram-{}", domain.uuid);
-        let (link, directory) =
-            (Path::new("/run/libvirt").join(&name), libvirt.memory_backing_dir.join(name));
-        let this = Self { link, directory };
+        let this = Self::named(libvirt, &format!("{PREFIX}{}", domain.uuid));
         // An agent may have died with one.
         this.remove();
         let make = || {
@@ -58,6 +58,10 @@ impl RamFiles {
         Ok(this)
     }
 
+    fn named(libvirt: &Libvirt, name: &str) -> Self {
+        Self { link: Path::new(LINKS).join(name), directory: libvirt.memory_backing_dir.join(name) }
+    }
+
     fn remove(&self) {
         if fs::remove_file(&self.link).is_err() && self.link.exists() {
             _ = unmount(&self.link, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
@@ -75,6 +79,15 @@ impl Drop for RamFiles {
 }
 
 impl Libvirt {
+    /// For an agent that is starting: removes the RAM's directories of one that died in a Prepare.
+    pub fn remove_left_ram_files(&self) {
+        let names = fs::read_dir(LINKS).into_iter().flatten().flatten().map(|it| it.file_name());
+        for name in names.filter_map(|it| it.into_string().ok()).filter(|it| it.starts_with(PREFIX))
+        {
+            drop(RamFiles::named(self, &name));
+        }
+    }
+
     /// Installs the library, for the QEMUs that libvirt brings by itself.
     pub fn install_library(&self) -> io::Result<()> {
         install_library(self.confinement().map_err(io::Error::other)?)
