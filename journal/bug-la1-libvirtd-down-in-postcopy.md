@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `Passage::decide` passes libvirt's reply on if the destination is silent, and `goes_on` gives up after 5 s.
 
-**Open, with no attempt and no test yet.**
+**Fix.** Such a call has [no postcopy](no-postcopy-when-passed-on.md).
+
+**Test.** `proxy/no-postcopy.py`.

@@ -4,8 +4,8 @@
 
 **Found by** the tester of the latest fixes.
 
-**Cause,** by reading. Probably [RQ4](README.md#bugs)'s: the destination's libvirt gives the shared disk back to root.
+**Cause.** The destination's libvirt gives the shared disk to root when the guest is destroyed there. Since [RQ4](bug-rq4-root-keeps-a-passed-on-disk.md) a passage has the disks' owners, but it restored them only for a guest that had left.
 
-**Open, with no attempt yet.**
+**Fix.** It restores them before it resumes a copy too. And the source's QEMU now has them checked for as long as it lives, as after decant's own moves.
 
-**Test.** `libvirt/held-copy-root-owns-disk.sh` is expected to fail.
+**Test.** `proxy/lost-finish.py resolved`, and `libvirt/held-copy-root-owns-disk.sh passed-on`.

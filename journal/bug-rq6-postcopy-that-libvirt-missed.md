@@ -8,6 +8,6 @@
 
 **Fix.** Such a copy counts as sent, so the usual rule decides on it. If it is to run, [L38](bug-l38-blocker-freezes-a-failed-stream.md)'s way out of that state resumes it.
 
-**Still open.** That QEMU keeps its paused migration, under 10.0 and 11.1. So each later move fails, with the guest running, until the domain is restarted.
+That QEMU kept its paused migration, under 10.0 and 11.1, so each later move failed until the domain was restarted. Such a call now has [no postcopy](no-postcopy-when-passed-on.md).
 
-**Test.** `proxy/libvirtd-restarts.py switch`.
+**Test.** `proxy/no-postcopy.py`, and `proxy/libvirtd-restarts.py switch` with a proxy of the last release.

@@ -6,4 +6,6 @@
 
 **Fix.** A caller that is peer to peer waits for as long as QEMU sends pages. After 5 s with none it gets libvirt's failure, since only it can recover that postcopy.
 
-**Test.** `proxy/libvirtd-restarts.py postcopy`, and `a_call_that_fails_while_its_postcopy_goes_on_is_answered_by_how_that_ends`.
+Such a call now has [no postcopy](no-postcopy-when-passed-on.md), unless its proxy is of the last release.
+
+**Test.** `proxy/libvirtd-restarts.py postcopy` with that proxy, and `a_call_that_fails_while_its_postcopy_goes_on_is_answered_by_how_that_ends`.

@@ -6,8 +6,9 @@
 
 **Cause.** A passage leaves a broken postcopy to its caller, who may recover it.
 
-**Still open.** One fix was built and run. A source whose QEMU had ended told the destination, which was to end the guest if QEMU said `postcopy-paused`. It failed in 6 runs of 6: libvirt's Finish still had the domain, so the question timed out after 30 s.
-libvirt's own state is no proof that a page is missing, since it says the same of [a postcopy that goes on](bug-rq7-call-fails-in-a-live-postcopy.md). No fix was tried for a lost destination.
-To drop `--postcopy` from such calls would end both cases, and was not tried.
+**A fix that failed.** A source whose QEMU had ended told the destination, which was to end the guest if QEMU said `postcopy-paused`. It failed in 6 runs of 6: libvirt's Finish still had the domain, so the question timed out after 30 s.
+libvirt's own state is no proof that a page is missing, since it says the same of [a postcopy that goes on](bug-rq7-call-fails-in-a-live-postcopy.md).
 
-**Test.** `proxy/passed-on-host-lost.py source` and `destination` are expected to fail.
+**Fix.** Such a call has [no postcopy](no-postcopy-when-passed-on.md).
+
+**Test.** `proxy/no-postcopy.py`, and `proxy/passed-on-host-lost.py source` and `destination`.

@@ -4,6 +4,9 @@
 
 **Showed.** The destination's QEMU was killed in the pause of a call that was passed on, and copied two disks. The source's libvirtd logged that one copy had failed, and no more. 150 s later its job was still open, and the guest paused.
 
-**Cause.** Not proven. It looks like [SO4](bug-so4-aborted-copy-hangs.md), where libvirt misses the end of one disk's copy. The agent wakes libvirt only after an abort, and here there was none.
+**Cause.** [SO4](bug-so4-aborted-copy-hangs.md)'s lost wake-up. libvirt drops the domain's lock while it dismisses one disk's copy, and looks at the earlier disks again only if that copy had succeeded.
+So it misses a first copy that ends while it sees to the failure of the second. The agent woke libvirt only after an abort, and here there was none.
 
-**Still open.** No fix was tried, and it has no test. An abort from the agent, once a copy has failed, may end it.
+**Fix.** Every 2 s the source's agent asks QEMU for its jobs. If the same copy has ended and is not dismissed at two looks in a row, it aborts the migration. libvirt has not let QEMU finish by then, so the guest resumes.
+
+**Test.** `proxy/failed-copy.py`. A relay before QEMU's monitor puts the two events in that order, which gives the soak's very state in each run.

@@ -4,7 +4,8 @@
 `itself` sends a domain that was started paused to its own host. `paused` cancels a move of that domain, and then moves it.
 `postcopy` uses libvirt's own. `direct` does too, for a caller that is not peer to peer, and kills the proxy meanwhile.
 `unanswered` is `direct` with a proxy that dies before it has passed on Perform's reply, and a definition that was edited. In `early` it dies in precopy.
-In `libvirtd` it is a's libvirtd that dies before that reply, and in `libvirtd-early` in precopy."""
+In `libvirtd` it is a's libvirtd that dies before that reply, and in `libvirtd-early` in precopy.
+Only a proxy of the last release lets such a call enter postcopy, so the cases that do need `released=proxy`."""
 from rig import *
 
 def migrate(host, words):

@@ -4,7 +4,7 @@
 `refused`: a caller that is not peer to peer, and stays connected, is refused. The domain's job must end.
 `restarted`: the domain is destroyed and started in libvirt's precopy. It must keep its autostart.
 `onward`: a's proxy dies, and its agent stands still while the guest goes to b, and on to c. a must not get autostart back.
-`copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop.
+`copied`: a caller that is not peer to peer has the disk copied, and its proxy dies as postcopy begins. b's NBD server must stop. It needs `released=proxy`.
 `ended`: the domain is destroyed in precopy while a's agent is down. It must get its autostart back. In `unvouched` b's agent is restarted too.
 In `vouched` a's proxy is down as well, so that b's word decides. In `recorded` that word must outlast a restart of b's agent.
 In `unattended` both agents are down. In `doubted` a's proxy is too, so that autostart must wait until the domain is started again. In `unwitnessed` nobody starts it.

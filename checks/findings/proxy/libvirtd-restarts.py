@@ -1,9 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """libvirtd-restarts.py CASE: a libvirtd restarts in a call that is passed on.
 
-  switch    the source's, before it has noted that postcopy has begun. The guest never runs on b, so it must run on a. With `again` it must then move
+  switch    the source's, before it has noted that postcopy has begun. The guest never runs on b, so it must run on a.
   postcopy  the destination's, in postcopy. The guest moves, so the call must succeed
-  confirm   the source's, as its QEMU ends. The shared disk must keep its owner"""
+  confirm   the source's, as its QEMU ends. The shared disk must keep its owner
+
+Only a proxy of the last release lets such a call enter postcopy, so the first two need `released=proxy`."""
 
 import os
 import re
@@ -69,9 +71,6 @@ def switch(a: Host, b: Host) -> list[str]:
     a.start("libvirtd")
     if not wait(lambda: said and a.state().startswith("running"), 60):
         return [f"the guest runs nowhere: {a.state()}, {said}"]
-    if "again" in sys.argv:
-        refusal = a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
-        return [f"the guest can no longer move: {refusal}"] * bool(refusal)
     return ["the guest has wrong pages"] * Mailbox(a).wrong_pages()
 
 

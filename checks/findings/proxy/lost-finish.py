@@ -4,8 +4,9 @@
   reply, call     Finish's reply is lost, or the call. In `cut` b then stays out of reach, and in `defined` it has a definition of its own
   agent           as `reply`, and a's agent dies. `frozen` has a's proxy die, and its agent stand still
   direct          as `reply`, for a caller that is not peer to peer. `answer` also asks that this caller be told the truth
-  postcopy        as `reply`, after QEMU's postcopy
+  postcopy        as `reply`, after QEMU's postcopy, which needs `released=proxy`
   soon, late      the guest runs on b and is deleted, and the reply is lost at once, or 41 s later. In `onward` the guest moves on to c
+  resolved        as `soon`, in which b's libvirt gives the disk to root. An operator then resumes a's copy
   orphan          a's proxy dies, and the reply is not lost
   restart         a's libvirtd dies at the call
   refused         b fails Finish, for a move that leaves no definition. `refused-direct` has no `--p2p`
@@ -22,7 +23,7 @@ def break_finish(message, send, ends):
     is_at_call = IS_REFUSED or CASE in ("call", "defined", "cut", "restart")
     if (message.procedure, message.kind) != (FINISH, CALL if is_at_call else REPLY):
         return send()
-    if CASE in ("late", "soon", "onward"):
+    if CASE in ("late", "soon", "onward", "resolved"):
         onward = "migrate --live --p2p --persistent --undefinesource web qemu+tcp://c/system"
         broken.append(b.virsh(onward if CASE == "onward" else "'destroy web; undefine web'"))
         return threading.Timer(41 * (CASE == "late"), hang_up, ends).start()
@@ -51,7 +52,7 @@ def test():
     CASE == "onward" and Host("c")
     b.relay_peers(break_finish)
     CASE == "postcopy" and (a.allow_postcopy(), b.allow_postcopy(), a.slow(20))
-    a.boot_guest(mib=32, disk_more="<shareable/>")
+    a.boot_guest(mib=32, disk_more="<shareable/>" * (CASE != "resolved"))
     a.virsh("autostart web")
     manner = {"direct": "", "answer": "", "refused-direct": "", "postcopy": f"--p2p --postcopy {PASSED_ON}"}.get(CASE, f"--p2p {PASSED_ON}")
     command = f"migrate --live {manner} {'' if IS_REFUSED else '--persistent --undefinesource'} --migrateuri tcp://b web qemu+tcp://{RELAY}/system"
@@ -84,9 +85,10 @@ def test():
     if CASE in ("orphan", "frozen"):
         # The agent fails virsh's Close, as it does any call that needs libvirtd.
         said[0] = said[0].replace("error: One or more references were leaked after disconnect from the hypervisor", "")
-    if CASE == "restart":
+    if CASE in ("restart", "resolved"):
         runs(a) or a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)
-        return [] if runs(a) else ["the only copy is left paused"]
+        is_roots = os.stat(f"{W}/shared/web.raw").st_uid == 0 and CASE == "resolved"
+        return ["the only copy is left paused"] * (not runs(a)) + ["root has its disk"] * is_roots
     if CASE == "answer":
         return ["the guest has moved, and its caller hears of a failure"] * bool(said[0] and runs(b))
     if CASE == "direct":

@@ -1,10 +1,10 @@
 #!/usr/bin/env -S python3 -B
-"""passed-on-host-lost.py source|destination: that host loses power in the postcopy of a call that is passed on, and comes back.
-A guest that lacks pages must be ended. A source's copy must be ended, or reported as held."""
+"""passed-on-host-lost.py source|destination: that host loses power once Nova has forced a call that is passed on, and comes back.
+A guest that lacks pages must be ended. A source that is left must run its guest."""
 
 import sys
 
-from rig import NOVA, PASSING_ON, POSTCOPY, Host, Nova, main, wait
+from rig import NOVA, PASSING_ON, POSTCOPY, Host, Mailbox, Nova, main, wait
 
 
 def test() -> list[str]:
@@ -12,12 +12,16 @@ def test() -> list[str]:
     a.allow_postcopy()
     b.allow_postcopy()
     a.boot_guest(hot_mib=100)
-    Nova(a.connect().domain(), "b", NOVA | POSTCOPY, **PASSING_ON).await_postcopy(b)
+    nova = Nova(a.connect().domain(), "b", NOVA | POSTCOPY, **PASSING_ON)
+    nova.await_precopy()
+    nova.force_complete()
+    wait(lambda: a.state().startswith("paused"), 60, "the switchover")
     lost, left = (a, b) if "source" in sys.argv else (b, a)
     lost.power_off()
     lost.boot()
-    is_settled = wait(lambda: not left.qemu() or any(it["state"] == "held" for it in left.report()["vms"]), 60)
-    return [f"the other host's copy waits for ever: {left.state()}"] * (not is_settled)
+    if not wait(lambda: not b.qemu() if left is b else nova.said and a.state().startswith("running"), 120):
+        return [f"the other host's copy waits for ever: {left.state()}"]
+    return ["the guest has wrong pages"] * (left is a and Mailbox(a).wrong_pages() > 0)
 
 
 main(test)

@@ -111,7 +111,7 @@ pub struct Unserved {
     pub undefines_source: bool,
     /// Whether the caller wants the guest paused on the destination.
     pub stays_paused: bool,
-    /// Whether libvirt may switch to postcopy. Only the proxy needs to know.
+    /// Whether the caller may ask for postcopy, which libvirt is not allowed. Only the proxy needs to know.
     #[serde(skip)]
     pub allows_postcopy: bool,
 }

@@ -13,6 +13,8 @@ use crate::order::{STARTS_NO_GUEST, bandwidth, order, unserved};
 /// Two kinds of message.
 pub(crate) const CALL_WITH_FDS: u32 = 4;
 pub(crate) const REPLY_WITH_FDS: u32 = 5;
+/// `MigratePerform3`.
+const OLD_PERFORM: u32 = 216;
 /// libvirt's `VIR_NET_MESSAGE_NUM_FDS_MAX`.
 const MAX_DESCRIPTORS: u32 = 32;
 /// libvirt's `REMOTE_DOMAIN_MIGRATE_PARAM_LIST_MAX`.
@@ -95,7 +97,7 @@ impl Call {
                 let (handle, _xml) = (Handle::decode(from)?, optional(from)?);
                 Ok(Self::begin(handle, from.u64()? as u32))
             }
-            216 => Self::decode_old_perform(from).map(Some),
+            OLD_PERFORM => Self::decode_old_perform(from).map(Some),
             218 | 307 => {
                 // Both end with the low word of their flags, and whether they cancel.
                 let (handle, rest) = (Handle::decode(from)?, from.clone().rest());
@@ -217,8 +219,26 @@ pub(crate) const CONFIRMS_FLAGS: usize = 8;
 
 /// Leaves the source's definition to the agent, which first has the destination sync its own.
 pub(crate) fn keep_definition(call: &mut Message, flags_from_end: usize) {
+    clear_flag(call, flags_from_end, flags::UNDEFINE_SOURCE)
+}
+
+/// Keeps either kind of Perform from switching to libvirt's postcopy, in which a lost host or libvirtd
+/// leaves the guest where no agent can decide on it. See `journal/no-postcopy-when-passed-on.md`.
+pub(crate) fn forbid_postcopy(call: &mut Message) -> Result<(), Malformed> {
+    let mut flags_from_end = PERFORMS_FLAGS;
+    if call.procedure.number == OLD_PERFORM {
+        let from = &mut Decoder::new(&call.body);
+        let (_, _xml, _cookie) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
+        let (_peer, _uri, _flags) = (optional(from)?, optional(from)?, from.u64()?);
+        flags_from_end += from.clone().rest().len();
+    }
+    clear_flag(call, flags_from_end, flags::POSTCOPY);
+    Ok(())
+}
+
+fn clear_flag(call: &mut Message, flags_from_end: usize, flag: u32) {
     let start = call.body.len() - flags_from_end;
-    let mask = (!flags::UNDEFINE_SOURCE).to_be_bytes();
+    let mask = (!flag).to_be_bytes();
     call.body[start..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte &= mask);
 }
 

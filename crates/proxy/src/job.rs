@@ -56,6 +56,8 @@ struct State {
     is_answered: bool,
     /// See [`Jobs::spare`].
     is_spare: bool,
+    /// See [`Jobs::pass_on`].
+    is_passed_on: bool,
 }
 
 /// A job at one moment.
@@ -91,9 +93,18 @@ impl Jobs {
         self.latest.lock().get(&domain).and_then(Weak::upgrade).is_some_and(|it| it.id == job.id)
     }
 
-    /// libvirt is about to move the domain by itself.
-    pub fn on_passed_on(&self, domain: Uuid) {
-        self.latest.lock().remove(&domain);
+    /// libvirt is about to move the domain by itself. The job serves only to force that move through.
+    pub fn pass_on(&self, domain: Uuid, id: MigrationId, allows_postcopy: bool) -> Arc<Job> {
+        let progress = Some(Progress { is_streamed: true, ..Progress::default() });
+        let state = State { progress, is_passed_on: true, ..State::default() };
+        let job = self.job(id, allows_postcopy, state);
+        self.set_latest(domain, &job);
+        job
+    }
+
+    /// The job that [`Self::pass_on`] gave, until that is dropped.
+    pub fn find_passed_on(&self, domain: Uuid) -> Option<Arc<Job>> {
+        self.latest.lock().get(&domain)?.upgrade().filter(|it| it.state.lock().is_passed_on)
     }
 
     fn set_latest(&self, domain: Uuid, job: &Arc<Job>) {

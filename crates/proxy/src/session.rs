@@ -177,6 +177,11 @@ impl Session {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
                 self.own_job(*uuid).filter(|it| !it.is_past()).or(self.jobs.find(*uuid))
             }
+            Call::Steer(it, steer @ (Steer::StartPostcopy | Steer::MaxDowntime(_)))
+                if let Some(job) = self.jobs.find_passed_on(it.domain.uuid) =>
+            {
+                (*steer == Steer::StartPostcopy || job.is_forced()).then_some(job)
+            }
             Call::Perform(it, ..)
             | Call::MoveDefinition(it)
             | Call::Steer(it, _)

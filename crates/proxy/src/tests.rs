@@ -153,6 +153,15 @@ impl Rig {
         self.reply(PERFORM).unwrap();
     }
 
+    /// Lets libvirtd have a call that is not peer to peer. Gives what it got, and the agent's end.
+    fn consent_to(&self, perform: Message) -> (Message, UnixStream) {
+        perform.write(&self.caller).unwrap();
+        self.answer(PROBE, 0, Encoder::default().u64(0));
+        let (_, agent) = self.request();
+        tell(&agent, &Ok::<_, ()>(Consent::default()));
+        (Message::read(&self.libvirtd).unwrap(), agent)
+    }
+
     fn expect_hang_up(&self) {
         let end = Message::read(&self.caller).unwrap_err();
         assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
@@ -345,24 +354,56 @@ fn x6_a_cancel_that_no_agent_heard_is_sent_to_the_next() {
 }
 
 #[test]
-fn x6_a_caller_that_calls_finish_waits_for_libvirtd_only_if_it_allows_postcopy() {
+fn x6_a_caller_that_calls_finish_does_not_wait_for_libvirtd() {
     for postcopy in [0, flags::POSTCOPY] {
         let rig = Rig::new();
         let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | postcopy);
-        call(PERFORM, body).write(&rig.caller).unwrap();
-        rig.answer(PROBE, 0, Encoder::default().u64(0));
-        let (_, agent) = rig.request();
-        tell(&agent, &Ok::<_, ()>(Consent::default()));
-        Message::read(&rig.libvirtd).unwrap();
+        let _open = rig.consent_to(call(PERFORM, body));
         rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
-        if postcopy == 0 {
-            let end = Message::read(&rig.caller).unwrap_err();
-            assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
-        } else {
-            let (request, _) = rig.request();
-            assert!(matches!(request, Request::Follow(_) | Request::Steer(..)), "{request:?}");
-        }
+        rig.expect_hang_up();
     }
+}
+
+#[test]
+fn libvirt_gets_neither_kind_of_perform_with_postcopy() {
+    let new = |flags| call(PERFORM, domain(1).u32(0).u32(0).bytes("cookie").u32(flags));
+    let old = |flags: u32| {
+        let head = domain(1).u32(0).bytes("cookie").u32(0).u32(1).bytes("tcp://b");
+        call(216, head.u64(flags.into()).u32(1).bytes("renamed").u64(u64::MAX))
+    };
+    for perform in [new, old] {
+        let (passed_on, _agent) = Rig::new().consent_to(perform(flags::LIVE | flags::POSTCOPY));
+        assert_eq!(passed_on.body, perform(flags::LIVE).body);
+    }
+}
+
+#[test]
+fn a_request_for_postcopy_lifts_the_downtime_limit_until_libvirts_own_move_ends() {
+    const SET_MAX_DOWNTIME: u32 = 166;
+    const START_POSTCOPY: u32 = 364;
+    let rig = Rig::new();
+    let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | flags::POSTCOPY);
+    let (perform, _agent) = rig.consent_to(call(PERFORM, body));
+    let limit = |ms| call(SET_MAX_DOWNTIME, domain(1).u64(ms).u32(0));
+    let expect_limit = |ms, answered| {
+        let got = Message::read(&rig.libvirtd).unwrap();
+        assert_eq!((got.procedure, &got.body), (limit(ms).procedure, &limit(ms).body));
+        Message { kind: Message::REPLY, body: vec![0; 4], ..got }.write(&rig.libvirtd).unwrap();
+        rig.reply(answered).unwrap();
+    };
+    let ask_for_50_ms = |ms| {
+        limit(50).write(&rig.caller).unwrap();
+        expect_limit(ms, SET_MAX_DOWNTIME)
+    };
+    ask_for_50_ms(50);
+    call(START_POSTCOPY, domain(1).u32(0)).write(&rig.caller).unwrap();
+    rig.answer(PROBE, 0, Encoder::default().u64(0));
+    expect_limit(2_000_000, START_POSTCOPY);
+    ask_for_50_ms(2_000_000);
+    Message { kind: Message::REPLY, status: 1, ..perform }.write(&rig.libvirtd).unwrap();
+    tell(&rig.request().1, &Ending::AsReplied);
+    rig.reply(PERFORM).unwrap_err();
+    ask_for_50_ms(50);
 }
 
 /// Or the next to serve the caller would answer that call again, at which libvirt's client hangs up.

@@ -46,6 +46,9 @@ pub struct Record {
     /// text again, so the stamp would pass for an operator's edit.
     #[serde(default)]
     pub digest: Option<u64>,
+    /// Whether libvirt copies any of its disks.
+    #[serde(default)]
+    pub copies_disks: bool,
     /// Whether the destination is to get a definition.
     #[serde(default)]
     pub persists: bool,
@@ -58,6 +61,9 @@ pub struct Record {
     /// Of the files that the destination shares.
     #[serde(default)]
     pub disk_owners: Vec<DiskOwner>,
+    /// The domain's own downtime limit, which the proxy lifts if the caller asks for postcopy.
+    #[serde(default)]
+    pub max_downtime_ms: Option<u64>,
     /// Whether the call gains `VIR_MIGRATE_PAUSED`, and the destination's agent resumes the guest.
     pub arrives_paused: bool,
     /// Whether the guest ran when the call came.

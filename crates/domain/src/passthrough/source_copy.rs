@@ -11,6 +11,7 @@ use crate::definition::{self, Stamp};
 use crate::disks::activation::activate;
 use crate::disks::bitmap_storage::{NodesWithBitmaps, spares, store_again};
 use crate::disks::left_behind::{note_completion, note_handover};
+use crate::disks::owners::KeptOwners;
 use crate::job::{JOB, Job};
 use crate::workarounds::stuck_migration;
 use crate::{DiskOwner, DomainQemu, Libvirt, resume_blocker, suspension};
@@ -20,6 +21,9 @@ const EVENT_DELAY: Duration = Duration::from_secs(5);
 
 /// A postcopy that libvirt calls failed, and that sends nothing for this long, needs its caller.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Of the jobs by which libvirt's migration copies disks.
+const COPY_PREFIX: &str = "drive-";
 
 /// Two of `virDomainPausedReason`.
 const IN_POSTCOPY: i32 = 12;
@@ -33,6 +37,8 @@ pub struct SourceCopy {
     record: Record,
     /// What QEMU had sent in postcopy at the last look, and since when.
     progress: Option<(u64, Instant)>,
+    /// See [`Self::has_missed_copy`].
+    ended_copies: Vec<String>,
 }
 
 impl SourceCopy {
@@ -42,7 +48,7 @@ impl SourceCopy {
         connection.follow(domain.uuid);
         connection.subscribe()?;
         let (libvirt, record) = (libvirt.clone(), record.clone());
-        Ok(Self { libvirt, connection, domain, record, progress: None })
+        Ok(Self { libvirt, connection, domain, record, progress: None, ended_copies: Vec::new() })
     }
 
     /// Whether events are lost from here on.
@@ -74,6 +80,7 @@ impl SourceCopy {
             definition::remove_autostart_link(&self.domain)?;
         }
         self.guard_disks(Here::Migrating)?;
+        KeptOwners::keep(&self.record.qemu, &self.record.disk_owners)?;
         NodesWithBitmaps::query(&mut self.connection, &self.domain, &[])?;
         Ok(resume_blocker::raise(&mut self.connection, &self.domain)?)
     }
@@ -84,13 +91,28 @@ impl SourceCopy {
         Ok(job.filter(JobStats::is_outgoing_migration).map(|it| it.get("data_processed")))
     }
 
-    /// Repeats an abort that has yet to end the migration. libvirt can miss the end of one disk's copy while
-    /// it sees to another's, and then waits until the next abort wakes it.
-    pub fn repeat_abort(&mut self) -> Result<(), Error> {
-        if self.connection.is_migration_aborted(&self.domain)? {
+    /// libvirt can miss the end of one disk's copy while it sees to another's that was cancelled or has
+    /// failed, and then waits until an abort wakes it. Call this every few seconds.
+    pub fn wake_failed_migration(&mut self) -> Result<(), Error> {
+        if self.connection.is_migration_aborted(&self.domain)? || self.has_missed_copy()? {
             self.connection.abort_job(&self.domain)?;
         }
         Ok(())
+    }
+
+    /// Whether a copy had ended at the last call already. libvirt dismisses one as soon as it notices
+    /// that, and lets QEMU finish the migration only then.
+    fn has_missed_copy(&mut self) -> Result<bool, Error> {
+        let earlier = std::mem::take(&mut self.ended_copies);
+        if !self.record.copies_disks || self.sent_bytes()?.is_none() {
+            return Ok(false);
+        }
+        let jobs = self.connection.qmp(&self.domain, "query-jobs", json!({}))?;
+        let jobs = jobs.as_array().into_iter().flatten();
+        let ended = jobs.filter(|it| it["type"] == "mirror" && it["status"] == "concluded");
+        let ids = ended.filter_map(|it| it["id"].as_str()).filter(|it| it.starts_with(COPY_PREFIX));
+        self.ended_copies = ids.map(String::from).collect();
+        Ok(self.ended_copies.iter().any(|it| earlier.contains(it)))
     }
 
     /// Whether someone other than the migration's caller has suspended the guest, which QEMU still sends.
@@ -209,6 +231,7 @@ impl SourceCopy {
         if !here.is_resumable() {
             return Ok(());
         }
+        DiskOwner::restore_all(&record.disk_owners);
         if here == Here::Sent {
             spares::mark_all_dirty(libvirt, domain)?;
         }
@@ -222,6 +245,9 @@ impl SourceCopy {
         if spares::may_exist(domain) {
             activate(connection, domain)?;
             spares::use_up(connection, domain)?;
+        }
+        if let Some(limit) = record.max_downtime_ms {
+            connection.set_max_downtime(domain, limit)?;
         }
         Ok(store_again(connection, domain)?)
     }

@@ -105,9 +105,7 @@ impl Session {
     /// Has libvirtd make a migration once the agent has consented, and lets the agent judge the reply.
     fn leave_to_libvirt(self: &Arc<Self>, handle: &Handle, unserved: Unserved, mut call: Message) {
         let id = MigrationId(rand::random());
-        // Any other move commits only in the caller's own Finish, so it may fail with libvirtd.
-        let is_peer_to_peer = unserved.uri.is_some();
-        let is_followed = is_peer_to_peer || unserved.allows_postcopy;
+        let (is_peer_to_peer, allows_postcopy) = (unserved.uri.is_some(), unserved.allows_postcopy);
         // Only a caller that is not peer to peer has a cookie from its destination.
         let has_begun = unserved.destination.is_some();
         let refuse = |call: Message, why: String| match has_begun {
@@ -122,6 +120,7 @@ impl Session {
             let xml = given
                 .and_then(|(xml, library)| DomainXml::parse(&xml).ok()?.with_held_images(library));
             call::amend(&mut call, terms, xml)
+                .and_then(|()| call::forbid_postcopy(&mut call))
                 .map(|()| (terms, connection))
                 .map_err(|it| it.to_string())
         });
@@ -144,14 +143,16 @@ impl Session {
             .libvirtd
             .as_ref()
             .and_then(|it| SourceEvents::follow(it, &handle.domain).ok()?);
-        self.jobs.on_passed_on(domain);
+        let job = self.jobs.pass_on(domain, id, allows_postcopy);
         self.insure(domain, id, &call);
-        if is_followed {
+        // Any other move commits only in the caller's own Finish, so it may fail with libvirtd.
+        if is_peer_to_peer {
             let header = Message { body: Vec::new(), ..call };
             self.passed_on.lock().insert(id, (domain, id, Some(header)));
         }
         self.ask(call, move |this, reply| {
-            if is_followed && !this.passed_on.lock().contains_key(&id) {
+            drop(job);
+            if is_peer_to_peer && !this.passed_on.lock().contains_key(&id) {
                 return;
             }
             this.run_on(thread, move |this| {
@@ -159,7 +160,7 @@ impl Session {
                 let ending = this.jobs.agent.conclude(id, has_succeeded, terms, events);
                 let mut open = this.passed_on.lock();
                 // libvirtd has died meanwhile, so the adopted job answers.
-                if is_followed && open.remove(&id).is_none() {
+                if is_peer_to_peer && open.remove(&id).is_none() {
                     return;
                 }
                 let has_moved =

@@ -33,7 +33,7 @@ struct Runner {
     open: Arc<OpenPassage>,
     copy: Option<SourceCopy>,
     began: Instant,
-    abort_repeated: Instant,
+    last_woken: Instant,
     /// Whether libvirt's job was seen to have sent anything.
     has_reached_qemu: bool,
     /// The last warning, which is not repeated.
@@ -48,7 +48,7 @@ pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<Sour
         open,
         copy,
         began,
-        abort_repeated: began,
+        last_woken: began,
         has_reached_qemu: false,
         warned: String::new(),
     };
@@ -60,7 +60,7 @@ impl Runner {
         self.await_reply();
         let open = self.open.clone();
         loop {
-            self.repeat_abort();
+            self.wake_failed_migration();
             let outcome = self.with_copy(Self::step);
             if let Err(error) = &outcome {
                 self.warn(&format!("libvirt's migration waits: {error}"));
@@ -88,7 +88,7 @@ impl Runner {
         let mut status = open.status.lock();
         while status.is_call_open && !self.has_reached_qemu {
             drop(status);
-            self.repeat_abort();
+            self.wake_failed_migration();
             let sent = self.with_copy(|_, copy| Ok(copy.sent_bytes()?));
             status = open.status.lock();
             if let Ok(Some(bytes)) = sent {
@@ -104,7 +104,7 @@ impl Runner {
         {
             MutexGuard::unlocked(&mut status, || {
                 self.abort_if_suspended();
-                self.repeat_abort();
+                self.wake_failed_migration();
             });
         }
         open.changed.wait_while_for(&mut status, |it| it.passage.reply().is_none(), CALL_DELAY);
@@ -120,14 +120,14 @@ impl Runner {
         }
     }
 
-    /// See [`SourceCopy::repeat_abort`]. libvirt refuses it if the job has just ended, and the next step
+    /// See [`SourceCopy::wake_failed_migration`]. libvirt refuses it if the job has just ended, and the next step
     /// meets any other failure.
-    fn repeat_abort(&mut self) {
+    fn wake_failed_migration(&mut self) {
         if let Some(copy) = &mut self.copy
-            && self.abort_repeated.elapsed() >= IDLE_INTERVAL
+            && self.last_woken.elapsed() >= IDLE_INTERVAL
         {
-            _ = copy.repeat_abort();
-            self.abort_repeated = Instant::now();
+            _ = copy.wake_failed_migration();
+            self.last_woken = Instant::now();
         }
     }
 
