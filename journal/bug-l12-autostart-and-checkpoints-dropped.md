@@ -51,3 +51,14 @@ Autostart now stays off if the destination shows a guest. Handing the domain ove
 No list of hosts to ask can be complete. So the passage now goes by what libvirtd has told the operator. While that says "on", nobody was misled, and the link comes back.
 If it says "off" with no restart, someone has asked for that, and it stays off. After a restart, a domain that is shut off gets it back only once it is started on that host, or resolved.
 The cost is that a domain whose source lost power in such a move must be started by hand once. `unwitnessed` ends in the same way, and the table above says why nothing better was found.
+
+**QEMU as its own witness** was tried on whole hosts. The monitor's `logfile` and `trace-event runstate_set on` had QEMU write each change of its run state to a file in `/run`, with no process of decant's.
+
+| the source's QEMU | libvirt's reason | the file |
+| --- | --- | --- |
+| destroyed in precopy | destroyed | `running` to `shutdown` |
+| killed in precopy | crashed | empty |
+| destroyed, or killed, after the last page; the guest then ran on the destination | the same two | `running` to `finish-migrate`, and `postmigrate` |
+
+So it proves only an orderly end. An empty file proves nothing, since QEMU ignores a failed write, and it syncs none before a power cut. It would also take QEMU's log from libvirt for the guest's life, and needs a build that traces to its log.
+It was not adopted, and `unwitnessed` stays open.

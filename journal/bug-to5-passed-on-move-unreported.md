@@ -16,4 +16,13 @@
 
 **A call that is still passed on,** as `virsh migrate` without `--p2p` is, is listed by its source once it has completed or its guest has stayed (`reported.py libvirt`).
 We had feared that the controller would misjudge a move that raises no epoch. But it takes one host's word as hearsay, which it shows in `migration list` and `report`, and does not act on.
-So `rebalance back` leaves such a move out. It has no figures but its time, and one that is under way, held or lost is not listed.
+So `rebalance back` leaves such a move out. It has no figures but its time.
+
+**One whose copy is held** is listed as in doubt until that is resolved, and one whose QEMU died on the source as lost (`passed-on-reported.py held`, `lost`).
+
+**Still open** for a call that is under way (`passed-on-reported.py moving`, which is expected to fail). Listing it from its start was built, and run under a controller. `migration list` showed it, but gave two new wrong answers:
+
+- The source lost power. A minute later the destination's QEMU was gone, and the move was still `active`. Only the destination's own view ends a move whose source is silent, and it reports none.
+- `migration cancel` said that the source had no such migration.
+
+With a view from the destination the move would no longer be hearsay, and the controller would order repairs that a passage cannot carry out. That was not built.

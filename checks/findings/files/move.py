@@ -232,7 +232,7 @@ class Move:
     def is_held(self) -> bool:
         if self.plan.way != "the proxy, passed on":
             return "held" in self.states(self.source)
-        # No report has such a call.
+        # The report shows the held copy of such a call as paused.
         return self.source.log("agent").count(HELD) > self.holds and self.is_paused_on(self.source) and not self.outcome.was_held
 
     def is_calm(self) -> bool:

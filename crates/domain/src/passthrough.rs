@@ -20,7 +20,7 @@ pub(crate) mod record;
 mod source_copy;
 
 pub use self::arrival_stage::ArrivalStage;
-pub use self::machine::{Action, Answer, Autostart, Here, Passage, Terms, There, Verdict};
+pub use self::machine::{Action, Answer, Autostart, Fate, Here, Passage, Terms, There, Verdict};
 pub use self::reception::Reception;
 pub use self::record::Record;
 pub use self::source_copy::SourceCopy;

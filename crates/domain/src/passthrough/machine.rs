@@ -110,6 +110,19 @@ pub enum Answer {
     Suspended,
 }
 
+/// What has become of the guest, as its source reports it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// The destination has had it whole.
+    Moved,
+    /// It never ran there.
+    Stayed,
+    /// As `Stayed`, and its QEMU here has ended in the move.
+    Lost,
+    /// It may have run there. Only this can change later.
+    InDoubt,
+}
+
 /// An operator's word on a held copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -335,6 +348,28 @@ impl Passage {
             _ => Some(Answer::AsReplied),
         };
         (action, answer)
+    }
+
+    /// What a decision of [`Self::decide`] says of the guest. `None` while the move goes on.
+    pub fn fate(
+        &self,
+        (here, there): (Here, There),
+        (action, answer): (Action, Option<Answer>),
+    ) -> Option<Fate> {
+        let has_stayed = action == Action::Keep || self.has_ended_here(here, there);
+        let has_died = !here.is_resumable() && matches!(self.exit, Exit::Died | Exit::Unsent);
+        Some(match answer.filter(|_| !here.has_job())? {
+            Answer::Moved => Fate::Moved,
+            // The caller's own Confirm has ended the copy.
+            _ if (self.exit, self.reply, self.verdict) == (Exit::Left, Some(true), None)
+                && !has_stayed =>
+            {
+                Fate::Moved
+            }
+            _ if has_stayed && has_died => Fate::Lost,
+            _ if has_stayed => Fate::Stayed,
+            _ => Fate::InDoubt,
+        })
     }
 
     /// What [`Self::decide`] gave has been done.

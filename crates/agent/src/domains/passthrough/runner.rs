@@ -206,13 +206,12 @@ impl Runner {
                 copy.retire_definition(is_replaced, is_spare)?;
             }
         }
+        if let Some(fate) = open.passage().fate((here, there), decision) {
+            ended::note(record, &self.passages.host, fate);
+        }
         if matches!(decision.0, Action::Keep | Action::HandOver | Action::Forget) {
             if record.uri.is_some() && decision.1 == Some(Answer::Moved) {
                 self.passages.completed.set(record.id, true);
-            }
-            let has_moved = decision.1 == Some(Answer::Moved);
-            if has_moved || decision.0 == Action::Keep && here.is_resumable() {
-                ended::note(record, &self.passages.host, has_moved);
             }
             self.if_latest(Record::remove);
         }

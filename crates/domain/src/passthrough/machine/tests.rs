@@ -324,3 +324,17 @@ fn a_call_that_fails_while_its_postcopy_goes_on_is_answered_by_how_that_ends() {
     assert_eq!({ passage }.decide(PostcopyPaused, Silent, LATE).1, Some(Answer::AsReplied));
     assert_eq!(passage.decide(Migrated, Runs, LATE).1, Some(Answer::Moved));
 }
+
+#[test]
+fn a_guest_is_reported_lost_only_if_it_died_here_and_in_doubt_if_its_copy_is_held() {
+    let fate = |it: &Case| it.passage.fate((it.here, it.there), (it.action, it.answer));
+    check(|it| it.action == Hold, |it| fate(it) == Some(Fate::InDoubt));
+    check(|it| it.here.has_job(), |it| fate(it).is_none());
+    check(
+        |it| fate(it) == Some(Fate::Lost),
+        |it| {
+            matches!(it.passage.exit, Exit::Died | Exit::Unsent)
+                && matches!(it.here, Ended | Restarted)
+        },
+    );
+}
