@@ -19,7 +19,7 @@ FIRST, SECOND = "drive-virtio-disk1", "drive-virtio-disk2"
 
 
 class Monitor:
-    """Passes on every command, reply and event, and one command of its own, which writes to a disk as a guest would."""
+    """Passes on every command, reply and event."""
 
     def __init__(self, path: Path, on_cancel: Callable[[], None]) -> None:
         self.on_cancel, self.lock = on_cancel, threading.Lock()
@@ -44,11 +44,7 @@ class Monitor:
 
     def on_command(self, command: dict[str, Any]) -> None:
         name, arguments = command["execute"], command.get("arguments", {})
-        if name == "migrate":
-            # Only a copy with something to flush notices that its destination has gone.
-            write = 'qemu-io -d /machine/peripheral/virtio-disk2/virtio-backend "write -P 7 0 64k"'
-            self.qemu.sendall(json.dumps({"execute": "human-monitor-command", "arguments": {"command-line": write}, "id": "own"}).encode())
-        elif name == "block-job-cancel" and arguments["device"] == FIRST and not self.has_raced:
+        if name == "block-job-cancel" and arguments["device"] == FIRST and not self.has_raced:
             self.is_holding = True
             self.on_cancel()
         elif name == "block-job-cancel" and self.is_holding:
@@ -66,7 +62,7 @@ class Monitor:
                     self.held[job].append(line)
                     if message["data"]["status"] == "concluded":
                         self.ended.add(job)
-                elif message.get("id") != "own":
+                else:
                     self.libvirtd.sendall(line)
                 self.are_cancelled |= self.last_cancel is not None and message.get("id") == self.last_cancel
                 if self.are_cancelled and len(self.ended) == 2:

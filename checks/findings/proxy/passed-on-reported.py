@@ -31,7 +31,7 @@ def test() -> list[str]:
         return expect("lost")
     b.kill("agent")  # Nobody can now say that the guest never ran there.
     b.signal("libvirtd", signal.SIGSTOP)
-    a.virsh("migrate-setmaxdowntime web 2000000")
+    nova.downtime_ms = 2_000_000
     wait(lambda: "postmigrate" in a.virsh("qemu-monitor-command web query-status"), 120, "the last page")
     b.kill("libvirtd")
     b.start("libvirtd")

@@ -48,6 +48,7 @@ pub(crate) fn admit(
     let xml = DomainXml::parse(xml).map_err(failed)?;
     disks.before_prepare(&xml, definition.as_deref()).map_err(failed)?;
     libvirt.bound_chains(domain, accepted.files()).map_err(failed)?;
+    crate::disks::pins::Pins::withdraw_left(domain);
     Ok(Admitted { accepted, settings })
 }
 
