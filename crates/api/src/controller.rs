@@ -137,6 +137,9 @@ pub struct StartDrain {
     pub keeps_unmovable: bool,
 }
 
+/// The [`Host::drain_id`] of a drain that a controller of f0f1ece6 has begun, or has stored again.
+pub const UNKNOWN_DRAIN_ID: u64 = 0;
+
 /// What to do about VMs that cannot move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
-use decant_http::{ControllerClient, Error::Unanswered};
+use decant_api::ProblemKind;
+use decant_http::ControllerClient;
+use decant_http::Error::{Refused, Unanswered};
 use decant_trust::Identity;
 
 use crate::show::Output;
@@ -134,6 +136,10 @@ impl Wait {
         tokio::select! {
             outcome = work => outcome.map_err(|error| match error {
                 Error::Call(cause @ Unanswered { .. }) => Error::ControllerLost(cause, goes_on),
+                // The work was accepted, so this is no bad input.
+                Error::Call(Refused(problem)) if problem.kind == ProblemKind::NotFound => {
+                    Error::Failed(format!("{problem}; it is not known how the work has ended"))
+                }
                 error => error,
             }),
             () = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX)) => Err(Error::TimedOut(goes_on)),

@@ -160,17 +160,18 @@ impl Agent {
         leftovers.iter().filter(|(_, name)| !is_in_hand(inventory, name)).map(|it| it.0).collect()
     }
 
-    /// Fails unless the host has no domain, or was drained before and reports each that its boot has
-    /// started. libvirt lists one that is starting before it asks the hook.
+    /// Fails unless the host reports each of its domains, which a boot in mid-patch may have started, and
+    /// moves none or was drained before. libvirt lists one that is starting before it asks the hook.
     pub fn refuse_starts(&self) -> Result<(), Problem> {
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
         let was_drained = self.start_lock.was_drained() == Some(true);
+        let is_at_rest = |it: &Entry| it.has_failed() || it.state == CopyState::Running;
         self.start_lock.take(|| {
             let active = connection.active_domains().map_err(internal)?;
             let entries = self.host.lock().inventory.entries.clone();
             let is_reported = |name| entries.get(name).is_some_and(|it| !it.has_failed());
             if !(active.iter().all(|it| is_reported(&it.name))
-                && (was_drained || entries.values().all(Entry::has_failed)))
+                && (was_drained || entries.values().all(is_at_rest)))
             {
                 return Err(Problem::new(ProblemKind::Conflict, "it is not empty"));
             }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain};
+use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain, UNKNOWN_DRAIN_ID};
 use decant_api::lists::HostState;
 use decant_api::rollout::Unmovable;
 use decant_api::{Migration, MigrationId};
@@ -210,7 +210,8 @@ async fn follow(
     let mut host = watch.next().await?;
     loop {
         // Whoever began another drain may open the host again at any time.
-        if id.zip(host.drain_id).is_some_and(|(own, latest)| own != latest) {
+        let latest = host.drain_id.filter(|it| *it != UNKNOWN_DRAIN_ID);
+        if id.zip(latest).is_some_and(|(own, latest)| own != latest) {
             return Err(Error::Failed(format!(
                 "this drain of host {name} was ended, and another has begun; do not reboot it"
             )));

@@ -1,6 +1,6 @@
 //! `decant rollout`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use decant_api::rollout::{
     Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
@@ -193,7 +193,11 @@ impl Start {
         let goes_on = "the rollout goes on; see `decant rollout status`".into();
         let last = self.wait.on(follow(session, started.started_ms), goes_on).await?;
         output.result(&last, status);
-        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
+        // A leader of f0f1ece6 drops a host that is removed.
+        let skipped = last.skipped.iter().map(|it| &it.name);
+        let listed: HashSet<_> = last.hosts.iter().map(|it| &it.name).chain(skipped).collect();
+        let all_patched = started.hosts.iter().all(|host| listed.contains(&host.name))
+            && last.hosts.iter().all(|host| host.stage == Stage::Patched)
             && last.skipped.iter().all(|host| host.blocked_by.is_none());
         match last.state {
             State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),

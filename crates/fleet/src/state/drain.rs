@@ -1,7 +1,7 @@
 //! A drain: asking for one, and telling when it is done. The moves in between are the planner's.
 
 use decant_api::Phase;
-use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain};
+use decant_api::controller::{Blocker, Drain, DrainPlan, StartDrain, UNKNOWN_DRAIN_ID};
 use decant_api::rollout::Unmovable;
 use decant_api::{Vm, VmState};
 
@@ -112,7 +112,7 @@ impl Fleet {
     /// See [`Host::drain_id`](decant_api::controller::Host::drain_id).
     pub(super) fn drain_id(&self, host: &HostRecord) -> Option<u64> {
         match host.intent.drain {
-            true => host.intent.drain_id,
+            true => host.intent.drain_id.or(Some(UNKNOWN_DRAIN_ID)),
             false => self.rollout_started_ms().filter(|_| host.has_drain()),
         }
     }

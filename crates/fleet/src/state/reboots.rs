@@ -65,6 +65,10 @@ impl Fleet {
     pub(super) fn start_lock_change(&self, host: &HostRecord) -> Option<bool> {
         let is_due = match host.may_reboot() {
             // The domains that its boot has started do not open the host to others.
+            // It has no record if it was handed over with an agent of f0f1ece6.
+            Some(RebootCause::Patch | RebootCause::UnfinishedHook) => {
+                host.is_empty() || host.was_drained().is_some()
+            }
             Some(_) => host.is_empty() || host.was_drained() == Some(true),
             None if !host.has_drain() => return host.has_lock_part(true).then_some(false),
             // While a drain has VMs left, an operator may have to restart one.

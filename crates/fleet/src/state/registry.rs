@@ -263,6 +263,11 @@ impl Fleet {
             .unwrap_or(format!("it was last seen on host `{name}`, which no longer has it")),
             None => format!("it was last seen on host `{name}`, which was removed"),
         };
+        if !self.witnesses.is_empty() {
+            let reason =
+                format!("{reason}, but the store may lack a host until `decant host confirm`");
+            return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
+        }
         let may_live = vm.spec.vmm == LIBVIRT && may_hide_a_domain();
         let state = if may_live { VmState::Unknown } else { VmState::Failed };
         Vm { state, reason: Some(reason), ..vm }

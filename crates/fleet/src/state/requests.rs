@@ -324,7 +324,7 @@ impl Fleet {
         if self.is_expected(target.name()) {
             return Err(Error::Moving(target.name().into()));
         } else if self.holders(&target).is_empty() {
-            self.check_not_hidden(target.name())?;
+            self.check_absent(target.name())?;
         }
         let live =
             self.copies_in(&target).filter(|it| is_alive(it) && it.state != VmState::Incoming);
@@ -416,6 +416,8 @@ impl Fleet {
             return Err(Error::Silent { hosts, vm });
         } else if !hosts.is_empty() {
             return Err(Error::NotDestroyed { hosts, vm });
+        } else if target.lived_on.is_empty() {
+            self.check_hosts_confirmed()?;
         }
         self.check_not_hidden(&vm)
     }
