@@ -358,16 +358,13 @@ impl Passage {
     ) -> Option<Fate> {
         let has_stayed = action == Action::Keep || self.has_ended_here(here, there);
         let has_died = !here.is_resumable() && matches!(self.exit, Exit::Died | Exit::Unsent);
+        // The caller's own Confirm has ended the copy.
+        let has_left = (self.exit, self.reply, self.verdict) == (Exit::Left, Some(true), None);
         Some(match answer.filter(|_| !here.has_job())? {
             Answer::Moved => Fate::Moved,
-            // The caller's own Confirm has ended the copy.
-            _ if (self.exit, self.reply, self.verdict) == (Exit::Left, Some(true), None)
-                && !has_stayed =>
-            {
-                Fate::Moved
-            }
             _ if has_stayed && has_died => Fate::Lost,
             _ if has_stayed => Fate::Stayed,
+            _ if has_left && !here.is_resumable() => Fate::Moved,
             _ => Fate::InDoubt,
         })
     }
