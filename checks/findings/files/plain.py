@@ -33,10 +33,14 @@ def start_hosts() -> list[Host]:
     return hosts
 
 
+def await_agent(domain: Domain) -> None:
+    wait(lambda: any(it["spec"]["name"] == domain.name and it["state"] == "running" for it in domain.host.report()["vms"]), 60, "the agent")
+
+
 def migrate(domain: Domain, to: Host, options: str = WHOLE, way: str = WAY) -> str:
     """Gives virsh's complaint, if any."""
     source = domain.host
-    wait(lambda: any(it["spec"]["name"] == domain.name and it["state"] == "running" for it in source.report()["vms"]), 60, "the agent")
+    await_agent(domain)
     options += f" {PASSED_ON}" * (way == "proxy-passed")
     said = source.virsh(f"migrate --live --p2p --persistent --undefinesource {options} {domain.name} qemu+tcp://{to.name}/system", proxied=True, check=False)
     say(f"{source.name} to {to.name}: {said or 'moved'}")
