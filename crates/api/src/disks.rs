@@ -165,6 +165,19 @@ pub struct ServedImage {
     /// Set if the disk is copied `there`, which must then be blank, and not the source's image.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<Box<CopyPlace>>,
+    /// Set if the destination is to read blocks of it, and give their [hashes](Finding::hashes).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probe: Option<Box<Probe>>,
+}
+
+/// What to read of an image on the network, before a call is passed on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Probe {
+    /// As whom to ask for it.
+    pub login: Login,
+    /// Each block's offset and length.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub blocks: Vec<(u64, u32)>,
 }
 
 /// How to read the image on the network into which a disk is copied.
@@ -306,6 +319,9 @@ pub struct Finding {
     /// Whether it is the place of a copy on the network, and has been found blank.
     #[serde(default)]
     pub is_blank: bool,
+    /// Of each block that a [`Probe`] names. There are none if they could not be read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hashes: Vec<u64>,
 }
 
 impl VmSpec {

@@ -15,6 +15,7 @@ use crate::disks::flattening::{check_nothing_shows_through, flatten, mark_flat};
 use crate::disks::marking::{
     Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
 };
+use crate::disks::network::ahead::compare_ahead;
 use crate::disks::network::destination::renamed;
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{Definition, DiskPlan, Handling, Located, Order};
@@ -43,7 +44,7 @@ impl Libvirt {
         &self,
         domain: &Domain,
         order: Order<'_>,
-        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
         let mut libvirt = self.connect().map_err(text)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
@@ -55,7 +56,11 @@ impl Libvirt {
                  its copy; restart it with another cache mode"
             ));
         }
-        self.have_examined(&mut libvirt, domain, (&plan, order), None, examine)
+        let examined =
+            self.have_examined(&mut libvirt, domain, (&plan, order), None, &mut examine)?;
+        let theirs = order.1.map(Disk::all_in).transpose().map_err(text)?.unwrap_or_default();
+        compare_ahead(&mut libvirt, domain, (&examined.images, &theirs), examine)?;
+        Ok(examined)
     }
 
     /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
@@ -174,8 +179,15 @@ impl Libvirt {
                     None if arriving.is_none() => served.there.clone(),
                     None => return Err(format!("{} is no image of the domain here", served.there)),
                 };
-                self.verify_served(&ServedImage { there, ..served.clone() })?;
-                return Ok(Finding { is_blank: served.copy.is_some(), ..Finding::default() });
+                let served = ServedImage { there, ..served.clone() };
+                self.verify_served(&served)?;
+                let hashes =
+                    served.probe.map(|it| self.probe(&served.there, &it)).unwrap_or_default();
+                return Ok(Finding {
+                    is_blank: served.copy.is_some(),
+                    hashes,
+                    ..Finding::default()
+                });
             }
             let path = locate(&mut libvirt, image)?;
             if arriving.is_some() && !allowed.contains(&path) {

@@ -1,4 +1,4 @@
-//! What decant asks of `qemu-img`.
+//! What decant asks of `qemu-img` and `qemu-io`.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -87,6 +87,32 @@ impl Medium {
         let output = run(OPEN_TIMEOUT, &arguments, self.secret.as_deref())?;
         if output.status.success() { std::fs::read(path) } else { Err(complaint(&output)) }
     }
+
+    /// The bytes at each offset and length, by one connection.
+    pub fn read(&self, blocks: &[(u64, u32)]) -> io::Result<Vec<Vec<u8>>> {
+        // With no command it would read them from its input.
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let commands = blocks.iter().map(|(offset, length)| format!("-cread -v {offset} {length}"));
+        let arguments = Vec::from_iter(commands.chain(["-r".into(), self.image("raw").name()]));
+        let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+        let output = run_tool("qemu-io", OPEN_TIMEOUT, &arguments, self.secret.as_deref())?;
+        let all = bytes_in_dump(&String::from_utf8_lossy(&output.stdout));
+        let lengths = blocks.iter().map(|it| it.1 as usize);
+        if !output.status.success() || all.len() != lengths.clone().sum::<usize>() {
+            return Err(complaint(&output));
+        }
+        let mut all = all.into_iter();
+        Ok(lengths.map(|it| all.by_ref().take(it).collect()).collect())
+    }
+}
+
+/// Each line has an offset, 16 bytes in hexadecimal, and the same as text.
+fn bytes_in_dump(dump: &str) -> Vec<u8> {
+    let lines = dump.lines().filter_map(|it| it.split_once(":  "));
+    let bytes = lines.flat_map(|it| it.1.split(' ').take(16));
+    bytes.filter_map(|it| u8::from_str_radix(it, 16).ok()).collect()
 }
 
 impl Alone {
@@ -215,8 +241,17 @@ fn ask_with(arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Vec<u8>> {
 }
 
 fn run(timeout: &str, arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Output> {
+    run_tool("qemu-img", timeout, arguments, secret)
+}
+
+fn run_tool(
+    tool: &str,
+    timeout: &str,
+    arguments: &[&str],
+    secret: Option<&[u8]>,
+) -> io::Result<Output> {
     let mut command = Command::new("timeout");
-    command.args([timeout, "qemu-img"]).args(arguments).stdin(Stdio::null());
+    command.args([timeout, tool]).args(arguments).stdin(Stdio::null());
     // Any user can read a command line.
     if let Some(secret) = secret {
         let mut file = File::from(memfd_create("secret", MemfdFlags::CLOEXEC)?);

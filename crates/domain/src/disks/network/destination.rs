@@ -257,6 +257,7 @@ mod tests {
             peers: vec![describe(address).unwrap()],
             bytes: None,
             copy: None,
+            probe: None,
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use decant_libvirt::disks::Disk;
+use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::Process;
 use decant_vmm::socket::Socket;
@@ -24,6 +25,7 @@ use super::servers::provable;
 use crate::carrier::sockets::private_directory;
 use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
+use crate::disks::flush::flush_node;
 
 /// Stands among the regions of a guest that has such an image. A destination of the last release, which
 /// would ignore the samples, finds no such RAM, and refuses the move with these words.
@@ -40,7 +42,7 @@ const SOCKET: &str = "decant-disks";
 const NOTE: [&str; 2] = ["<!--decant:samples ", "-->"];
 
 /// The bitmap's granularity, and how many of its dirty extents are compared.
-const WRITTEN_BYTES: u32 = 64 << 10;
+pub(super) const WRITTEN_BYTES: u32 = 64 << 10;
 const WRITTEN_COUNT: usize = 8;
 
 /// The same for the blocks that are spread evenly over an image.
@@ -48,7 +50,7 @@ const SPREAD_BYTES: u32 = 4 << 10;
 const SPREAD_COUNT: u64 = 16;
 
 /// More than a source takes of one image.
-const MAX_COUNT: usize = 64;
+pub(super) const MAX_COUNT: usize = 64;
 
 /// The guest is paused meanwhile.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -138,19 +140,16 @@ impl Sampler {
         job: &mut Connection,
         (domain, qemu): (&Domain, &Process),
     ) -> Result<String, DiskError> {
-        let counters = job.qmp(domain, "query-blockstats", json!({ "query-nodes": true }))?;
+        let counters = counters(job, domain)?;
         let (mut server, mut samples) = (Server::start(job, (domain, qemu))?, Vec::new());
         for image in &self.0 {
-            let mut counters = counters.as_array().into_iter().flatten();
-            let own = counters.find(|it| it["node-name"] == image.node);
-            let written_end = own.and_then(|it| it["stats"]["wr_highest_offset"].as_u64());
             if image.is_written {
                 server.libvirt.qmp(domain, "block-dirty-bitmap-disable", image.bitmap())?;
             }
             let mut client = server.open(image, image.is_written.then_some(BITMAP))?;
             let dirty = client.dirty_offsets(if image.is_written { WRITTEN_COUNT } else { 0 });
             let dirty = dirty.map_err(|error| image.unreadable(error))?;
-            let blocks = choose_blocks(client.bytes, &dirty, written_end.unwrap_or(0));
+            let blocks = choose_blocks(client.bytes, &dirty, written_end(&counters, image));
             let hash = hash(&mut client, &blocks).map_err(|error| image.unreadable(error))?;
             samples.push(Sample { image: image.key, blocks, hash });
         }
@@ -163,6 +162,42 @@ impl Sampler {
             _ = libvirt.qmp(domain, "block-dirty-bitmap-remove", image.bitmap());
         }
     }
+}
+
+/// The hash of each of the `blocks` of a running guest's image, which it chooses if there are none. Once it
+/// returns, the storage has what it has read, or newer data.
+pub(super) fn hash_running(
+    libvirt: &mut Connection,
+    (domain, qemu): (&Domain, &Process),
+    image: &NetworkImage,
+    blocks: &mut Vec<(u64, u32)>,
+) -> Result<Vec<u64>, DiskError> {
+    let (name, node) = (image.location.to_string(), image.node_name().unwrap_or_default());
+    let image = &Image { key: 0, name, node, is_written: image.is_top };
+    let written_end = written_end(&counters(libvirt, domain)?, image);
+    stop_leftover_server(libvirt, (domain, qemu));
+    let mut server = Server::start(libvirt, (domain, qemu))?;
+    let mut client = server.open(image, None)?;
+    if blocks.is_empty() {
+        // A new cluster of qcow2 may end in zeros.
+        *blocks = choose_blocks(client.bytes, written_end.checked_sub(1).as_slice(), written_end);
+    }
+    let read = client.read(blocks).map_err(|error| image.unreadable(error))?;
+    drop(server);
+    if image.is_written {
+        flush_node(libvirt, domain, &image.node, &image.name)?;
+    }
+    Ok(read.iter().map(|it| xxh3_64(it)).collect())
+}
+
+fn counters(libvirt: &mut Connection, domain: &Domain) -> Result<Value, Error> {
+    libvirt.qmp(domain, "query-blockstats", json!({ "query-nodes": true }))
+}
+
+/// Where the guest's highest write to the image has ended.
+fn written_end(counters: &Value, image: &Image) -> u64 {
+    let own = counters.as_array().into_iter().flatten().find(|it| it["node-name"] == image.node);
+    own.and_then(|it| it["stats"]["wr_highest_offset"].as_u64()).unwrap_or(0)
 }
 
 /// The image's start, the `dirty` blocks, the last one before `written_end`, and some all over it.
@@ -225,14 +260,17 @@ pub(crate) fn compare(
         let blocks = sample.blocks.get(..MAX_COUNT).unwrap_or(&sample.blocks);
         let own = hash(&mut server.open(&image, None)?, blocks);
         if own.map_err(|error| image.unreadable(error))? != sample.hash {
-            return Err(DiskError::Refused(format!(
-                "{} holds other data here than the guest has on the source; see whether another \
-                 image has taken that name, or this host's connection leads to another server",
-                image.name
-            )));
+            return Err(DiskError::Refused(other_data(&image.name, "here")));
         }
     }
     Ok(())
+}
+
+pub(super) fn other_data(image: &str, place: &str) -> String {
+    format!(
+        "{image} holds other data {place} than the guest has on the source; see whether another image \
+         has taken that name, or the destination's connection leads to another server"
+    )
 }
 
 /// Stops an NBD server that a dead agent has left in a QEMU. libvirt's backups need their own.

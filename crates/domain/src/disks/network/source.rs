@@ -278,6 +278,7 @@ fn by_name(disk: &Disk, image: &NetworkImage) -> ServedImage {
         peers: Vec::new(),
         bytes: None,
         copy: None,
+        probe: None,
     }
 }
 

@@ -398,17 +398,16 @@ fn a_disk_that_has_taken_the_name_or_the_address_of_the_guests_is_not_resumed_on
 }
 
 #[test]
-fn known_issue_a_call_that_is_passed_on_moves_a_guest_onto_a_disk_that_has_taken_its_address() {
+fn a_call_is_not_passed_on_if_another_disk_has_taken_the_address_of_the_guests() {
     in_sandbox(|options| {
         let rig = &Rig::start_proxied(2, 10.0, options)?;
         connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
         StorageServer::start(&rig.testbed, ("other", SECOND), None)?.serve(Iscsi, "db", MIB)?;
         let [_, guest] = boot_with_doubles(rig, Decant)?;
         let xml = rig.virsh("a", "dumpxml --migratable db")?;
-        call_proxy(rig, "db", "--listen-address 0.0.0.0", xml).context("the issue may be fixed")?;
-        rig.retry("the guest to read the other disk", || {
-            ensure!(fs::read_to_string(&guest.console)?.contains("DISK is wrong"));
-            Ok(())
-        })
+        let called = call_proxy(rig, "db", "--listen-address 0.0.0.0", xml);
+        let refusal = format!("{:#}", called.err().context("it has moved")?);
+        ensure!(refusal.contains("holds other data on the destination"), "{refusal}");
+        guest.check_at_rest(rig)
     });
 }
