@@ -5,18 +5,17 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 ## A domain and its files
 
 - A guest that is suspended in postcopy runs for a moment at its end.
-- A guest that is migrated on while its destination's agent is down gets no checkpoints.
 - Blank files stay after a kill before Prepare. Shared UEFI variables can be left to root.
 - A network disk's connections over a Unix socket are not probed.
 - A disk's copy has 64 KiB in flight below 32 MiB/s, which was not tried over a long RTT.
 - An agent that is killed at Prepare leaves its empty tmpfs mounted (seen once).
-- A guest that libvirt-guests saves in an orderly reboot, before its move has ended there, loses its definition with `/run`.
 - A `virsh resume` that QEMU refuses, while the agent is dead, passes for a run, so the next agent skips its checks. sanlock leaves no such trace at all.
 - A record of `decant-chains` outlives its domain's departure, and may refuse a later `virsh migrate`. The check for a blank device may miss writes through a device below it.
 - An idle NFS client drops its connection, so its server may be called drained.
 - The tmpfs for each domain, the preloaded library and the new hook have not run under AppArmor or SELinux.
 - Kills leave a bitmap `decant-written` or a node `decant-sample-*` in QEMU until the next move. A destination's next agent stops no NBD server that was left.
 - A `<readonly/>` network disk that another guest writes may fail the comparison of samples.
+- An agent that is killed as it compares blocks before a passed-on call may leave its NBD server in the running QEMU, until the next move.
 
 ## The proxy and the controller
 
