@@ -20,3 +20,17 @@ A controller that died round a hook still left its host to time out, unpatched (
 The records broke an upgrade: under an old unit, or the old command line of docs/install.md, a controller with a hook did not start. It now warns and uses a directory of its own (`a_controller_that_was_given_no_directory_…`). A store and its records were put back together, to just before a hook that had since begun; an agent told, and the hook ran once.
 
 **Second reader, of that directory.** Its test fails without it, and now also has a directory that exists but cannot be written. By reading, no hook can run twice for it, and each such start leaves an empty directory in `/dev/shm`.
+
+## Two attempts at what is open
+
+Each was built, and run under `m2-controller-dies.sh` with the controller's records removed or edited while it was down, and a running hook killed with it. Neither was kept.
+
+| attempt | the machine fails before the hook | it fails during the hook |
+| --- | --- | --- |
+| None | The hook never runs. | It ran once. |
+| A new leader orders every unfinished hook again; the records are lost | It runs once, and its host is patched. | **It runs twice.** |
+| The records are synced, and trusted after a reboot | It runs once, and its host is patched. | It ran once. But **it runs twice** if the disk comes back with the record still `due`. |
+
+A second run can return a host to service while the first is about to reboot it, and so lose VMs. A host that times out stays closed. A disk that is put back is inside the fault model, and the second attempt does nothing for a machine that stays down.
+
+`m2-controller-dies.sh before lost` is expected to fail.
