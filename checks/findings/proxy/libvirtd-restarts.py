@@ -4,6 +4,8 @@
   switch    the source's, before it has noted that postcopy has begun. The guest never runs on b, so it must run on a.
   postcopy  the destination's, in postcopy. The guest moves, so the call must succeed
   confirm   the source's, as its QEMU ends. The shared disk must keep its owner
+  precopy   the destination's, in the precopy of a call without `--p2p`. The guest must run on, with no operator
+  command   the source's, in a disk's copy, while QEMU is busy with a suspend. The guest must live. The agent must be quicker than the restart
 
 Only a proxy of the last release lets such a call enter postcopy, so the first two need `released=proxy`."""
 
@@ -12,6 +14,7 @@ import re
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -98,12 +101,49 @@ def confirm(a: Host, b: Host) -> list[str]:
     return ["root has the disk of a running guest"] * (not wait(lambda: disk.stat().st_uid == owner, 30))
 
 
+def crawl(a: Host, options: str) -> list[str]:
+    """As `migrate`, for a call that is not peer to peer. It returns once that has sent something."""
+    said: list[str] = []
+    command = f"migrate --live {options} web qemu+tcp://b/system"
+    threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
+    wait(lambda: re.search(r"Data processed: +[\d.]+ [KM]iB", a.virsh("domjobinfo web")), 120, "the first bytes")
+    return said
+
+
+def precopy(a: Host, b: Host) -> list[str]:
+    said = crawl(a, "--bandwidth 1")
+    b.kill("libvirtd")
+    if not wait(lambda: not b.qemu(), 30):
+        a.virsh("migrate-setmaxdowntime web 2000000")
+    assert wait(lambda: said, 120, "the call's end")[0]
+    b.start("libvirtd")
+    return [f"the guest is {a.state()}"] * (not wait(lambda: a.state().startswith("running"), 30))
+
+
+def command(a: Host, b: Host) -> list[str]:
+    a.sh("head -c 64M /dev/urandom >/var/local.raw")
+    b.sh("truncate -s 64M /var/local.raw")
+    a.virsh("attach-disk web /var/local.raw vdb --subdriver raw --live --config")
+    a.slow(8)
+    crawl(a, "--copy-storage-all --migrate-disks vdb")
+    b.cut()
+    threading.Thread(target=a.virsh, args=("suspend web", False, False), daemon=True).start()
+    wait(lambda: re.match(r"(occupied|background job) \([1-9]", a.virsh("domcontrol web")), 60, "QEMU to be busy")
+    a.kill("libvirtd")
+    a.start("libvirtd")
+    time.sleep(2)  # For its first command to reach QEMU.
+    b.cut(False)
+    a.slow(None)
+    wait(lambda: not a.qemu() or '"return"' in a.virsh("qemu-monitor-command web query-status", check=False), 120, "libvirtd to look at QEMU")
+    return ["the new libvirtd has killed the guest"] * (not a.qemu())
+
+
 def test() -> list[str]:
     a, b = Host("a"), Host("b")
     a.allow_postcopy()
     b.allow_postcopy()
     a.boot_guest(mib=64)
-    return {it.__name__: it for it in (switch, postcopy, confirm)}[sys.argv[1]](a, b)
+    return {it.__name__: it for it in (switch, postcopy, confirm, precopy, command)}[sys.argv[1]](a, b)
 
 
 main(test)

@@ -3,7 +3,7 @@
 
   p2p, direct   the proxy takes the request, and the guest moves in a pause. `direct` has no `--p2p`
   old           as `direct`, by `virDomainMigrate`, which makes libvirt's older calls
-  away          as `direct`, but the destination's libvirtd is down from precopy until the call has failed. The source must keep the guest whole
+  away          as `direct`, but the destination's libvirtd and agent are down from precopy until the call has failed. The source must keep the guest whole
   failed        the request comes before the job has opened, and the call fails. The domain must have its own downtime limit again"""
 
 import ctypes
@@ -78,11 +78,13 @@ def failed(a: Host) -> list[str]:
 
 
 def away(a: Host, b: Host, said: list[str]) -> list[str]:
+    b.kill("agent")  # It would end the waiting QEMU.
     b.kill("libvirtd")
     a.virsh("migrate-postcopy web", proxied=True)
     assert wait(lambda: said, 120, "the answer")[0], "the call has succeeded"
     wait(lambda: "post-copy" not in a.state(), 120, "the last page")
     b.start("libvirtd")
+    b.start("agent")
 
     def resumes() -> bool:
         a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml", check=False)

@@ -14,12 +14,14 @@
 //! [`Passage`] and [`ArrivalStage`] make every decision, with no I/O. [`SourceCopy`] makes the calls.
 
 mod arrival_stage;
+mod late_reply;
 mod machine;
 mod reception;
 pub(crate) mod record;
 mod source_copy;
 
 pub use self::arrival_stage::ArrivalStage;
+pub use self::late_reply::take_late_reply;
 pub use self::machine::{Action, Answer, Autostart, Fate, Here, Passage, Terms, There, Verdict};
 pub use self::reception::Reception;
 pub use self::record::Record;

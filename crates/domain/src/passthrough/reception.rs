@@ -72,6 +72,17 @@ impl Reception {
         }
     }
 
+    /// Ends a waiting QEMU whose libvirtd has exited, as the next libvirtd would. Otherwise its source would
+    /// send the guest whole, and then hold its copy, since nobody could say that it never ran here.
+    pub fn abandon(&self) {
+        if let Ok(Some(qemu)) = find_qemu(&self.domain)
+            && awaits_finish(&self.domain)
+        {
+            qemu.kill();
+            tracing::warn!(vm = self.domain.name, "ended an incoming migration without libvirtd");
+        }
+    }
+
     fn check(&mut self, connection: &mut Connection, pid: i32) -> Result<(), DiskError> {
         if !self.has_seen_qemu {
             self.disks.check_open_files(connection, pid)?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
 use decant_domain::passthrough::ArrivalStage::{self, Expecting, MayHaveRun, NeverRan, Receiving};
-use decant_domain::passthrough::Reception;
+use decant_domain::passthrough::{self, Reception};
 use decant_domain::{Libvirt, Reservation};
 use decant_libvirt::{Connection, Lifecycle, Uuid};
 use decant_threads::Reserved;
@@ -143,9 +143,14 @@ fn is_active(connection: &mut Connection, uuid: Uuid) -> Result<bool, decant_lib
 fn run(mut connection: Connection, (id, uuid): (MigrationId, Uuid), claim: Claim) {
     let mut claim = Some(claim);
     loop {
-        let events = next_events(&mut connection, uuid);
+        let events = next_events(&mut connection, uuid).map_err(passthrough::Error::from);
         let mut arrivals = ARRIVALS.lock();
         let Some(arrival) = arrivals.get_mut(&uuid).filter(|it| it.id == id) else { return };
+        if let (Receiving, Some(Claim::Admitted(reception))) = (arrival.stage, &claim)
+            && events.as_ref().is_err_and(passthrough::Error::has_libvirtd_exited)
+        {
+            reception.abandon();
+        }
         let stage = match &events {
             Ok(events) => events.iter().fold(arrival.stage, |stage, event| stage.after(*event)),
             Err(_) => MayHaveRun,

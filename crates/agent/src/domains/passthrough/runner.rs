@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Arrival, GrantedArrival};
-use decant_domain::passthrough::{Action, Answer, Error, Here, Passage, Record, SourceCopy, There};
+use decant_domain::passthrough::{
+    Action, Answer, Error, Here, Passage, Record, SourceCopy, There, take_late_reply,
+};
 use decant_http::AgentClient;
 use parking_lot::MutexGuard;
 
@@ -42,6 +44,15 @@ struct Runner {
 
 /// `copy` has followed the domain's events since before the call. A later agent has none.
 pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<SourceCopy>) {
+    if open.record.copies_disks {
+        let (libvirt, open) = (passages.libvirt.clone(), open.clone());
+        decant_threads::BACKGROUND.run("late-reply", move || {
+            if let Err(error) = take_late_reply(&libvirt, &open.record, || open.passage().is_over())
+            {
+                tracing::debug!(vm = open.record.name, %error, "has not taken QEMU's monitor");
+            }
+        });
+    }
     let (passages, began) = (passages.clone(), Instant::now());
     let mut runner = Runner {
         passages,
