@@ -8,7 +8,7 @@ use decant_domain::definition::{self, Stamp};
 use decant_domain::passthrough::{self, Passage, Record, has_safe_multifd};
 use decant_domain::workarounds::interrupts;
 use decant_domain::{Definition, DiskOwner, DomainQemu, Examined};
-use decant_libvirt::{Connection, Domain, DomainXml, State, XmlView, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, PauseReason, State, XmlView, flags};
 
 use super::{CALL_DELAY, Passages};
 use crate::epochs::now_ms;
@@ -187,7 +187,11 @@ impl Admission<'_> {
             disk_owners,
             max_downtime_ms: Some(connection.max_downtime(domain)?),
             arrives_paused: may_miss_growth,
-            was_running: connection.state(domain)? == State::Running,
+            was_running: match connection.state(domain)? {
+                // It was suspended after its caller's Begin, so libvirt takes it for running.
+                State::Paused(PauseReason::Migration) => call.uri.is_none(),
+                state => state == State::Running,
+            },
             is_live: call.is_live,
             stays_paused: call.stays_paused,
             was_never_held: true,
