@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""passed-on-host-lost.py source|destination: that host loses power once Nova has forced a call that is passed on, and comes back.
+"""passed-on-host-lost.py source|destination: that host loses power once Nova has forced a call that is passed on, and comes back. With `dark` it stays off.
 A guest that lacks pages must be ended. A source that is left must run its guest."""
 
 import sys
@@ -18,9 +18,10 @@ def test() -> list[str]:
     wait(lambda: a.state().startswith("paused"), 60, "the switchover")
     lost, left = (a, b) if "source" in sys.argv else (b, a)
     lost.power_off()
-    lost.boot()
+    if "dark" not in sys.argv:
+        lost.boot()
     if not wait(lambda: not b.qemu() if left is b else nova.said and a.state().startswith("running"), 120):
-        return [f"the other host's copy waits for ever: {left.state()}"]
+        return [f"the other host's copy still waits: {left.state()}"]
     return ["the guest has wrong pages"] * (left is a and Mailbox(a).wrong_pages() > 0)
 
 

@@ -22,6 +22,8 @@ pub struct Jobs {
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
     /// Each domain's latest move, while a session keeps that job.
     latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
+    /// See [`Self::pass_on`]. A later call that is refused displaces none.
+    passed_on: Mutex<BTreeMap<Uuid, Weak<Job>>>,
     /// The engine's latest completed moves, newest first. libvirt's own record of each has only zeros.
     completed: Mutex<VecDeque<(Uuid, Status)>>,
 }
@@ -56,8 +58,6 @@ struct State {
     is_answered: bool,
     /// See [`Jobs::spare`].
     is_spare: bool,
-    /// See [`Jobs::pass_on`].
-    is_passed_on: bool,
 }
 
 /// A job at one moment.
@@ -76,6 +76,7 @@ impl Jobs {
             libraries: &[],
             open: Mutex::default(),
             latest: Mutex::default(),
+            passed_on: Mutex::default(),
             completed: Mutex::default(),
         }
     }
@@ -93,18 +94,21 @@ impl Jobs {
         self.latest.lock().get(&domain).and_then(Weak::upgrade).is_some_and(|it| it.id == job.id)
     }
 
-    /// libvirt is about to move the domain by itself. The job serves only to force that move through.
+    /// libvirt is about to move the domain by itself. The job serves only to force that move through,
+    /// and to answer the polls that libvirt cannot.
     pub fn pass_on(&self, domain: Uuid, id: MigrationId, allows_postcopy: bool) -> Arc<Job> {
         let progress = Some(Progress { is_streamed: true, ..Progress::default() });
-        let state = State { progress, is_passed_on: true, ..State::default() };
-        let job = self.job(id, allows_postcopy, state);
-        self.set_latest(domain, &job);
+        let job = self.job(id, allows_postcopy, State { progress, ..State::default() });
+        self.latest.lock().remove(&domain);
+        let mut passed_on = self.passed_on.lock();
+        passed_on.retain(|_, it| it.strong_count() > 0);
+        passed_on.insert(domain, Arc::downgrade(&job));
         job
     }
 
     /// The job that [`Self::pass_on`] gave, until that is dropped.
     pub fn find_passed_on(&self, domain: Uuid) -> Option<Arc<Job>> {
-        self.latest.lock().get(&domain)?.upgrade().filter(|it| it.state.lock().is_passed_on)
+        self.passed_on.lock().get(&domain)?.upgrade()
     }
 
     fn set_latest(&self, domain: Uuid, job: &Arc<Job>) {

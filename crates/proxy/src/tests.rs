@@ -396,6 +396,8 @@ fn a_request_for_postcopy_lifts_the_downtime_limit_until_libvirts_own_move_ends(
         expect_limit(ms, SET_MAX_DOWNTIME)
     };
     ask_for_50_ms(50);
+    tell(&rig.order(1), &Update::Ended(Outcome::Failed("it is moving".into())));
+    rig.reply(PERFORM).unwrap_err();
     call(START_POSTCOPY, domain(1).u32(0)).write(&rig.caller).unwrap();
     rig.answer(PROBE, 0, Encoder::default().u64(0));
     expect_limit(2_000_000, START_POSTCOPY);
@@ -404,6 +406,21 @@ fn a_request_for_postcopy_lifts_the_downtime_limit_until_libvirts_own_move_ends(
     tell(&rig.request().1, &Ending::AsReplied);
     rig.reply(PERFORM).unwrap_err();
     ask_for_50_ms(50);
+}
+
+/// At an error Nova would record the source, though the move goes on.
+#[test]
+fn a_poll_that_times_out_in_libvirts_own_move_is_told_that_it_goes_on() {
+    const TIMED_OUT: u32 = 68;
+    let rig = Rig::new();
+    let poll = || {
+        call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
+        rig.answer(JOB_STATS, 1, Encoder::default().u32(TIMED_OUT));
+        rig.reply(JOB_STATS)
+    };
+    assert_eq!(poll(), Err(TIMED_OUT));
+    let _open = rig.consent_to(call(PERFORM, domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE)));
+    assert_eq!(poll(), Ok(2));
 }
 
 /// Or the next to serve the caller would answer that call again, at which libvirt's client hangs up.

@@ -21,6 +21,8 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// `VIR_ERR_NO_DOMAIN`.
 const NO_DOMAIN: u32 = 42;
+/// `VIR_ERR_OPERATION_TIMEOUT`.
+const TIMED_OUT: u32 = 68;
 
 impl Session {
     /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
@@ -62,7 +64,13 @@ impl Session {
         encode: fn(&Status) -> Encoder,
     ) {
         let past = self.own_job(domain).filter(|it| it.is_past());
+        let passed_on = self.jobs.find_passed_on(domain).and_then(|it| it.status());
         self.ask(call, move |this, reply| {
+            // QEMU answers nothing in its pause, and libvirt lets a call wait only 30 s behind another.
+            if let Some(status) = passed_on.filter(|_| has_timed_out(&reply)) {
+                this.polled.lock().insert(domain);
+                return this.reply(&reply, 0, encode(&status));
+            }
             let has_died = this.awaited.lock().is_none();
             let own = this.own_job(domain).filter(|it| this.jobs.is_latest(domain, it));
             if let Some(job) = own.clone().filter(|it| has_died && !has_lapsed(it)) {
@@ -149,6 +157,10 @@ fn is_empty_migration(reply: &Message) -> bool {
             .map(BTreeMap::from_iter)
             .map(JobStats)
             .is_ok_and(is_empty)
+}
+
+fn has_timed_out(reply: &Message) -> bool {
+    reply.status != 0 && Decoder::new(&reply.body).u32() == Ok(TIMED_OUT)
 }
 
 fn has_job(reply: &Message) -> bool {
