@@ -150,3 +150,17 @@ Nine other planted bugs each left at least 81 wrong pages, in six runs each at a
 
 `a_stopping_agent_ends_a_precopy_…` got a broken pipe at loads of 73 and 130. It made its guest's data on its runtime's only thread, so its client answered no ping for 5 s, and the agent hung up.
 Each client of the agent's tests now has a thread of its own.
+
+## The emulated machine's share of the cores
+
+`shared_regions_on_debians_kernel` gave up on its first move after 60 s, at a load of 120. With `sched_autogroup_enabled`, Linux gives each session an equal share of busy cores.
+Each VMM that libvirt or an agent starts has a session, while all the tests and their emulated machines had one between them. That move took, side by side at a load of about 85:
+
+| | seconds, two runs |
+| --- | --- |
+| as it was | 34, 51 |
+| `nice -10` | 27, 45 |
+| `nice -20` | 7, 12 |
+| a session of its own | 6, 12 |
+
+The emulated machine now has its own session, which needs no privilege. No limit has changed.

@@ -95,8 +95,11 @@ fn run_with(suite: Option<&str>, kernel_args: &str, script: &str) -> Result<Stri
 
 fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
     let mut command = Command::new("timeout");
-    // In the foreground, so that an interrupt from the terminal reaches QEMU.
-    command.args(["--foreground", "--kill-after=10", TIMEOUT, "qemu-system-x86_64"]);
+    // In the foreground, so that it gets an interrupt from the terminal, which it passes on.
+    command.args(["--foreground", "--kill-after=10", TIMEOUT]);
+    // Linux shares busy cores out by session, and every other VMM has its own. In that of all the
+    // tests, a vCPU may be kept waiting while the others spin on its lock.
+    command.args(["setsid", "qemu-system-x86_64"]);
     command.current_dir(job).stdin(Stdio::null());
     let node = |index: usize| {
         let cpus = format!("{}-{}", index * CPUS / 2, (index + 1) * CPUS / 2 - 1);
