@@ -131,3 +131,4 @@ That reader also changed these, which have had no second reader.
 
 `proxy/admission.py header` asked that a whole copy onto a header which names another disk be refused. Since [CN2](bug-cn2-whole-copy-on-an-old-base.md) a caller that is peer to peer gets a new file there, with no backing file.
 The script now asks for the same refusals of a copy of the top image, where the caller is peer to peer. Of the whole copy it asks for a refusal without `--p2p`, and otherwise for a file that lies on nothing.
+A second reader found it a little weaker. The whole copies by decant's own two ways are cases again. The refusal without `--p2p` still names only the place, and not `/var/db`.

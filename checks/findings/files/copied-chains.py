@@ -5,6 +5,10 @@ back       the overlay leaves by the engine, and returns to the place of its old
 defined    its definition lists its base, and its live XML does not
 missing    the same, and the destination lacks that base
 header     its live XML lists its base, and its top image is copied to a place whose header names another, or with `flat` none
+own        the destination's own definition lists its base, and none goes along
+version    as `defined`, into a blank qcow2 file of version 2
+raw        its top image is copied to a place whose header names the right base, as raw
+twice      the same, to a place that lies on nothing, while its other disk lies on that base too
 format     `--xml` copies a raw disk into a qcow2 file at the same path
 """
 
@@ -13,6 +17,7 @@ from pathlib import Path
 
 import rig
 from domain import IMAGES, SHARED, Domain
+from judge import Violation
 from plain import WAY, WHOLE, Pick, migrate, restart, start_hosts
 
 
@@ -46,6 +51,8 @@ def defined(a, b):
     domain = start_with_zeros_over_data(a)
     a.sh("virsh dumpxml web >/run/web.xml; virsh define /run/web.xml")
     make_places(domain, b)
+    if "version" in sys.argv:
+        b.sh(f"qemu-img create -f qcow2 -o compat=0.10 {domain.disks['vdc']} 18M")
     said = migrate(domain, b)
     if "missing" in sys.argv:
         assert not said or "base.qcow2" in said, said
@@ -78,6 +85,29 @@ def header(a, b):
     return restart(domain)
 
 
+def own(a, b):
+    domain = start_with_zeros_over_data(a)
+    a.sh(f"virsh dumpxml web >{SHARED}/b.xml"), b.virsh(f"define {SHARED}/b.xml")
+    make_places(domain, b)
+    said = migrate(domain, b, defines=False)
+    assert not said or "<backingStore>" in said, said
+    return restart(domain)
+
+
+def raw(a, b):
+    domain = Domain("web", a, Pick(), by_stream=WAY == "proxy-stream", has_state=False)
+    make_places(domain, b)
+    if "twice" in sys.argv:
+        a.virsh("destroy web --graceful")
+        a.sh(f"qemu-img rebase -F qcow2 -b {IMAGES}/base.qcow2 {domain.disks['vda']}")
+        assert not domain.start(a)
+    disk, base_format = ("vda", "qcow2") if "twice" in sys.argv else ("vdc", "raw")
+    b.sh(f"qemu-img create -f qcow2 -F {base_format} -b {IMAGES}/base.qcow2 {domain.disks[disk]} 18M")
+    said = migrate(domain, b, WHOLE.replace("-all", "-inc"))
+    assert not said or "would follow its header" in said, said
+    return restart(domain)
+
+
 def other_format(a, b):
     pick = Pick()
     pick.format = "raw"
@@ -92,4 +122,14 @@ def other_format(a, b):
     return restart(domain)
 
 
-rig.main(lambda: {"back": back, "defined": defined, "missing": missing, "header": header, "format": other_format}[sys.argv[1]](*start_hosts()))
+CASES = {"back": back, "defined": defined, "missing": missing, "header": header, "own": own, "version": defined, "raw": raw, "twice": raw, "format": other_format}
+
+
+def test():
+    try:
+        return CASES[sys.argv[1]](*start_hosts())
+    except Violation as violation:
+        return [str(violation)]
+
+
+rig.main(test)

@@ -37,12 +37,12 @@ def await_agent(domain: Domain) -> None:
     wait(lambda: any(it["spec"]["name"] == domain.name and it["state"] == "running" for it in domain.host.report()["vms"]), 60, "the agent")
 
 
-def migrate(domain: Domain, to: Host, options: str = WHOLE, way: str = WAY) -> str:
+def migrate(domain: Domain, to: Host, options: str = WHOLE, way: str = WAY, defines: bool = True) -> str:
     """Gives virsh's complaint, if any."""
     source = domain.host
     await_agent(domain)
-    options += f" {PASSED_ON}" * (way == "proxy-passed")
-    said = source.virsh(f"migrate --live --p2p --persistent --undefinesource {options} {domain.name} qemu+tcp://{to.name}/system", proxied=True, check=False)
+    options += f" {PASSED_ON}" * (way == "proxy-passed") + " --persistent --undefinesource" * defines
+    said = source.virsh(f"migrate --live --p2p {options} {domain.name} qemu+tcp://{to.name}/system", proxied=True, check=False)
     say(f"{source.name} to {to.name}: {said or 'moved'}")
     if to.state(domain.name).startswith("running"):
         domain.host = to

@@ -8,7 +8,7 @@
   doorbell the domain has a disk with an I/O thread, which decant could not wake. An ivshmem doorbell stands in for a VFIO device
   stale    a call that was admitted fails before Prepare. The disk then gets a new file, and the next call must move it
   device   the caller has a device copied that both hosts share
-  header   b has a file at the copy's place, whose header names another disk
+  header   b has a file at the copy's place, whose header names another disk. With 0 or 1, decant makes the whole copy
   mount    another file is mounted over the disk, just before Prepare or in precopy
   late     the same while b's agent stands still, just before Prepare or Finish
   blank    nothing is in the way of a copy into an empty overlay, which the waiting QEMU has open"""
@@ -122,7 +122,7 @@ def header(a, b):
     if bugs := refusals(a, b, OWN + FOR_LIBVIRT[:1], "/var/db", "--copy-storage-inc") or refusals(a, b, [""], "lies on a backing file", "--copy-storage-all"):
         return bugs
     # A whole copy needs no backing file, so a file that has none takes that one's place.
-    assert not migrate(a, f"{FOR_LIBVIRT[0]} --copy-storage-all")
+    assert not migrate(a, f"{(OWN + FOR_LIBVIRT)[int(sys.argv[2]) if sys.argv[2:] else 2]} --copy-storage-all")
     return ["the whole copy lies on another disk"] * ("backing file" in b.sh("qemu-img info -U /var/web"))
 
 

@@ -131,9 +131,13 @@ pub enum Expected {
         /// proxy's caller has chosen.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_flat: bool,
-        /// What the header at the place may name, where the XML lists a chain and the definition does not.
+        /// What the header at the place may name, unless both the XML and the definition list the chain.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         below: Option<Below>,
+        /// Whether libvirt makes a flat copy and brings no definition, so that the destination's own must
+        /// list no backing file for it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        meets_own_definition: bool,
     },
 }
 
@@ -297,12 +301,15 @@ pub struct Base {
     pub top_bytes: u64,
 }
 
-/// The image on which a copy is made. The domain's next start finds it only by the copy's header.
+/// The image on which a copy is made. The waiting QEMU, or the domain's next start, finds it only by the
+/// copy's header.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Below {
-    /// Its path on the destination.
-    #[schema(value_type = String)]
-    pub path: PathBuf,
+    /// Its path on the destination, unless the chain has an image on the network.
+    #[schema(value_type = Option<String>)]
+    pub path: Option<PathBuf>,
+    /// Its format.
+    pub format: String,
     /// Whether the copy leaves out its data, so that a header with no backing file will not do.
     pub is_needed: bool,
 }

@@ -21,6 +21,7 @@ use crate::disks::copy_targets::{Place, Target, Wanted, pin};
 use crate::disks::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::disks::error::DiskError;
 use crate::disks::file_conflicts::Reservation;
+use crate::disks::flattening::check_own_definition;
 use crate::disks::guest_state::{GuestState, save_old_contents};
 use crate::disks::left_behind::{Original, note_arrival};
 use crate::disks::local_files::LocalFiles;
@@ -190,7 +191,7 @@ impl Libvirt {
             }
             // A caller's XML may name the chain, which then counts in place of the header's.
             let counts = chooser == Chooser::Decant || target.wanted.is_flat;
-            let lies_on = target.lies_on.as_ref().filter(|_| counts);
+            let lies_on = target.lies_on.as_ref().map(|it| &it.0).filter(|_| counts);
             let is_proven = |base| {
                 find_image(storage, base)
                     .is_ok_and(|(_, file)| proven.iter().any(|it| it.0.1.is_same(&file)))
@@ -199,6 +200,9 @@ impl Libvirt {
                 return Err(unproven_base(&path, base));
             }
             target.check_header(storage).map_err(DiskError::of_target(&path))?;
+            if matches!(expected, Expected::Vacant { meets_own_definition: true, .. }) {
+                check_own_definition(connection, domain, &path)?;
+            }
             targets.push(target);
         }
         let is_compared = |it: &&Image| matches!(it.expected, Expected::Identical { .. });

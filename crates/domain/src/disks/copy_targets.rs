@@ -65,7 +65,7 @@ enum Obstacle {
     /// A copy of this domain's disk that a power cut has left, or that its definition here or the proxy's
     /// caller names. It is set aside.
     OldCopy,
-    /// A blank image of another size, or whose backing file may not be the one that is wanted. It is removed.
+    /// A blank image of another size or version, or whose backing file may not be the one that is wanted. It is removed.
     UnfitBlank,
 }
 
@@ -82,8 +82,8 @@ pub(crate) struct Target {
     obstacle: Option<Obstacle>,
     /// Whether it is an overlay that has nothing of its own.
     pub is_empty_overlay: bool,
-    /// The backing file that its header names, if it stays as it is.
-    pub lies_on: Option<PathBuf>,
+    /// The backing file that its header names, and in what format, if it stays as it is.
+    pub lies_on: Option<(PathBuf, String)>,
 }
 
 impl Target {
@@ -170,7 +170,9 @@ impl Target {
         let size = occupant.bytes()?;
         let fits =
             size == *bytes || size > *bytes && format == "raw" && (is_ordered || !is_replaceable);
-        if is_replaceable && (!fits || is_empty_overlay && !keeps_backing) {
+        // It cannot tell zeros from what was never written, so a backing file could later show through.
+        let loses_zeros = format == "qcow2" && !header.is_version_3() && !keeps_backing;
+        if is_replaceable && (!fits || loses_zeros || is_empty_overlay && !keeps_backing) {
             return Ok(Self::vacant(
                 Wanted { backing, ..wanted },
                 real,
@@ -179,8 +181,12 @@ impl Target {
             ));
         } else if !fits {
             return refuse(format!("it has {size} bytes; make it anew, with {bytes}"));
+        } else if loses_zeros {
+            return refuse(
+                "it is no qcow2 image of version 3; make it anew, with `compat=1.1`".into(),
+            );
         }
-        let lies_on = occupant.backing().map(|it| path.with_file_name(it.0));
+        let lies_on = occupant.backing().map(|it| (path.with_file_name(it.0), it.1));
         Ok(Self {
             wanted,
             real,
@@ -209,22 +215,27 @@ impl Target {
     /// Fails unless the header that the copy will have leads to the image on which it is made.
     pub fn check_header(&self, storage: &Storage) -> io::Result<()> {
         let Wanted { path, backing, below: Some(below), .. } = &self.wanted else { return Ok(()) };
-        let made_on = backing.as_ref().map(|it| path.with_file_name(&it.0));
-        let named = match self.lies_on.as_ref().or(made_on.as_ref()) {
-            Some(base) => {
-                let right = find_image(storage, &below.path)?.1;
-                if find_image(storage, base).is_ok_and(|it| it.1.is_same(&right)) {
+        let named = match self.lies_on.as_ref().or(backing.as_ref()) {
+            Some((base, format)) => {
+                let base = path.with_file_name(base);
+                // The check of QEMU's connections sees to an image on the network.
+                let right = below.path.as_ref().map(|it| find_image(storage, it)).transpose()?;
+                let is_right = |right: (_, Stat)| {
+                    find_image(storage, &base).is_ok_and(|it| it.1.is_same(&right.1))
+                };
+                if *format == below.format && right.is_none_or(is_right) {
                     return Ok(());
                 }
-                format!("`{}`", base.display())
+                format!("`{}`, as {format}", base.display())
             }
             None if below.is_needed => "no backing file".into(),
             None => return Ok(()),
         };
+        let base = below.path.as_ref().map_or("BASE".into(), |it| it.display().to_string());
         Err(io::Error::other(format!(
-            "the domain's next start would follow its header, which names {named}; make it anew, \
-             with `qemu-img create -b {}`",
-            below.path.display()
+            "the guest would follow its header, which names {named}; make it anew, with \
+             `qemu-img create -f qcow2 -F {} -b {base}`",
+            below.format
         )))
     }
 

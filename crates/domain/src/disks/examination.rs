@@ -11,7 +11,7 @@ use decant_vmm::storage::Storage;
 
 use crate::disks::arriving::locate;
 use crate::disks::descriptors::readable_files;
-use crate::disks::flattening::{check_nothing_shows_through, flatten, mark_flat};
+use crate::disks::flattening::flatten;
 use crate::disks::marking::{
     Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
 };
@@ -85,17 +85,10 @@ impl Libvirt {
         carrier: Option<MigrationEngine>,
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
     ) -> Result<Examined, String> {
-        let (flat, defined) =
-            (plan.flat_copies(), definition.disks(libvirt, domain).map_err(text)?);
-        // The engine's copy writes the zeros too.
-        if carrier != Some(MigrationEngine::Decant) {
-            check_nothing_shows_through(&flat, &defined)?;
-        }
+        let defined = definition.disks(libvirt, domain).map_err(text)?;
         let (marks, mut marked) = self.mark(libvirt, domain, (plan, carrier))?;
-        mark_flat(&flat, &mut marked);
         let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
-        plan.mark_below((&sent, &defined), carrier, &mut marked);
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         note_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
@@ -141,7 +134,8 @@ impl Libvirt {
         }
         if let Some(carrier) = carrier {
             if !differences.is_empty() {
-                let flattened = plan.flattened_for(&differences, &[sent, defined].concat())?;
+                let flattened =
+                    plan.flattened_for(&differences, &[&sent[..], &defined].concat())?;
                 examined.is_flattened = true;
                 flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;
             }
@@ -150,6 +144,7 @@ impl Libvirt {
         } else {
             examined.check_bitmaps_are_locked(libvirt, domain, &mut settled)?;
         }
+        plan.mark_chains((&sent, &defined), carrier, &mut settled)?;
         examined.images = settled.into_iter().map(|it| it.image).collect();
         Ok(examined)
     }

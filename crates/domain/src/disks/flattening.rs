@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use decant_api::MigrationEngine;
 use decant_api::disks::{Below, Expected};
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Error};
+use decant_libvirt::{Connection, Domain, Error};
 
+use crate::disks::error::DiskError;
 use crate::disks::marking::{Marked, thin_bytes};
 use crate::disks::plan::{DiskPlan, Handling, Located};
 
@@ -43,42 +44,73 @@ impl DiskPlan {
         }
     }
 
-    /// The disks whose copies have all that the guest sees, with no proven image below them.
-    pub(crate) fn flat_copies(&self) -> Vec<&str> {
-        let is_flat = |image: &&Located| {
-            let Handling::Copied { disk, is_top_only, .. } = &image.handling else { return false };
-            let mut same = self.images.iter().filter(|it| it.target == image.target);
-            (!is_top_only || disk.backing_formats.is_empty()) && same.all(Located::is_copied)
+    /// The disks whose copies have all that the guest sees, and no chain in the disks `sent`.
+    pub(crate) fn flat_copies(&self, sent: &[Disk]) -> Vec<&str> {
+        let is_flat = |image: &&Located| match &image.handling {
+            Handling::Copied { disk, is_top_only: true, .. } => disk.backing_formats.is_empty(),
+            Handling::Copied { disk, .. } => !lists_chain(sent, disk),
+            _ => false,
         };
         self.images.iter().filter(is_flat).map(|it| it.target.as_str()).collect()
     }
 
-    /// Says what each copy's header may name, if the disks `sent` list its chain, so that the waiting QEMU
-    /// ignores that header, and the `defined` ones do not.
-    pub(crate) fn mark_below(
+    /// What the header of a copy that is not flat may name. `None` if the disks `sent` and the `defined`
+    /// ones both list its chain, so that nothing follows that header.
+    fn below(
+        &self,
+        (disk, is_top_only): (&Disk, bool),
+        (sent, defined): (&[Disk], &[Disk]),
+        carrier: Option<MigrationEngine>,
+    ) -> Result<Option<Below>, String> {
+        let is_sent = lists_chain(sent, disk);
+        let Some(format) = disk.backing_formats.first().cloned() else { return Ok(None) };
+        if is_sent && lists_chain(defined, disk) {
+            return Ok(None);
+        }
+        let mut own = self.images.iter().filter(|it| it.target == disk.target);
+        let base = own.find(|it| !it.is_copied()).filter(|_| disk.on_network.is_empty());
+        let path = base.map(|base| match &base.there {
+            Source::File(path) | Source::Device(path) => path.clone(),
+            Source::Volume(..) => base.path.clone(),
+        });
+        if is_sent && is_top_only && path.is_none() && !defined.is_empty() {
+            return Err(format!(
+                "only the live XML lists the backing image of {} on the network, so nothing proves the \
+                 one that its next start would get; list it in the definition too, or copy the whole disk",
+                disk.target
+            ));
+        }
+        // The engine copies all of the disk into an image that lies on nothing.
+        let is_needed = is_top_only && carrier != Some(MigrationEngine::Decant);
+        Ok(Some(Below { path, format, is_needed }))
+    }
+
+    /// Tells the destination what each copy must lie on. `defined` is empty if no definition goes along.
+    pub(crate) fn mark_chains(
         &self,
         (sent, defined): (&[Disk], &[Disk]),
         carrier: Option<MigrationEngine>,
         marked: &mut [Marked],
-    ) {
+    ) -> Result<(), String> {
+        let flat = self.flat_copies(sent);
+        // The engine's copy writes the zeros too.
+        let skips_zeros = carrier != Some(MigrationEngine::Decant);
+        if skips_zeros {
+            check_nothing_shows_through(&flat, defined)?;
+        }
         for Marked { image, handling, .. } in marked {
             if let Handling::Copied { disk, is_top_only, .. } = handling
-                && let Expected::Vacant { below, .. } = &mut image.expected
-                && lists_chain(sent, disk)
-                && !lists_chain(defined, disk)
-                && disk.on_network.is_empty()
-                && let Some(base) =
-                    self.images.iter().find(|it| it.target == disk.target && !it.is_copied())
+                && let Expected::Vacant { is_flat, below, meets_own_definition, .. } =
+                    &mut image.expected
             {
-                let path = match &base.there {
-                    Source::File(path) | Source::Device(path) => path.clone(),
-                    Source::Volume(..) => base.path.clone(),
-                };
-                // The engine copies all of the disk into an image that lies on nothing.
-                let is_needed = *is_top_only && carrier != Some(MigrationEngine::Decant);
-                *below = Some(Below { path, is_needed });
+                *is_flat |= flat.contains(&&*disk.target);
+                *meets_own_definition = *is_flat && skips_zeros && defined.is_empty();
+                if !*is_flat {
+                    *below = self.below((disk, *is_top_only), (sent, defined), carrier)?;
+                }
             }
         }
+        Ok(())
     }
 
     fn is_only_below(&self, targets: &[&str], path: &Path) -> bool {
@@ -88,31 +120,33 @@ impl DiskPlan {
 }
 
 fn lists_chain(disks: &[Disk], disk: &Disk) -> bool {
-    disks.iter().any(|it| it.target == disk.target && !it.below.is_empty())
-}
-
-/// Keeps the copies of those `targets` off any backing file that the header at their place names.
-pub(crate) fn mark_flat(targets: &[&str], marked: &mut [Marked]) {
-    for Marked { image, handling, .. } in marked {
-        if let Handling::Copied { disk, .. } = handling
-            && let Expected::Vacant { is_flat, .. } = &mut image.expected
-        {
-            *is_flat |= targets.contains(&&*disk.target);
-        }
-    }
+    disks.iter().any(|it| it.target == disk.target && !it.backing_formats.is_empty())
 }
 
 /// Fails if the `defined` disks put a backing file below one of the `flat` copies. libvirt's copy may leave
 /// zeros unwritten in an image that lies on nothing, so that file would show through at the next start.
-pub(crate) fn check_nothing_shows_through(flat: &[&str], defined: &[Disk]) -> Result<(), String> {
+fn check_nothing_shows_through(flat: &[&str], defined: &[Disk]) -> Result<(), String> {
     let mut overlays = defined.iter().filter(|it| !it.backing_formats.is_empty());
     overlays.find(|it| flat.contains(&&*it.target)).map_or(Ok(()), |Disk { target, .. }| {
         Err(format!(
-            "the definition that would go along lists a backing file for {target}, whose data \
+            "the definition that the destination would have lists a backing file for {target}, whose data \
              would show through the whole copy at the next start; take that `<backingStore>` out \
              of the definition, or pass `--persistent-xml` without it"
         ))
     })
+}
+
+/// On the destination: the same, for its own definition and a flat copy at `path`.
+pub(crate) fn check_own_definition(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    path: &Path,
+) -> Result<(), DiskError> {
+    let Some(definition) = libvirt.definition(domain)? else { return Ok(()) };
+    let disks = Disk::all_in(&definition)?;
+    let mut path_of = |disk: &Disk| libvirt.path_of(disk.image.as_ref()?).ok()?;
+    let flat = disks.iter().filter(|it| path_of(it).as_deref() == Some(path));
+    Ok(check_nothing_shows_through(&Vec::from_iter(flat.map(|it| &*it.target)), &disks)?)
 }
 
 /// Drops the proofs of what lies below those `targets`, and has the destination expect whole copies.
@@ -123,11 +157,11 @@ pub(crate) fn flatten(
     marked: &mut Vec<Marked>,
 ) -> Result<(), Error> {
     marked.retain(|it| !plan.is_only_below(targets, &it.path));
-    mark_flat(targets, marked);
     for Marked { image, path, handling } in marked {
         if let Handling::Copied { disk, format, .. } = handling
             && let Expected::Vacant { is_flat, thin_bytes: space, .. } = &mut image.expected
         {
+            *is_flat = targets.contains(&&*disk.target);
             // QEMU's stream copies all disks in one manner.
             if *is_flat || carrier == MigrationEngine::Libvirt {
                 *space = thin_bytes(libvirt, (disk, path), format, false, Some(carrier))?;
@@ -144,6 +178,9 @@ mod tests {
     const PLAIN: &str = "<source file='/top'/>";
     const OVERLAY: &str = "<source file='/top'/>\
                            <backingStore><format type='raw'/><source file='/base'/></backingStore>";
+
+    const ON_NETWORK: &str = "<source file='/top'/><backingStore><format type='raw'/>\
+                              <source protocol='nbd' name='base'/></backingStore>";
 
     fn disks(disk: &str) -> Vec<Disk> {
         let xml =
@@ -166,22 +203,38 @@ mod tests {
 
     #[test]
     fn a_copy_with_no_proven_image_below_it_lies_on_nothing() {
-        for (disk, is_top_only, proves_base, is_flat) in [
-            (OVERLAY, false, false, true),
-            (PLAIN, false, false, true),
-            (PLAIN, true, false, true),
-            (OVERLAY, false, true, false),
-            (OVERLAY, true, true, false),
-            // Its base is on the network, say.
-            (OVERLAY, true, false, false),
+        for (disk, is_top_only, sent, is_flat) in [
+            (OVERLAY, false, PLAIN, true),
+            (PLAIN, false, PLAIN, true),
+            (PLAIN, true, PLAIN, true),
+            (OVERLAY, false, OVERLAY, false),
+            (OVERLAY, true, PLAIN, false),
+            (ON_NETWORK, false, ON_NETWORK, false),
         ] {
-            let plan = plan(disk, is_top_only, proves_base);
+            let plan = plan(disk, is_top_only, false);
             assert_eq!(
-                plan.flat_copies() == ["vda"],
+                plan.flat_copies(&disks(sent)) == ["vda"],
                 is_flat,
-                "{disk} {is_top_only} {proves_base}"
+                "{disk} {is_top_only} {sent}"
             );
         }
+    }
+
+    #[test]
+    fn a_top_images_header_must_name_its_base_unless_both_xmls_do() {
+        let below = |disk, sent, defined| {
+            let xmls = (&disks(sent)[..], &disks(defined)[..]);
+            plan(disk, true, disk == OVERLAY).below((&disks(disk)[0], true), xmls, None)
+        };
+        let base = |path: Option<&str>| {
+            Ok(Some(Below { path: path.map(Into::into), format: "raw".into(), is_needed: true }))
+        };
+        for (sent, defined) in [(PLAIN, PLAIN), (OVERLAY, PLAIN), (PLAIN, OVERLAY)] {
+            assert_eq!(below(OVERLAY, sent, defined), base(Some("/base")));
+        }
+        assert_eq!(below(OVERLAY, OVERLAY, OVERLAY), Ok(None));
+        assert_eq!(below(ON_NETWORK, PLAIN, PLAIN), base(None));
+        below(ON_NETWORK, ON_NETWORK, PLAIN).unwrap_err();
     }
 
     #[test]

@@ -116,6 +116,7 @@ impl Libvirt {
                     base: None,
                     is_flat: false,
                     below: None,
+                    meets_own_definition: false,
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));

@@ -57,7 +57,7 @@ impl ArrivingDisks {
     /// To end that QEMU as libvirt begins the copy can crash the source's libvirtd.
     pub(crate) fn check_headers(&self, xml: &DomainXml<'_>) -> Result<(), DiskError> {
         for target in &self.targets {
-            let (path, Some(base)) = (&target.wanted.path, &target.lies_on) else { continue };
+            let (path, Some((base, _))) = (&target.wanted.path, &target.lies_on) else { continue };
             let mut connection = self.libvirt.connect()?;
             let mut path_of = |disk: &Disk| connection.path_of(disk.image.as_ref()?).ok()?;
             // A chain that the XML names counts in place of the header's.
