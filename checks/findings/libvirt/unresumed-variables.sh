@@ -31,4 +31,5 @@ if has saved; then
     fine "it has its variables again"
 fi
 { await 60 listed web held && decant vm resolve web --resume && await 60 advances a web; } || bug "it does not run on a again"
+if has defined && ! has snapshot; then migrate web b; runs b web || bug "it cannot move again"; fi
 fine "it can run only where its variables are"
