@@ -28,12 +28,14 @@ use crate::disks::{aside_definition, unwritten_variables};
 use crate::{Libvirt, find_qemu, start_blocker};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
-/// set aside, and then `UUID.aside`. `UUID.missing` has those that it has yet to find. A destination has
+/// set aside, and then `UUID.aside`. `UUID.missing` has those that it has yet to find. `UUID.aside`
+/// becomes `UUID.owed` if the files are to be put back, and one cannot be found yet. A destination has
 /// `UUID.arriving` until its move is concluded.
 const LEAVING: &str = "leaving";
 const GONE: &str = "gone";
 const ASIDE: &str = "aside";
 const MISSING: &str = "missing";
+const OWED: &str = "owed";
 const ARRIVING: &str = "arriving";
 
 /// Has a file for each domain whose old files are left to the proxy's caller: see [`note_completion`].
@@ -103,7 +105,7 @@ struct OldClaim {
 /// Records which files a move of the domain would leave behind, in place of any earlier move's.
 pub(crate) fn note_departure(domain: &Domain, originals: &[Original]) -> io::Result<()> {
     let _tidying = TIDYING.lock();
-    for state in [LEAVING, GONE, ASIDE, MISSING] {
+    for state in [LEAVING, GONE, ASIDE, MISSING, OWED] {
         _ = fs::remove_file(record(domain.uuid, state));
     }
     _ = fs::remove_file(completion(domain.uuid));
@@ -160,7 +162,7 @@ pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Resu
 
 /// What has been set aside for guests that are not known to have arrived elsewhere.
 pub fn files_in_doubt() -> Vec<PathBuf> {
-    let asides = all_records(ASIDE).flat_map(|it| read::<Aside>(&it.1)).flatten();
+    let asides = all_records(ASIDE).chain(all_records(OWED)).flat_map(|it| read::<Aside>(&it.1)).flatten();
     asides.flat_map(|it| it.checkpoints.into_iter().chain([it.name])).collect()
 }
 
@@ -176,6 +178,7 @@ impl Libvirt {
     }
 
     /// Call it once a domain whose QEMU ended in a move is known not to have run elsewhere.
+    /// A file that cannot be found now is left to [`Self::tidy_disks`].
     pub fn put_back_disks(&self, domain: &Domain) -> io::Result<()> {
         let _tidying = TIDYING.lock();
         note_handover(domain, false)?;
@@ -183,20 +186,21 @@ impl Libvirt {
         start_blocker::clear_flag(&mut libvirt, domain);
         _ = fs::remove_file(record(domain.uuid, MISSING));
         let Some(record) = find(domain.uuid, ASIDE) else { return Ok(()) };
-        // An operator may have seen to any of them.
-        for it in read::<Aside>(&record)?.iter().filter(|it| it.name.exists()) {
-            match &it.path {
-                Some(path) if !path.try_exists()? => rename(&it.name, path)?,
-                Some(_) => {}
-                None => {
-                    aside_definition::put_back(&mut libvirt, domain, (&it.name, &it.checkpoints))?
-                }
-            }
+        let asides = read::<Aside>(&record)?;
+        let has_all = put_back_files(&asides)?;
+        // An operator may have seen to it.
+        for it in asides.iter().filter(|it| it.path.is_none() && it.name.exists()) {
+            aside_definition::put_back(&mut libvirt, domain, (&it.name, &it.checkpoints))?;
         }
-        fs::remove_file(record)
+        if has_all {
+            return fs::remove_file(record);
+        }
+        with_room(|| fs::rename(&record, record.with_extension(OWED)))?;
+        sync_directory(&record)
     }
 
-    /// Removes the partial copies that no move is writing, and sets aside what domains have left.
+    /// Removes the partial copies that no move is writing, sets aside what domains have left, and puts
+    /// back what they are owed.
     /// With nothing to do it asks nothing of libvirt.
     pub fn tidy_disks(&self) {
         let _tidying = TIDYING.lock();
@@ -204,6 +208,7 @@ impl Libvirt {
         let tidied = (own.remove_partial_copies(Booking::is_written))
             .and(self.finish_departures(&own))
             .and(self.find_missing(&own))
+            .and(put_back_owed())
             .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {
                 is_claimed(it)
@@ -313,6 +318,32 @@ impl Libvirt {
         }
         fs::remove_file(OLD_CLAIMS)
     }
+}
+
+/// Gives the files their old names, unless those are taken, as by an operator who has seen to them.
+/// `false` if one is under neither name: its file system may not be mounted yet.
+fn put_back_files(asides: &[Aside]) -> io::Result<bool> {
+    let mut has_all = true;
+    for Aside { path, name, .. } in asides {
+        let Some(path) = path else { continue };
+        let storage = Storage::spawn()?;
+        match [name, path].map(|it| find_image(&storage, it).is_ok()) {
+            [_, true] => {}
+            [true, false] => rename(name, path)?,
+            [false, false] => has_all = false,
+        }
+    }
+    Ok(has_all)
+}
+
+/// Puts back the files that have turned up since [`Libvirt::put_back_disks`] looked for them.
+fn put_back_owed() -> io::Result<()> {
+    for (_, record) in all_records(OWED) {
+        if put_back_files(&read(&record)?)? {
+            fs::remove_file(record)?;
+        }
+    }
+    Ok(())
 }
 
 /// Leaves alone another file at that path, or one that was not last written at `modified`.
