@@ -1,11 +1,12 @@
 #!/usr/bin/env -S python3 -B
 """Nova's block migration makes a blank file for a server's config drive, and leaves that read-only disk out of the copy.
 The server should move, with the drive's contents, but not onto a file that holds other data.
-With `volume` no disk is copied, as for a server that boots from one, and it has two such drives."""
+With `volume` no disk is copied, as for a server that boots from one, and it has two such drives.
+`listed` puts those in `local_directories`, so that the engine moves it."""
 
 import sys
 
-from rig import WAY_DISK, WAY_OPTION, Host, main, say
+from rig import WAY_DISK, WAY_OPTION, Host, main, say, wait
 
 
 def test():
@@ -28,15 +29,22 @@ def test():
 
 
 def test_volume():
-    a, b = Host("a"), Host("b")
+    a, b = (Host(name, agent=False, proxy=False) for name in "ab")
+    for host in a, b:
+        host.sh("mkdir /var/nova")
+        if "listed" in sys.argv:
+            with open(f"{host.dir}/agent.toml", "a") as config:
+                config.write("local_directories = ['/var/nova']\n")
+        host.start("agent"), host.start("proxy")
     a.define(mib=32, disk_more=WAY_DISK)
     for drive in "vdb", "vdc":
-        a.sh(f"head -c 1M /dev/urandom >/var/{drive}"), b.sh(f"truncate -s 1M /var/{drive}")
-        a.virsh(f"attach-disk web /var/{drive} {drive} --config --subdriver raw --mode readonly")
+        a.sh(f"head -c 1M /dev/urandom >/var/nova/{drive}"), b.sh(f"truncate -s 1M /var/nova/{drive}")
+        a.virsh(f"attach-disk web /var/nova/{drive} {drive} --config --subdriver raw --mode readonly")
     a.virsh("start web")
+    wait(lambda: any(it["state"] == "running" for it in a.report()["vms"]), 30, "the agent")
     if said := a.virsh(f"migrate --live --p2p {WAY_OPTION} web qemu+tcp://b/system", proxied=True, check=False):
         return [f"a server with config drives cannot move: {said}"]
-    return ["a config drive is blank"] * (a.sh("sha256sum /var/vd?") != b.sh("sha256sum /var/vd?"))
+    return ["a config drive is blank"] * (a.sh("sha256sum /var/nova/*") != b.sh("sha256sum /var/nova/*"))
 
 
 main(test_volume if "volume" in sys.argv else test)

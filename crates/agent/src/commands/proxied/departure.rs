@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
-use decant_api::disks::{Expected, Image};
+use decant_api::disks::{Expected, Finding, Image};
 use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
 use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
@@ -131,6 +131,12 @@ impl SetUp<'_> {
             let (disks, marks, mut images) = marked.map_err(refusal)?;
             images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
+            for image in disks.small_disks(&marks.storage, &images).map_err(internal)? {
+                // The destination fills a blank file. As it prepares, it refuses one that still differs.
+                if let Err(error) = self.examiner()?(vec![image]) {
+                    tracing::warn!(vm = domain.name, error, "cannot send a small disk");
+                }
+            }
             Ok((marks, images))
         })
     }
@@ -150,15 +156,21 @@ impl SetUp<'_> {
 
     /// Proves the disks where the caller has put them, whatever this host's lists say.
     fn mark_callers_disks(&self, carrier: MigrationEngine) -> Result<Examined, StartError> {
-        let Self { libvirt, order, domain, peers, .. } = self;
-        let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
-        let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
-        let examine = |images| peers.examine(destination, &order.uuid, images);
+        let Self { libvirt, order, domain, .. } = self;
+        let examine = self.examiner()?;
         let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
         // A call that is passed on has the same proof.
-        let marked = libvirt
-            .mark_for_caller(domain, carrier, disks, |it| examine(it).map_err(|it| it.to_string()));
-        Ok(marked.map_err(refusal)?)
+        Ok(libvirt.mark_for_caller(domain, carrier, disks, examine).map_err(refusal)?)
+    }
+
+    /// What has the destination examine images.
+    fn examiner(&self) -> Result<impl Fn(Vec<Image>) -> Result<Vec<Finding>, String>, Problem> {
+        let Self { order, peers, .. } = *self;
+        let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
+        Ok(move |images| {
+            let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
+            peers.examine(destination, &order.uuid, images).map_err(|it| it.to_string())
+        })
     }
 
     /// Adds to the caller's stream what only this host knows.
