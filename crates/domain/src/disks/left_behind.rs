@@ -162,7 +162,8 @@ pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Resu
 
 /// What has been set aside for guests that are not known to have arrived elsewhere.
 pub fn files_in_doubt() -> Vec<PathBuf> {
-    let asides = all_records(ASIDE).chain(all_records(OWED)).flat_map(|it| read::<Aside>(&it.1)).flatten();
+    let asides =
+        all_records(ASIDE).chain(all_records(OWED)).flat_map(|it| read::<Aside>(&it.1)).flatten();
     asides.flat_map(|it| it.checkpoints.into_iter().chain([it.name])).collect()
 }
 
