@@ -4,6 +4,7 @@
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 mount_images() { on a mount -n --bind "$W/images" /var/lib/libvirt/images || fail mount; }
+# shellcheck disable=SC2317  # `await` calls it.
 has_record() { compgen -G "$W/a/var/lib/libvirt/decant/departures/*.$1"; }
 TABLE="socket = '$W/a.sock'" host a; host b; touch "$W/steps"; file=/var/lib/libvirt/images/web.qcow2; mkdir "$W/images"; mount_images
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" 2>/dev/null & disown
