@@ -129,6 +129,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Finish is the handover](finish-is-the-handover.md).
 - [Forty seeds of the history's check](forty-seeds.md).
 - [The checks from outside at aff92364](record-at-aff92364.md).
+- [No postcopy in a call that is passed on](no-postcopy-when-passed-on.md).
+- [The checks from outside at 97772a54, and after its fixes](record-at-97772a54.md).
 
 ## Bugs
 
@@ -144,6 +146,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A13](bug-a13-suspend-undone.md). `virsh suspend` during a move was undone.
 - [A14](bug-a14-no-agent-leaves-guest-paused.md). A move to a host with no agent could leave the guest paused.
 - [A19](bug-a19-trusted-hosts-are-root.md). With `fallback_uri` or the proxy, every host is root on every other.
+- [A22](bug-a22-service-overwritten.md). A change to a compute service is overwritten.
 - [A23](bug-a23-no-lease-in-the-pause.md). Nobody holds a guest's lease in the pause.
 - [A24](bug-a24-device-holds-up-qemu.md). A device that gets in round the resume holds up QEMU.
 - [A27](bug-a27-doctor-passes-a-dead-address.md). The doctor exits with 0 for a migration address that cannot be reached.
@@ -183,6 +186,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
 - [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
 - [C25](bug-c25-awaited-page-comes-late.md). With one connection left, a guest waited over 3 s for a page.
+- [CH1 to CH5](bug-ch1-chains-that-were-not-checked.md). A copy could still lie on the wrong chain.
+- [CH6](bug-ch6-config-drive-in-local-directories.md). A config drive in `local_directories` was not sent.
+- [CH7](bug-ch7-unmounted-disk-never-put-back.md). A disk that was set aside stayed so, if it was not mounted at the verdict.
 - [CL1](bug-cl1-old-end-answers-a-poll.md). A completed move hid the one under way.
 - [CL2](bug-cl2-replaced-rebalance.md). `rebalance back` exited with 0 for another rebalance's end.
 - [CL3](bug-cl3-set-forgets-never.md). `vm set` dropped a VM's `--postcopy never`.
@@ -200,6 +206,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [CL15](bug-cl15-removed-from-rollout.md). A rollout exited with 0, and a host of it was in service unpatched.
 - [CL16](bug-cl16-etcd-certificate-newline.md). etcd's client certificate needed a newline at its end.
 - [CL17](bug-cl17-rollout-ends-before-it-began.md). After the clock was put right, a rollout ended before it began.
+- [CN1](bug-cn1-defined-base-shows-through.md). A base that only the definition lists showed through a whole copy.
+- [CN2](bug-cn2-whole-copy-on-an-old-base.md). A whole copy went into an overlay on a stale base.
+- [CN3](bug-cn3-variable-store-unguarded.md). UEFI variables in a `<varstore>` had none of the guards.
+- [CN4](bug-cn4-definition-keeps-the-old-format.md). A definition went along with a copied disk's old format.
+- [CN5](bug-cn5-config-drive-with-no-copy.md). A server that boots from a volume could not move with its config drive.
+- [CN6](bug-cn6-listed-chain-hides-a-header.md). A top image was copied onto a header that named another base.
+- [CN7](bug-cn7-stream-stalls-in-its-pause.md). One silent connection of a disk's copy keeps a guest paused for 30 s.
 - [CO1](bug-co1-long-pause-for-a-dead-destination.md). A paused guest waited for a dead destination for all of `--max-downtime`.
 - [CO2](bug-co2-control-connection-ignores-limits.md). Pages on the control connection ignored every bandwidth limit.
 - [CO3](bug-co3-reservation-ends-in-the-pause.md). A reservation ended 2 s into the pause.
@@ -207,6 +220,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [CO5](bug-co5-many-sources-on-a-slow-link.md). Many moves into one slow link flooded it with replacement streams.
 - [CO6](bug-co6-sigterm-leaves-a-postcopy.md). One SIGTERM ended an agent while a guest fetched from it.
 - [CO7](bug-co7-counts-stop-at-the-timeout.md). A move that completed after its postcopy timeout had false figures.
+- [CO8](bug-co8-long-frames-after-zeros.md). A run of zero pages could flood a slow link.
 - [CT1](bug-ct1-offline-move-deletes-tpm.md). An offline move through the proxy deleted a TPM's state.
 - [CT2](bug-ct2-added-host-forgets.md). A host that was added after a lost store was told to forget whom to start.
 - [CT3](bug-ct3-upgraded-host-forgets.md). An upgraded agent's empty list replaced a restored store's true one.
@@ -429,6 +443,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [M22](bug-m22-patching-host-taken-for-empty.md). A host that had VMs after its handover was taken for empty, which made a second copy.
 - [M29](bug-m29-unsent-move-stays-in-doubt.md). A move that never began stayed `in-doubt` if its VM moved again first.
 - [M33](bug-m33-morning-by-the-clock.md). The report and `rebalance back` chose moves by the clock.
+- [MX1](bug-mx1-destroyed-before-confirm.md). After a restore, a live VM was `failed`, and `vm destroy` exited with 0.
+- [MX2](bug-mx2-waiter-exits-with-2.md). A waiting command exited with 2 after it had moved VMs.
+- [MX3](bug-mx3-repeated-drain-after-upgrade.md). After an upgrade, a repeated drain dropped its `--unmovable shut-down`.
+- [MX4](bug-mx4-shut-down-before-the-upgrade.md). A domain that an agent of 0.2.0 had shut down stayed off after a restore.
+- [MX5](bug-mx5-waiters-under-an-old-leader.md). A waiting command gave the wrong exit code if 0.2.0 took the lead.
+- [MX6](bug-mx6-upgraded-in-mid-patch.md). A host that was upgraded in mid-patch was open to starts.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
@@ -478,6 +498,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RC2](bug-rc2-stale-disk-put-back.md). A stale disk was put back after a passed-on postcopy.
 - [RC3](bug-rc3-only-disk-stays-aside.md). A guest that stayed has its only disk left set aside.
 - [RC4](bug-rc4-definition-not-synced.md). A power cut after a call that was passed on left the domain defined nowhere.
+- [RD1](bug-rd1-postcopy-with-no-finish.md). A passed-on postcopy lost its guest if the destination's libvirtd was away.
+- [RD2](bug-rd2-proof-outlives-its-agent.md). A dead agent's proof barred the domain's next arrival.
+- [RD3](bug-rd3-suspend-just-before-a-fault.md). A suspend just before a fault of the source is undone.
+- [RD4](bug-rd4-killed-agent-leaves-a-tmpfs.md). An agent that was killed in Prepare left a tmpfs mounted.
+- [RD5](bug-rd5-suspend-before-perform.md). A suspend between a caller's Begin and its Perform was undone.
+- [RD6](bug-rd6-late-reply-kills-the-guest.md). A restarted libvirtd killed a guest whose disk was being copied.
+- [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md). A guest was held since its destination's libvirtd had died in precopy.
 - [RE1](bug-re1-resumed-by-hand.md). The source was resumed after the guest had run on its destination.
 - [RE2](bug-re2-old-definition-wins.md). An edit in postcopy made the destination's old definition win.
 - [RE3, RE4, RE5](bug-re3-whole-guest-called-lost.md). A guest that was saved, moved on or shut down was called lost.

@@ -132,3 +132,13 @@ That reader also changed these, which have had no second reader.
 `proxy/admission.py header` asked that a whole copy onto a header which names another disk be refused. Since [CN2](bug-cn2-whole-copy-on-an-old-base.md) a caller that is peer to peer gets a new file there, with no backing file.
 The script now asks for the same refusals of a copy of the top image, where the caller is peer to peer. Of the whole copy it asks for a refusal without `--p2p`, and otherwise for a file that lies on nothing.
 A second reader found it a little weaker. The whole copies by decant's own two ways are cases again. The refusal without `--p2p` still names only the place, and not `/var/db`.
+
+## Since a call that is passed on has no postcopy
+
+A second reader went through the tests that changed between 97772a54 and ee6b7d33. These are less strict:
+
+- `escorted.py direct`, `unanswered` and `libvirtd`, and `left-behind.py copied`, run only with the proxy of 0.2.0, since no other lets their call enter postcopy.
+- `libvirtd-restarts.py switch again` is gone, though its bug remains with that proxy.
+- `passed-on-host-lost.py` waits 120 s, not 60, and reboots its host at once. Its case `dark` leaves the host off.
+
+The lab's hosts now avoid the trigger of L21, whose own cases remain. The other tests keep their assertions.

@@ -8,7 +8,6 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - Blank files stay after a kill before Prepare. Shared UEFI variables can be left to root.
 - A network disk's connections over a Unix socket are not probed.
 - A disk's copy has 64 KiB in flight below 32 MiB/s, which was not tried over a long RTT.
-- An agent that is killed at Prepare leaves its empty tmpfs mounted (seen once).
 - A `virsh resume` that QEMU refuses, while the agent is dead, passes for a run, so the next agent skips its checks. sanlock leaves no such trace at all.
 - A record of `decant-chains` outlives its domain's departure, and may refuse a later `virsh migrate`. The check for a blank device may miss writes through a device below it.
 - An idle NFS client drops its connection, so its server may be called drained.
@@ -27,6 +26,11 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - A leader of f0f1ece6 would list a vanished domain as `failed`.
 - Under the proxy a guest may wait for ever for a source that has rebooted and starts no agent.
 - `vm set` gives parameters to a server of Nova's that is shut off, and they later block its drain. The blocker names the remedy.
+- A failed passed-on call without `--p2p`, a restart of libvirtd, and `virsh destroy` within 0.3 s left no autostart (2 runs of 2).
+- A passed-on call whose held copy was discarded stays `in-doubt` in the report.
+- When etcd was put back within the leader's lease, with the controllers left running, the leader did not notice for 60 s.
+- A restore that a leader of 0.2.0 notices marks no gap in the history. `host remove` and `host add` reopen a host that a restore has closed.
+- `virsh create` probably bypasses the start blocker. A thawed agent may restore an autostart that an operator had disabled.
 
 ## Tests
 
