@@ -2,7 +2,7 @@
 
 OUT := ../target/guests
 
-all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/linux.initrd
+all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/linux.initrd $(OUT)/orphaned-locks.so
 
 $(OUT)/metal.elf: PROGRAM := metal/work.c
 $(OUT)/replay.elf: PROGRAM := metal/replay.c
@@ -11,6 +11,11 @@ $(OUT)/metal.elf $(OUT)/replay.elf: $(wildcard metal/*)
 	$(CC) -O2 -Wall -Wextra -ffreestanding -nostdlib -static -fno-pie -no-pie -mgeneral-regs-only \
 		-fno-stack-protector -fcf-protection=none -fno-asynchronous-unwind-tables \
 		-Wl,--build-id=none,--no-warn-rwx-segments -T metal/layout.ld metal/start.S $(PROGRAM) -o $@
+
+# For the libvirtd that starts them.
+$(OUT)/orphaned-locks.so: orphaned-locks.c
+	mkdir -p $(OUT)
+	$(CC) -O2 -Wall -Wextra -shared -fPIC $< -o $@
 
 # Also makes linux.kernel.
 $(OUT)/linux.initrd: linux/build linux/init

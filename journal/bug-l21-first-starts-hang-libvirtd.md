@@ -46,3 +46,4 @@ Only Debian 12 has hung without that help. An agent's calls give libvirtd more o
 
 **libvirt 12.8 refuses the agent's call,** so there a fresh libvirtd's first start can still hang, and the agent then fails it after 10 s. [A test met that.](flaky-tests.md#a-first-start-under-debian-testing)
 A lockspace directory in `qemu-lockd.conf` has libvirtd call virtlockd as it starts, in any version. The lab's hosts have one.
+Under Debian testing any start can also hang on a third lock, in `g_source_add_poll`: 2 of about 3,000 did so in a loop, if the one that was not traced is counted.

@@ -125,10 +125,16 @@ The destination now reads the header before any QEMU starts, so the caller gets 
 ## A first start under Debian testing
 
 In `a_guest_that_is_resumed_by_hand_…_under_debian_testing` the first `virsh start` got "Process exited prior to exec", 10 s after the agents had started. That is when an agent ends [a child of libvirtd that hangs](bug-l21-first-starts-hang-libvirtd.md).
-We suspected a healthy child, but one with a single thread that waits on a futex for 5 s is not. The cause is that libvirt 12.8 refuses the call by which the lab and the agent keep children from GLib's type lock.
+We suspected a healthy child, but one with a single thread that waits on a futex for 5 s is not. One way to it is that libvirt 12.8 refuses the call by which the lab and the agent keep children from GLib's type lock.
 With `type-lock.c`, the first child took that lock under Debian testing, and not under Debian 13. So every test under testing was open to this, at each start of a libvirtd.
 
 The lab's libvirtd now has a lockspace to register as it starts. With that no child took the lock.
+
+That was not enough. Of about 4,400 starts in a loop, beside other calls, two hung, both under Debian testing and with that lockspace. The one that was traced waited in `g_source_add_poll`, for a lock that any thread takes to free a `GMainContext`.
+No call can keep a child from that lock, or from the one that hung Debian 12, and a run of the tests makes hundreds of starts.
+
+So the lab's libvirtd loads `guests/orphaned-locks.c`, with which a child takes over a lock that nobody is left to release. It does nothing else.
+With either lock held at each fork, the first start hung without it: under all three suites for the mutex, and under testing for the other. With it, none of 73 did. The scripts that test L21 do not load it.
 
 ## An order that was given twice
 

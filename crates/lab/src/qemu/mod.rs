@@ -175,7 +175,12 @@ pub(crate) fn build_images() -> Result<PathBuf> {
     let (mut make, sources) = (Command::new("flock"), root.join("guests"));
     make.arg(&sources).args(["make", "-sC"]).arg(&sources).stdout(std::io::stderr());
     ensure!(make.status()?.success(), "cannot build the guests in {}", sources.display());
-    Ok(root.join("target/guests").canonicalize()?)
+    built_images()
+}
+
+/// The same, once [`build_images`] has run.
+pub(crate) fn built_images() -> Result<PathBuf> {
+    Ok(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/guests").canonicalize()?)
 }
 
 pub(crate) fn lay_network(testbed: &Testbed) -> Result<()> {

@@ -11,7 +11,7 @@ use anyhow::Result;
 use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
 
 use super::{Daemon, Options};
-use crate::qemu::poll;
+use crate::qemu::{built_images, poll};
 use crate::sandbox::DIRECTORY;
 
 /// The user and group that Debian gives QEMU.
@@ -117,8 +117,11 @@ impl Libvirtd {
         if !has("fallback_uri") && !has("proxy_socket") {
             Self::guard_against_peers(etc, options)?;
         }
+        let libvirtd = daemon("libvirtd", &["--listen"])?;
+        let library = built_images()?.join("orphaned-locks.so");
+        libvirtd.set_variable("LD_PRELOAD", &library.to_string_lossy());
         Ok(Self {
-            daemon: daemon("libvirtd", &["--listen"])?,
+            daemon: libvirtd,
             locks: daemon("virtlockd", &[])?,
             proxy: has("proxy_socket").then(proxy).transpose()?,
         })
