@@ -64,7 +64,7 @@ Here the ranges overlap in every row.
 - **The store's writes on a real disk.** `scale` keeps etcd's data on a tmpfs, so a write's flush costs nothing there.
 - A whole rollout, or more than 1,000 hosts.
 - Moves by QEMU's stream, through the proxy or under OpenStack; network disks and TPMs; real memory; other link rates.
-- Any commit after 834272db, which is below.
+- Any commit after bea16fcc, which is below.
 
 ## At 64c33644
 
@@ -139,3 +139,41 @@ The small domains' grew by 15 ms in the first turn, much as at 64c33644. In the 
 - **The first large drain of f0f1ece6** was stopped at a limit of 80 s, set-up included. Every drain that ended reported `ok`.
 - **Every run with local disks** was stopped at a limit of 40 s, before the lab's final checks, and the last was left out for lack of time. Only the second of 834272db finished a third move. That paused for 141 ms, within f0f1ece6's range.
 - **The sync and the `statvfs` were not timed alone.** The figures compare all 218 commits at once. Nor was it checked that a sync reaches a real disk on the lab's hosts.
+
+## At bea16fcc
+
+This commit has [a bound on batches of pages that shrink](bug-co8-long-frames-after-zeros.md) (8bd0bbbf), and three more fixes near a domain's pause (963afddf, 8e066ea8, 64a9708b).
+The machines were of the same kind, one for the workloads and one for the drains. Each commit, with its own lab, ran three times in turn after one warm-up. Every command reported `ok`.
+
+**The result.** **A guest of touched zeros takes 16 to 28 s to move, where it took 0.5 s. With 1% data it takes five times as long.** The other workloads show no clear cost in time.
+A drain of small domains takes 0.7 to 1.0 s longer, and a drain's end about 80 ms longer, much as at 834272db. The domains' median pause may be 4 to 10 ms longer, but the ranges overlap.
+
+The two guests of zeros are `quiet-1g.toml` with links of 10 Gbit/s, no group of threads, `memory_mib = 4096`, `zero_touched = true`, and a `zero_share` of 1.0 or 0.99.
+Each cell has the three turns in order.
+
+| | figure | f0f1ece6 | bea16fcc |
+| --- | --- | --- | --- |
+| The workloads' machine | wait for the host's cores, s | 136, 28, 21 | 130, 72, 3.3 |
+| `host.toml` | time, s | 11.90, 9.14, 9.16 | 12.56, 10.18, 8.98 |
+| | median pause, ms | 10.0, 4.2, 3.6 | 7.2, 4.2, 3.3 |
+| | CPU, s for each GiB | 4.34, 2.96, 3.02 | 4.99, 3.93, 2.71 |
+| `quiet-1g.toml` | time, s | 0.457, 0.423, 0.444 | 0.456, 0.451, 0.463 |
+| | pause, ms | 3.4, 2.7, 2.5 | 4.0, 3.9, 3.1 |
+| `zeros.toml`, at 1 Gbit/s | time, s | 9.03, 8.85, 8.89 | 8.89, 9.15, 9.00 |
+| 4 GiB, only zeros | time, s | 0.49, 0.50, 0.45 | **18.0, 28.5, 16.3** |
+| | sent, MB | 1.5, 1.5, 1.5 | 27.9, 31.4, 26.2 |
+| 4 GiB, 1% data | time, s | 0.45, 0.49, 0.40 | **2.35, 2.29, 2.34** |
+| The drains' machine | wait for the host's cores, s | 12, 0.3, 0.1 | 0.3, 1.2, 0.4 |
+| Small domains | time, s | 2.74, 2.69, 2.53 | 3.70, 3.40, 3.44 |
+| | median pause, ms | 26.6, 43.7, 33.4 | 59.0, 43.0, 40.8 |
+| | worst pause, ms | 38, 63, 67 | 92, 63, 48 |
+| | end, ms | 210, 218, 210 | 304, 295, 294 |
+| Large domains | time, s | 11.06, 10.29, 9.89 | 11.78, 10.20, 10.02 |
+| | median pause, ms | 63.2, 49.1, 42.2 | 64.4, 52.8, 50.0 |
+| | worst pause, ms | 106, 104, 59 | 87, 68, 69 |
+| | end, ms | 216, 215, 212 | 296, 297, 290 |
+
+- **The workloads' machine was short of processor time**, and `host.toml` follows that wait, so a cost of a tenth could hide there. The pause of `quiet-1g.toml` was 0.6 to 1.2 ms longer in each turn, though its ranges overlap.
+- **The wait does not explain the zeros.** The least disturbed run took 16.3 s. The warm-up of bea16fcc took 5.6 s, so the figure varies widely.
+- **The bound is the likely cause**, since it grows with the bytes that a path has carried, and zeros take few. It was not timed alone: the figures compare all 250 commits at once.
+- **No domain had a local disk, checkpoints or UEFI variables**, which are what 8e066ea8 and 64a9708b concern.
