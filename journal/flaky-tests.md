@@ -170,3 +170,9 @@ Each VMM that libvirt or an agent starts has a session, while all the tests and 
 | a session of its own | 6, 12 |
 
 The emulated machine now has its own session, which needs no privilege. No limit has changed.
+
+## A loss that both releases counted
+
+`a_fleet_of_the_last_release_is_upgraded_…` found "too many failed hosts and lost VMs: 3" after the controller's upgrade, where it had been 2. It kills the old controller as soon as two copies are held.
+By its code, 0.2.0 stores the count at once, and marks the move only with its next batch of events. Killed between the two, it leaves a store that is the same as one with a loss that nobody has counted.
+The next leader must count that, or it could miss a lost VM; the worst that follows is a pause one failure early. The test now waits for both events before the kill, and asserts what it did.

@@ -240,6 +240,14 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
         ensure!(hosts.contains(&("b".into(), false)), "{hosts:?}");
         Ok(())
     })?;
+    // That release stores its count of a loss first, and that it has counted it only with the move's event.
+    rig.retry("both ends to be stored", || {
+        let events = testbed.insist(async |api| api.events().await)?;
+        let ends = Vec::from_iter(events.iter().filter_map(|it| it.kind.as_end()));
+        let has_ended = |id| ends.iter().any(|it| it.migration == id);
+        ensure!(has_ended(engines_move) && has_ended(streams_move), "{ends:?}");
+        Ok(())
+    })?;
     Ok(boot)
 }
 
