@@ -20,4 +20,7 @@ A bound by the latest rate was tried first. A shaper's burst made that up to 250
 | only zeros | 0.8 to 1.2 s | 3.6 to 4.8 s |
 | 1% data | 0.5 to 0.7 s | 1.1 to 3.2 s |
 
+[On a quiet machine](cost-of-the-fixes.md) the zeros took 18 s, against 0.5 s in f0f1ece6. By the code that cost ends once a path has carried 32 MiB, so we kept the fix.
+Letting zero pages earn long frames would end the cost, and bring the flood back after any longer run of them.
+
 **Tests.** `a_shapers_burst_earns_no_long_frames` and `a_path_that_carries_much_bears_long_frames_unless_it_is_found_slow` hold the bound. The flood itself needs a race, so no test of whole hosts shows it each time.
