@@ -176,3 +176,7 @@ The emulated machine now has its own session, which needs no privilege. No limit
 `a_fleet_of_the_last_release_is_upgraded_…` found "too many failed hosts and lost VMs: 3" after the controller's upgrade, where it had been 2. It kills the old controller as soon as two copies are held.
 By its code, 0.2.0 stores the count at once, and marks the move only with its next batch of events. Killed between the two, it leaves a store that is the same as one with a loss that nobody has counted.
 The next leader must count that, or it could miss a lost VM; the worst that follows is a pause one failure early. The test now waits for both events before the kill, and asserts what it did.
+
+## A reply that overtook a poll's
+
+`a_caller_that_polls_hears_of_a_cancel_before_its_call_returns` once got the call's reply first. The poll forgot the job before it replied, and that is what the cancelled call waits for. It now replies first.

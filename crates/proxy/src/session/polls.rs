@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::MigrationId;
+use decant_api::proxy::Outcome;
 use decant_libvirt::message::Message;
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{JobStats, Parameter, Uuid};
@@ -47,11 +48,18 @@ impl Session {
             if status.progress.is_streamed && status.outcome.is_none() && has_job(&reply) {
                 return this.caller.send(&reply, &[]);
             }
+            // A cancelled call is answered as soon as its job is forgotten, which must follow this reply.
+            let is_cancelled = status.outcome == Some(Outcome::Cancelled);
+            if is_cancelled {
+                this.reply(&reply, 0, encode(&status));
+            }
             if status.outcome.is_some() {
                 this.polled.lock().remove(&domain);
                 this.forget(domain, &job);
             }
-            this.reply(&reply, 0, encode(&status));
+            if !is_cancelled {
+                this.reply(&reply, 0, encode(&status));
+            }
         });
     }
 
