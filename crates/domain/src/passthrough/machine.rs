@@ -356,7 +356,9 @@ impl Passage {
         (here, there): (Here, There),
         (action, answer): (Action, Option<Answer>),
     ) -> Option<Fate> {
-        let has_stayed = action == Action::Keep || self.has_ended_here(here, there);
+        // A domain that is booted here is kept too, wherever its guest has been.
+        let has_stayed = (action == Action::Keep || self.has_ended_here(here, there))
+            && (here.is_resumable() || self.exit == Exit::Unsent || self.never_ran(there));
         let has_died = !here.is_resumable() && matches!(self.exit, Exit::Died | Exit::Unsent);
         // The caller's own Confirm has ended the copy.
         let has_left = (self.exit, self.reply, self.verdict) == (Exit::Left, Some(true), None);
@@ -435,10 +437,17 @@ impl Passage {
             }
             // The guest may have moved on. Autostart would then boot a second copy.
             _ if self.has_left(here) || here == Here::Migrated => Action::Forget,
-            There::NeverRan | There::EndedUnused => Action::Keep,
-            // A destination that has rebooted has forgotten a guest that ran there.
-            There::Absent if self.is_prompt && !self.was_paused => Action::Keep,
+            _ if self.never_ran(there) => Action::Keep,
             _ => self.for_autostart_in_doubt(),
+        }
+    }
+
+    fn never_ran(&self, there: There) -> bool {
+        match there {
+            There::NeverRan | There::EndedUnused => true,
+            // A destination that has rebooted has forgotten a guest that ran there.
+            There::Absent => self.is_prompt && !self.was_paused,
+            _ => false,
         }
     }
 

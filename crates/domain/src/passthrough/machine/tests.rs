@@ -338,3 +338,15 @@ fn a_guest_is_reported_lost_only_if_it_died_here_and_in_doubt_if_its_copy_is_hel
         },
     );
 }
+
+#[test]
+fn a_held_copy_that_is_destroyed_stays_in_doubt_though_the_domain_is_booted_here() {
+    for there in [Stopped, Absent, Silent] {
+        let mut passage = Passage::new(BLOCKED);
+        passage.on_reply(false);
+        assert_eq!(step(&mut passage, Sent, Absent, NOW).0, Hold);
+        passage.on_event(Lifecycle::Ended);
+        let decision = passage.decide(Restarted, there, LATE);
+        assert_eq!(passage.fate((Restarted, there), decision), Some(Fate::InDoubt), "{there:?}");
+    }
+}
