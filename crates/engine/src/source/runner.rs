@@ -498,6 +498,7 @@ impl Runner {
         if self.is_streamed() && flow.is_held() && self.guest().vmm.is_suspended() {
             flow.begin_handover(true);
         }
+        self.progress.on_relayed(self.dialer.acknowledged_bytes());
         let readings = Readings {
             has_unacknowledged: outbox.is_some_and(Outbox::has_unacknowledged),
             is_preempted: flow.is_held(),

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
@@ -17,9 +18,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream that has sent the guest's memory and disks this many times over does not converge.
 const MAX_PASSES: u64 = 20;
 
-/// What a stream last did, and when. `None` unless one runs.
+/// What a stream last did, and when, while one runs.
 #[derive(Default)]
-pub struct Progress(Mutex<Option<(Stage, Instant)>>);
+pub struct Progress {
+    latest: Mutex<Option<(Stage, Instant)>>,
+    relayed_bytes: AtomicU64,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -28,6 +32,15 @@ enum Stage {
 }
 
 impl Progress {
+    /// Takes what the relay has delivered so far. QEMU gives no figures in its pause, however long.
+    pub fn on_relayed(&self, bytes: u64) {
+        if self.relayed_bytes.swap(bytes, Ordering::Relaxed) < bytes
+            && let Some((_, since)) = &mut *self.latest.lock()
+        {
+            *since = Instant::now();
+        }
+    }
+
     /// For how long a stream that has yet to send has been set up.
     pub fn setup(&self) -> Duration {
         self.time_in(Stage::Setup)
@@ -39,7 +52,7 @@ impl Progress {
     }
 
     fn time_in(&self, stage: Stage) -> Duration {
-        self.0.lock().filter(|it| it.0 == stage).map_or(Duration::ZERO, |it| it.1.elapsed())
+        self.latest.lock().filter(|it| it.0 == stage).map_or(Duration::ZERO, |it| it.1.elapsed())
     }
 }
 
@@ -56,7 +69,7 @@ pub fn run(
     flow.set_cap(None);
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);
     let (watched, guest_there, shared) = (dialer.clone(), guest.clone(), progress.clone());
-    *progress.0.lock() = Some((Stage::Setup, Instant::now()));
+    *progress.latest.lock() = Some((Stage::Setup, Instant::now()));
     // A query can wait for the VMM, and must not lengthen the pause.
     decant_threads::spawn("watch-stream", move || {
         while outcome.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
@@ -66,7 +79,7 @@ pub fn run(
         }
     })?;
     let sent = sender(guest).send(&invitation, address);
-    progress.0.lock().take();
+    progress.latest.lock().take();
     drop(done);
     let sent = sent?;
     // A controller works the downtime out from this, until it has the source's own figure.
@@ -82,7 +95,7 @@ fn watch(dialer: &Dialer, sender: &dyn StreamSender, progress: &Progress) -> Res
     let Dialer { this, flow, .. } = dialer;
     let Some(figures) = sender.poll()?.filter(|it| it.sent > 0) else { return Ok(()) };
     flow.set_remaining(figures.remaining);
-    let mut latest = progress.0.lock();
+    let mut latest = progress.latest.lock();
     let Some(latest) = latest.as_mut() else { return Ok(()) };
     if this.stats(|stats| show(figures, stats)) {
         *latest = (Stage::Sending, Instant::now());
@@ -120,6 +133,17 @@ mod tests {
     fn sending_the_guest_20_times_over_ends_a_stream() {
         let is_over = |sent| is_endless(StreamFigures { sent, total: 128, ..Default::default() });
         assert_eq!([20 * 128, 20 * 129].map(is_over), [false, true]);
+    }
+
+    #[test]
+    fn a_stream_that_gives_no_figures_is_idle_only_while_its_relay_delivers_nothing() {
+        let (progress, began) = (Progress::default(), Instant::now() - POLL_INTERVAL);
+        let is_progress = |bytes| {
+            *progress.latest.lock() = Some((Stage::Sending, began));
+            progress.on_relayed(bytes);
+            *progress.latest.lock() != Some((Stage::Sending, began))
+        };
+        assert_eq!([5, 5, 6].map(is_progress), [true, false, true]);
     }
 
     #[test]
