@@ -24,7 +24,7 @@ Whoever wants libvirt's has libvirtd's own socket, with none of decant's checks.
 | --- | --- | --- |
 | CA1 | A second call for the domain, which was refused, displaced the proxy's note of the first. That could then not be forced. | Fixed: such notes are kept apart (`a_request_for_postcopy_lifts_the_downtime_limit_until_libvirts_own_move_ends`). If its caller or its proxy has gone, only `virsh migrate-setmaxdowntime` forces a move. |
 | CA2 | QEMU answers nothing in its pause. In one of over 30 s, Nova's poll timed out behind the agent's, and Nova recorded an error for a guest that moved. | Fixed: the proxy answers that the job goes on (`a_poll_that_times_out_in_libvirts_own_move_is_told_that_it_goes_on`). |
-| CA3 | If the destination is lost in the pause and stays off, QEMU waits in its write, and takes no abort. Any pause could meet this, but a forced one is long. | Open, with no attempt. `proxy/passed-on-host-lost.py destination dark` is expected to fail. |
+| CA3 | If the destination is lost in the pause and stays off, QEMU waits in its write, and takes no abort. Any pause could meet this, but a forced one is long. | [Fixed](bug-ca3-destination-lost-in-the-pause.md). |
 
 **What stays.** An upgrade does not restart the proxy, so an agent can meet a proxy of 0.2.0, which keeps the flag. A passage therefore still knows postcopy, and its tests run with that proxy. Until its restart it has the five bugs' open parts.
 

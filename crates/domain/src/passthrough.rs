@@ -16,6 +16,7 @@
 mod arrival_stage;
 mod late_reply;
 mod machine;
+mod pause_watch;
 mod reception;
 pub(crate) mod record;
 mod source_copy;
@@ -23,6 +24,7 @@ mod source_copy;
 pub use self::arrival_stage::ArrivalStage;
 pub use self::late_reply::take_late_reply;
 pub use self::machine::{Action, Answer, Autostart, Fate, Here, Passage, Terms, There, Verdict};
+pub use self::pause_watch::{peers_of, watch_pause};
 pub use self::reception::Reception;
 pub use self::record::Record;
 pub use self::source_copy::SourceCopy;

@@ -1,7 +1,9 @@
 //! What the next agent needs to know of a passed-on migration.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use decant_api::MigrationId;
@@ -61,6 +63,9 @@ pub struct Record {
     /// Of the files that the destination shares.
     #[serde(default)]
     pub disk_owners: Vec<DiskOwner>,
+    /// What its QEMU was connected to before the call, such as storage servers, if that is known.
+    #[serde(default)]
+    pub earlier_peers: Option<BTreeSet<SocketAddr>>,
     /// The domain's own downtime limit, which the proxy lifts if the caller asks for postcopy.
     #[serde(default)]
     pub max_downtime_ms: Option<u64>,

@@ -195,6 +195,7 @@ impl Admission<'_> {
             is_live: call.is_live,
             stays_paused: call.stays_paused,
             was_never_held: true,
+            earlier_peers: passthrough::peers_of(domain),
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Arrival, GrantedArrival};
 use decant_domain::passthrough::{
-    Action, Answer, Error, Here, Passage, Record, SourceCopy, There, take_late_reply,
+    Action, Answer, Error, Here, Passage, Record, SourceCopy, There, take_late_reply, watch_pause,
 };
 use decant_http::AgentClient;
 use parking_lot::MutexGuard;
@@ -53,6 +53,9 @@ pub fn spawn(passages: &Arc<Passages>, open: Arc<OpenPassage>, copy: Option<Sour
             }
         });
     }
+    let watched = open.clone();
+    decant_threads::BACKGROUND
+        .run("pause-watch", move || watch_pause(&watched.record, || watched.passage().is_over()));
     let (passages, began) = (passages.clone(), Instant::now());
     let mut runner = Runner {
         passages,
