@@ -186,6 +186,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
 - [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
 - [C25](bug-c25-awaited-page-comes-late.md). With one connection left, a guest waited over 3 s for a page.
+- [CA3](bug-ca3-destination-lost-in-the-pause.md). A guest stays paused for 15 minutes if its destination is lost in the pause of a passed-on call.
+- [CA4](bug-ca4-long-pause-of-a-stream.md). A move by QEMU's stream fails if its pause lasts over 30 s.
+- [CA5](bug-ca5-false-fate-of-a-held-copy.md). A guest that ran on its destination is reported as `stayed` or `lost`.
 - [CH1 to CH5](bug-ch1-chains-that-were-not-checked.md). A copy could still lie on the wrong chain.
 - [CH6](bug-ch6-config-drive-in-local-directories.md). A config drive in `local_directories` was not sent.
 - [CH7](bug-ch7-unmounted-disk-never-put-back.md). A disk that was set aside stayed so, if it was not mounted at the verdict.
