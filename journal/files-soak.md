@@ -47,3 +47,8 @@ Each is of 63 moves, which take about 10 minutes on a machine that is busy with 
 **The soak's own mistakes.** The logs that tell where a guest ran were at first not mounted, so it resumed a stale copy itself; a new domain now proves that log. Its bystanders once had autostart, and changed their own files.
 It took for hung a guest that `virsh managedsave` had saved in the pause, and the held copy of a passed-on call, which no report shows. It did not wait for the checkpoints that a restarted agent hands over after such a call.
 Its hosts had no `decant` for the hook `decant-chains` to run. And it did not rename a source's files back when only a destination that had lost power could have known that the guest never ran there.
+
+## At 0954467c
+
+Five of eight fresh seeds passed their 63 moves, and each of the others had one wrong move. Seed 867327 found [SO7](bug-so7-resumed-source-leaves-a-copy.md).
+In 144527 and 619794 the destination's libvirtd was killed in the pause of a passed-on call, and the source held its copy until it was resumed. That is what is left of [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md).
