@@ -6,7 +6,7 @@
 
 **Cause.** A destination in doubt keeps the definition, since its disks may be the newest. Nothing tells it how the operator has decided.
 
-**Still open.** One fix was built and run: such a destination set the definition aside. That ended this bug, and brought back AR3: once the source's copy was discarded, no host had a definition.
+**Still open.** One fix was built and run: such a destination set the definition aside. That ended this bug, and brought back [AR3](bug-ar3-no-definition-in-doubt.md): once the source's copy was discarded, no host had a definition.
 To end both, the destination must refuse starts until it has heard the operator's verdict, from the source or on its own host. That was not built.
 
 **Test.** `libvirt/resumed-source-leaves-a-copy.sh` is expected to fail.

@@ -12,3 +12,14 @@ Five testers who wrote none of the code ran these at a load of 50 to 130.
 
 The record judged 102 promises: 93 held, many only in part, and 9 were broken. It ran on Debian 13 alone, with no full disk, TPM, checkpoint or canary.
 It also saw 48 of one host's refusals reach the audit trail, where the docs say 20: those in flight together all count as early.
+
+## The same record at 7dc3fc3b, after the last fix
+
+The first tester's recorder and checker ran again, unchanged, on seed 731905. No tester read the result.
+The controller's record, the API, the rollouts, two profiles of the history and the outsider's `all`, `storm` and `silences` held. The proxy's record had 48 moves under 16 faults, and four breaches:
+
+- A suspend in the pause of a passed-on call was undone, which is A13.
+- **RD8,** twice: virsh's `--timeout-suspend` paused the guest while the source's agent was down, the move failed, and the guest stayed paused. No fix was tried, and it has no test.
+- One "lost" VM was the harness's doing. It had pressed the power button of that paused guest, which shut down once it was resumed.
+
+At 0954467c, 120 of the 128 scripts of the round's first finds ended with OK. CO4 and CO5 showed their bugs, and those of A14, F22 and PX7 failed their set-ups, since decant refuses sooner than they expect.
