@@ -508,6 +508,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RD5](bug-rd5-suspend-before-perform.md). A suspend between a caller's Begin and its Perform was undone.
 - [RD6](bug-rd6-late-reply-kills-the-guest.md). A restarted libvirtd killed a guest whose disk was being copied.
 - [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md). A guest was held since its destination's libvirtd had died in precopy.
+- [RD8](bug-rd8-forced-guest-stays-paused.md). A guest that was paused to force its move stays paused if the agent is down.
 - [RE1](bug-re1-resumed-by-hand.md). The source was resumed after the guest had run on its destination.
 - [RE2](bug-re2-old-definition-wins.md). An edit in postcopy made the destination's old definition win.
 - [RE3, RE4, RE5](bug-re3-whole-guest-called-lost.md). A guest that was saved, moved on or shut down was called lost.

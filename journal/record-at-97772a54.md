@@ -11,7 +11,7 @@ Five testers who wrote none of the code ran these at a load of 50 to 130.
 | The fixes of passed-on calls, at ee6b7d33 | Short forced moves, with and without `--p2p`. A hang-up, or the proxy's death, cancelled the move. | CA1 to CA5 |
 
 The record judged 102 promises: 93 held, many only in part, and 9 were broken. It ran on Debian 13 alone, with no full disk, TPM, checkpoint or canary.
-It also saw 48 of one host's refusals reach the audit trail, where the docs say 20: those in flight together all count as early.
+It also saw 48 of one host's refusals reach the audit trail, where the docs said 20: those in flight together all count as early.
 
 ## The same record at 7dc3fc3b, after the last fix
 
@@ -19,7 +19,10 @@ The first tester's recorder and checker ran again, unchanged, on seed 731905. No
 The controller's record, the API, the rollouts, two profiles of the history and the outsider's `all`, `storm` and `silences` held. The proxy's record had 48 moves under 16 faults, and four breaches:
 
 - A suspend in the pause of a passed-on call was undone, which is A13.
-- **RD8,** twice: virsh's `--timeout-suspend` paused the guest while the source's agent was down, the move failed, and the guest stayed paused. No fix was tried, and it has no test.
+- [RD8](bug-rd8-forced-guest-stays-paused.md), twice.
 - One "lost" VM was the harness's doing. It had pressed the power button of that paused guest, which shut down once it was resumed.
 
 At 0954467c, 120 of the 128 scripts of the round's first finds ended with OK. CO4 and CO5 showed their bugs, and those of A14, F22 and PX7 failed their set-ups, since decant refuses sooner than they expect.
+
+At 7dc3fc3b `make demo` passed, `vm check` gave the engine 28 of the 31 domains, and a million simulated runs from seed 545636940538 broke no promise.
+`make openstack` made its 20 moves, and then failed at a load of 60: Nova's scheduler found no host for the next server. That was not traced. With one move in place of 20, it passed, with both moves of a local disk. Its drains were not run.
