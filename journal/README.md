@@ -273,6 +273,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [FL5](bug-fl5-back-misses-a-silent-host.md). `rebalance back` exits with 0, and the VM is on a host that fell silent in the drain.
 - [FL6](bug-fl6-back-loses-a-vm.md). `rebalance back` loses a VM, and exits with 0.
 - [FL7](bug-fl7-domain-leaves-for-a-silent-host.md). A domain that `virsh` moves to a silent host is not listed.
+- [GD1](bug-gd1-data-file-in-a-later-header.md). A data file in a later header gives a guest a file of its destination.
+- [GD2](bug-gd2-neighbours-shared-file.md). An arriving domain can empty another domain's shared file.
+- [GD3](bug-gd3-entity-in-the-log.md). A password that looks like an entity reaches the proxy's log.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
 - [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.
 - [GU3](bug-gu3-revoked-operator-obeyed.md). A controller that was down obeys a revoked operator.

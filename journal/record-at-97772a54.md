@@ -26,3 +26,5 @@ At 0954467c, 120 of the 128 scripts of the round's first finds ended with OK. CO
 
 At 7dc3fc3b `make demo` passed, `vm check` gave the engine 28 of the 31 domains, and a million simulated runs from seed 545636940538 broke no promise.
 `make openstack` made its 20 moves, and then failed at a load of 60: Nova's scheduler found no host for the next server. That was not traced. With one move in place of 20, it passed, with both moves of a local disk. Its drains were not run.
+
+At edb094b3 a sixth tester ran variants against the fixes of GU1 to GU4, GU10, GU11 and L4, and the first scripts of GU5, GU9 and LA2. That found GD1 to GD3.

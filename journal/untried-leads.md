@@ -15,6 +15,7 @@ Testers and fixers came on these by reading, or saw them once. None has a test.
 - Kills leave a bitmap `decant-written` or a node `decant-sample-*` in QEMU until the next move. A destination's next agent stops no NBD server that was left.
 - A `<readonly/>` network disk that another guest writes may fail the comparison of samples.
 - An agent that is killed as it compares blocks before a passed-on call may leave its NBD server in the running QEMU, until the next move.
+- From a source that is not trusted, a `<serial type='file'>` in `/var/log/libvirt/qemu` is refused, and so are qcow2 variables with the raw template that libvirt fills in (each seen once).
 
 ## The proxy and the controller
 
