@@ -23,6 +23,7 @@ mv "%{buildroot}/usr/share/zsh/vendor-completions" "%{buildroot}/usr/share/zsh/s
 
 %post
 systemd-sysusers decant.conf
+/usr/share/decant/upgrade-config /etc/decant/agent.toml
 [ -d /run/systemd/system ] || exit 0
 systemctl daemon-reload
 # libvirt looks for hooks only as it starts or reloads. A reload touches no domain.

@@ -61,7 +61,7 @@ class Host(rig.Host):
             self.kill("agent")
         self.has_proxy = has_proxy
         settings = self.settings if has_proxy else re.sub("proxy_socket.*\n", "", self.settings)
-        (self.root / "agent.toml").write_text(settings + "fallback_uri = 'qemu+tcp://{host}/system'\n" * trusts_peers)
+        (self.root / "agent.toml").write_text(settings + "trust_peers = true\n" * trusts_peers)
         self.revive()
 
     def revive(self) -> None:

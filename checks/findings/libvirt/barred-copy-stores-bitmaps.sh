@@ -4,7 +4,6 @@
 # So the guest must not run on b. It must go on at a, with its data and its bitmap.
 #   late       the bitmap is made after the proof
 #   passed-on  the proxy would leave the move to libvirt, and must refuse it
-#   released   b has the last release, which would not notice, so the move must be refused
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
@@ -25,13 +24,7 @@ if [ ${#PASSED_ON[@]} != 0 ]; then
     { grep -q 'no lock that both hosts see' "$W/outcome" && runs a web; } || bug "libvirt may move it, and a's copy then write its image"
     fine "the call is refused"
 fi
-[ "$1" != released ] || use_last_release b
 fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$1" = released ]; then
-    migrate web b
-    { grep -q 'upgrade decant' "$W/outcome" && runs a web; } || bug "it may move to a host that checks no bitmap"
-    fine "the move is refused"
-fi
 # The job, which keeps the resume from QEMU, is lost only with libvirtd.
 add='{"execute":"block-dirty-bitmap-add","arguments":{"node":"libvirt-1-format","name":"one","persistent":true}}'
 [ "$1" != late ] || echo "303: nsenter -t ${INIT[a]} -m virsh -q qemu-monitor-command web '$add'" >"$W/steps"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# destination-adds.sh smack [fallback] | selinux dry-run
+# destination-adds.sh smack | selinux dry-run
 # b's libvirt adds something to an arriving domain that the engine does not move. The source cannot know that.
 # The real thing needs another kernel, so a relay adds the label.
 . "$(dirname "$0")/lib/hosts.sh"
@@ -12,19 +12,16 @@ smack|selinux) label="<seclabel type='dynamic' model='$1' relabel='yes'/>"
 *) fail "which?" ;;
 esac
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" append "$label" &
-[ "$2" = fallback ] || engine_only
 boot a web; fleet a b; await 60 listed web || fail "web is not listed"
 # Under SELinux the engine's library goes in /usr, which is read-only on these hosts.
 why=$1; [ "$1" != selinux ] || why='cannot write /usr/lib/decant'
-is_foreseen() { decant host drain a --dry-run 2>&1 | grep -q "^web cannot leave.*$why"; }
-[ "$2" != dry-run ] || ! await 10 is_foreseen "$1" || fine "the dry run says that it cannot move"
-timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
-if runs b web; then
-    decant migration list --json | jq -e 'any(.. | .engine?; . == "libvirt")' >/dev/null || bug "the engine moved the guest to a QEMU with $1"
-    fine "libvirt moved it"
+if [ "$2" = dry-run ]; then
+    is_foreseen() { decant host drain a --dry-run 2>&1 | grep -q "^web .*libvirt, because.*$why"; }
+    await 10 is_foreseen || bug "the first dry run promised the engine a move that is refused"
+    fine "the dry run says that the engine cannot move it"
 fi
-grep -q "as this host runs it, .*$1" "$W/said" && runs a web || fail "the move failed in another way"
-[ "$2" != fallback ] || bug "the guest stays, though libvirt could move it"
-await 20 is_foreseen "$1" || bug "dry runs go on promising the move"
-[ "$2" != dry-run ] || bug "the first dry run promised a move that is refused"
-fine "b refused it, and said why"
+timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
+runs b web || bug "the guest stays, though libvirt could move it"
+decant migration list --json | jq -e 'any(.. | .engine?; . == "libvirt")' >/dev/null || bug "the engine moved the guest to a QEMU with $1"
+grep -q "as this host runs it, .*$1" "$W/said" || bug "nothing says why"
+fine "b refused the engine, and said why"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # fallback-qcow2-on-lun.sh [qemu9|lazy|refused] [file]: libvirt's own migration of a domain with a checkpoint, whose qcow2 image is on a LUN, where no lock
 # reaches the other host. Both QEMUs have the image open, and the one that loses must not write it as it ends.
-# b's agent stands still while its QEMU gets the last page, and until the guest has written on a again. qemu9 has no bar.
+# b's agent stands still once its QEMU has the last page, and until the guest has written on a again. qemu9 has no bar.
 # With `lazy` the image has lazy refcounts, and it is a's agent that stands still, until the guest has written on b.
 # With `refused` a's daemons die after the commit, and root tries to resume a's copy, which has opened the image by the time that is refused. So b must give the guest back.
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
@@ -9,15 +9,15 @@ CASE=$1 KIND=${2:-$1}
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
-# An agent that stands still relays no last page, so the stream must go round it.
-[[ $CASE = @(lazy|refused) ]] || COMMON+=$'\nfallback_migrate_uri = "tcp://{address}"'
-[[ $CASE != @(qemu9|refused) ]] || TABLE="socket = '$W/a.sock'"
+TABLE="socket = '$W/a.sock'"
 host a; TABLE="socket = '$W/b.sock'" host b
 case $CASE in
-lazy) winner=b loser=a options='-o lazy_refcounts=on' ;;
+lazy) ln -s "$W/a/run/libvirt/libvirt-sock" "$W/a.sock"; winner=b loser=a options='-o lazy_refcounts=on' ;;
 refused) winner=a loser=b; touch "$W/a-steps"; python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/a-steps" & ;;
-qemu9) python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" version 9 & ;&
-*) winner=a loser=b ;;
+*) winner=a loser=b upstream=$W/a/run/libvirt/libvirt-sock
+    [ "$CASE" != qemu9 ] || { python3 "$LIB/relay.py" "$W/9.sock" "$upstream" version 9 & upstream=$W/9.sock; await 60 test -S "$upstream"; }
+    # a's agent hears that Perform has sent the last page only once b's stands still.
+    python3 "$LIB/relay.py" "$W/a.sock" "$upstream" delay 305 "$W/sent" & ;;
 esac
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
@@ -44,8 +44,8 @@ esac >"$W/steps"
 decant vm migrate web --to b --no-wait --bandwidth 8mbit 2>"$W/said" || {
     grep 'lazy refcounts' "$W/said" && runs a web && fine "it is refused, with the reason" || fail "$(cat "$W/said")"; }
 await 120 sh -c "decant --json migration list | grep -Eq '\"sent_bytes\": *[1-9]'" || fail "no precopy"
-[[ $CASE = @(lazy|refused) ]] || kill -STOP "${AGENT[b]}"
 v a migrate-setspeed web 10000
+[[ $CASE = @(lazy|refused) ]] || { await 120 test -e "$W/sent" && kill -STOP "${AGENT[b]}" && rm "$W/sent"; } || fail "Perform has not ended"
 if [ "$CASE" = refused ]; then
     await 120 test -e "$W/struck" || fail "no commit"
     end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; ! v a resume web || bug "virsh has resumed the copy that left"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # other-hosts-reach.sh bridge|trusted|trusted-file: what a domain that a brings can reach on b.
 #   bridge   with default settings it may join br0, and not b's management network
-#   trusted  with `fallback_uri`, it must not have b's libvirt run a program of a's choosing as root
+#   trusted  with `trust_peers`, it must not have b's libvirt run a program of a's choosing as root
 #   trusted-file  nor write to a file of a's choosing
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"

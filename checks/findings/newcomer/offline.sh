@@ -46,8 +46,8 @@ n9)
     enroll || setup_failed "enroll failed"
     grep -q mine /etc/decant/host/key.pem || found+=" key"
     echo pages >$ram/arrived
-    enroll --fallback-uri 'qemu+ssh://{host}/system' && libvirt_has fallback_uri || found+=" flags"
-    enroll --fallback-uri 'qemu+ssh://{host}/system' && ! enroll --fallback-uri 'qemu+tls://{host}/system' || found+=" conflict"
+    enroll --trust-peers && libvirt_has trust_peers || found+=" flags"
+    enroll --trust-peers && sed -i 's/^trust_peers.*/trust_peers = false/' /etc/decant/agent.toml && ! enroll --trust-peers || found+=" conflict"
     ! enroll --storage /srv/vm || found+=" storage"
     [ -e $ram/arrived ] && umount $ram && [ ! -e $ram/1-web/pc.ram ] || found+=" hidden"
     [ -z "$found" ] || bug "$found" ;;
@@ -64,9 +64,9 @@ bad-flag)
     ! enroll --fallback-uri yes 2>said && grep -q 'must name the destination' said || bug "a URI that the agent refuses is taken"
     ! enroll --local-storage /srv/vms/mine 2>said && grep -q 'must not overlap' said || bug "directories that the agent refuses are taken"
     cmp before $config && ! grep restart ~/systemctl || bug "a working agent was disturbed"
-    enroll --fallback-uri 'qemu+ssh://{host}/system' || bug "the mended flag is refused" ;;
+    enroll --trust-peers || bug "the mended flag is refused" ;;
 kept-file)
-    enroll && chmod 600 $config && enroll --fallback-uri 'qemu+ssh://{host}/system' || setup_failed "enroll failed"
+    enroll && chmod 600 $config && enroll --trust-peers || setup_failed "enroll failed"
     [ "$(stat -c %a $config)" = 600 ] || bug "the file's mode has changed"
     sed -i 's/^inject = true/& # for the engine/' $config
     enroll || bug "a setting with a comment is refused"

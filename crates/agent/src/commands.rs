@@ -197,10 +197,7 @@ impl Agent {
         let doubt = self.strangers.doubt(is_listed, Instant::now());
         // A host that may have unlisted guests must not be taken for empty, by any release.
         watermark.busy += usize::from(!host.knows_domains() || doubt.is_some());
-        let (can_fall_back, engine_refusals) = {
-            let engines = self.engines.lock();
-            (engines.can_fall_back, engines.refusals())
-        };
+        let engine_refusals = self.engines.lock().refusals();
         let mut facts = self.facts.lock().clone();
         if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {
             facts.definitions.get_or_insert_default().drain_blocker.get_or_insert(why);
@@ -217,7 +214,7 @@ impl Agent {
             features: self.engine.features(),
             parameters_version: decant_api::Parameters::VERSION,
             verifies_disks: true,
-            can_fall_back,
+            can_fall_back: true,
             engine_refusals,
             refuses_starts,
             was_drained,

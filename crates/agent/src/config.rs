@@ -89,7 +89,7 @@ pub struct Config {
 pub struct Vmms {
     /// With this, the agent finds and moves libvirt's domains.
     // Lets running domains be drained with no restart; `inject` has the figures. Off because it
-    // needs libvirtd, and a choice of `inject` or `fallback_uri`. Turn it on wherever libvirt runs
+    // needs libvirtd, and a choice of `inject` or `trust_peers`. Turn it on wherever libvirt runs
     // guests, or they block the drain. See journal/libvirt.md.
     pub libvirt: Option<Libvirt>,
     /// The VMMs that the agent may launch itself.
@@ -160,6 +160,7 @@ impl Config {
             ),
             None => error.to_string(),
         };
+        check_no_removed_key(text)?;
         let mut config: Self = toml::from_str(text).map_err(explain)?;
         if config.certs.is_some() == config.plaintext {
             return Err("give exactly one of `certs = \"DIR\"` and `plaintext = true`".into());
@@ -179,7 +180,6 @@ impl Config {
             cgroups.validate().map_err(|cause| format!("[cgroup]: {cause}"))?;
         }
         if let Some(libvirt) = &mut config.vmm.libvirt {
-            libvirt.fallback_plaintext |= config.plaintext;
             if !lists_local_directories(text) {
                 libvirt.local_directories = libvirt.default_local_directories();
             }
@@ -202,8 +202,26 @@ fn table_without_kind(text: &str) -> Option<String> {
 
 /// An empty list is the operator's choice too.
 fn lists_local_directories(text: &str) -> bool {
-    let listed = |it: toml::Table| it.get("vmm")?.get(LIBVIRT)?.get("local_directories").map(drop);
-    text.parse().ok().and_then(listed).is_some()
+    has_libvirt_key(text, "local_directories")
+}
+
+/// The package's `upgrade-config` takes these steps.
+fn check_no_removed_key(text: &str) -> Result<(), String> {
+    const RELAYED: &str = "delete it, since the agents relay QEMU's stream through `stream_port`";
+    let steps = [
+        ("fallback_uri", "write `trust_peers = true` in its place"),
+        ("fallback_migrate_uri", RELAYED),
+        ("fallback_plaintext", RELAYED),
+    ];
+    match steps.into_iter().find(|(key, _)| has_libvirt_key(text, key)) {
+        Some((key, step)) => Err(format!("[vmm.libvirt]: `{key}` is no longer a setting; {step}")),
+        None => Ok(()),
+    }
+}
+
+fn has_libvirt_key(text: &str, key: &str) -> bool {
+    let find = |file: toml::Table| file.get("vmm")?.get(LIBVIRT)?.get(key).map(drop);
+    text.parse().ok().and_then(find).is_some()
 }
 
 #[cfg(test)]
@@ -250,11 +268,26 @@ mod tests {
     }
 
     #[test]
-    fn libvirts_own_migration_is_encrypted_unless_the_operator_says_otherwise() {
-        let is_plain = |text| parse(text).unwrap().vmm.libvirt.unwrap().fallback_plaintext;
-        assert!(!is_plain("certs = '/c'\n[vmm.libvirt]"));
-        assert!(is_plain("certs = '/c'\n[vmm.libvirt]\nfallback_plaintext = true"));
-        assert!(is_plain("plaintext = true\n[vmm.libvirt]"));
+    fn the_package_mends_removed_keys() {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/upgrade-config");
+        for (old, is_trusting) in [
+            ("fallback_uri = 'qemu+ssh://{host}/system' # ours", true),
+            ("  \"fallback_uri\"='{host}'\r\nfallback_plaintext = true\r", true),
+            ("fallback_migrate_uri = 'tcp://{host}'\n#fallback_uri = '{host}'", false),
+        ] {
+            let text = format!("plaintext = true\n[vmm.libvirt]\n{old}\ninject = true\n");
+            assert!(parse(&text).unwrap_err().contains("no longer a setting"), "{old}");
+            let directory = tempfile::tempdir().unwrap();
+            let file = directory.path().join("agent.toml");
+            std::fs::write(&file, &text).unwrap();
+            for _ in 0..2 {
+                assert!(std::process::Command::new(script).arg(&file).status().unwrap().success());
+            }
+            let read = |path: &Path| std::fs::read_to_string(path).unwrap();
+            let libvirt = parse(&read(&file)).unwrap().vmm.libvirt.unwrap();
+            assert_eq!((libvirt.trust_peers, libvirt.inject), (is_trusting, true), "{old}");
+            assert_eq!(read(&file.with_extension("toml.old")), text);
+        }
     }
 
     #[test]
@@ -291,7 +324,7 @@ mod tests {
             ("plaintext = true\ncgroup = { parent = '/d', overhead_mib = 0 }", "at least"),
             ("plaintext = true\n[vmm.x]\nkind = 'process'\ncommand = []", "[vmm.x]"),
             ("plaintext = true\n[vmm.libvirt]\ninjct = true", "unknown field `injct`"),
-            ("plaintext = true\n[vmm.libvirt]\nfallback_uri = 'qemu+tls://b/system'", "{host}"),
+            ("plaintext = true\n[vmm.libvirt]\nfallback_uri = '{host}'", "`trust_peers = true`"),
             (
                 "plaintext = true\n[vmm.libvirt]\ndirectories = ['/a/b']\nlocal_directories = ['/a']",
                 "overlap",

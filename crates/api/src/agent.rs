@@ -68,7 +68,7 @@ pub struct Report {
     /// True of every supported agent, so a controller refuses one that does not say so.
     #[serde(default)]
     pub verifies_disks: bool,
-    /// Whether a domain that the engine could move may be ordered away by libvirt's own migration.
+    /// Always true. A controller of 0.3.0 orders QEMU's stream in place of the engine only if it is.
     #[serde(default)]
     pub can_fall_back: bool,
     /// The domains that the engine cannot bring to this host.
@@ -445,9 +445,6 @@ pub struct Needs {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub overwritten_files: Vec<std::path::PathBuf>,
-    /// What only a destination that is [current](Consent::is_current) would see to.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub needs_upgrade: Option<String>,
 }
 
 /// The answer of a destination that would take a VM.
@@ -455,7 +452,7 @@ pub struct Needs {
 pub struct Consent {
     /// Why the domain could come only by libvirt's own migration.
     pub engine_refusal: Option<String>,
-    /// Whether the destination is newer than 0.2.0.
+    /// Always true. A controller of 0.3.0 refuses some domains to a destination that does not say so.
     #[serde(default)]
     pub is_current: bool,
 }

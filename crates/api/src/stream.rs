@@ -3,21 +3,19 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The stream feature of an agent that can be either end of such a move.
+/// Every agent lists this among its features. A controller of 0.3.0 asks for it before such a move.
 pub const STREAM_FEATURE: &str = "qemu-stream";
 
 /// What both hosts give libvirt's migration calls.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stream {
-    /// libvirt's `VIR_MIGRATE_*` flags for disk copies, TLS, multifd and the like. Those that say
+    /// libvirt's `VIR_MIGRATE_*` flags for disk copies, multifd and the like. Those that say
     /// what becomes of the domain, such as `PERSIST_DEST`, are not passed on.
     pub flags: u32,
     /// libvirt's typed parameters, by name. A name may be repeated.
-    // Version 1 of the API would rename a key `parameters`.
     #[serde(rename = "typed_parameters")]
     pub parameters: Vec<(String, StreamValue)>,
-    /// Where the source's QEMU connects, unless the agents relay its stream. `{address}` stands for the
-    /// destination's address. With no port, the destination's libvirt chooses one.
+    /// A source of 0.3.0 with `fallback_migrate_uri` sets this, and is refused.
     pub migrate_uri: Option<String>,
     /// QEMU's downtime limit. Without one, the domain keeps its own.
     pub max_downtime_ms: Option<u64>,

@@ -109,12 +109,8 @@ pub struct Libvirt {
     /// The networks, bridges and taps that a domain may name. A `*` at the end of a name stands for any rest.
     /// Without a list, an untrusted host's domain may name only those that are plainly for guests.
     pub interfaces: Option<Vec<String>>,
-    /// Consents to starting XML that is not known to be safe. Its value is not used.
-    pub fallback_uri: Option<String>,
-    /// Where QEMU's own stream goes, if that is not to be through the agents.
-    pub fallback_migrate_uri: Option<String>,
-    /// Lets a stream that goes there do without TLS. An agent with `plaintext = true` sets it.
-    pub fallback_plaintext: bool,
+    /// Consents to starting other hosts' XML that is not known to be safe.
+    pub trust_peers: bool,
     /// Storage that no other host sees. A move copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
@@ -159,15 +155,7 @@ impl Default for Libvirt {
             // Moves the domains whose XML is not known to be safe. Off because other hosts' XML then
             // reaches this host's libvirtd unchecked. Set it if a dry run shows such domains. See
             // journal/one-move.md.
-            fallback_uri: None,
-            // Puts QEMU's stream on another network than the agents'. Off because the stream then needs
-            // QEMU's certificates, is slower with them, and ignores `bandwidth`. Set it if only that
-            // network may carry migrations. See journal/relay.md.
-            fallback_migrate_uri: None,
-            // Spares QEMU its certificates and the load of TLS, which was not measured. Off because
-            // guests' memory and disks can then be read on the wire. Turn it on only if nobody else
-            // can watch that network. See journal/bug-k39-fallback-in-the-clear.md.
-            fallback_plaintext: false,
+            trust_peers: false,
             // See `Self::default_local_directories`.
             local_directories: Vec::new(),
             // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
@@ -236,13 +224,7 @@ impl Libvirt {
         if self.local_directories.iter().any(is_shared) {
             return Err("`local_directories` and `directories` must not overlap".into());
         }
-        let mut uris = self.fallback_uri.iter().chain(&self.fallback_migrate_uri);
-        match uris.find(|uri| !uri.contains("{host}") && !uri.contains("{address}")) {
-            Some(uri) => {
-                Err(format!("`{uri}` must name the destination, by {{host}} or {{address}}"))
-            }
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// Whether libvirt leases disks, through virtlockd or sanlock. No call tells.
@@ -309,11 +291,11 @@ impl Libvirt {
         .vet(xml)
     }
 
-    /// Whether this host starts XML that is not known to be safe. `fallback_uri` is the operator's
+    /// Whether this host starts XML that is not known to be safe. `trust_peers` is the operator's
     /// consent to that. With `proxy_socket`, every domain that arrives has a grant, which only a
     /// host with full access to this one's libvirtd can leave.
     pub fn trusts_sources(&self) -> bool {
-        self.fallback_uri.is_some() || self.proxy_socket.is_some()
+        self.trust_peers || self.proxy_socket.is_some()
     }
 }
 

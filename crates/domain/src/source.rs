@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use self::stream::Sending;
-use crate::carrier::flash;
 use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
@@ -30,7 +29,7 @@ use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
-use crate::disks::bitmap_storage::{NEEDS_CHECKING, spares, store_again};
+use crate::disks::bitmap_storage::{spares, store_again};
 use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
@@ -102,18 +101,6 @@ impl Departure {
         Ok(offer)
     }
 
-    /// For a dry run: why a destination of the last release would be refused the domain.
-    pub fn needs_upgrade(
-        libvirt: &Libvirt,
-        domain: &Domain,
-    ) -> Result<Option<&'static str>, decant_libvirt::Error> {
-        let mut connection = libvirt.connect()?;
-        let is_paused = connection.state(domain)? == State::Paused(User);
-        let xml = connection.xml(domain, XmlView::Live)?;
-        let xml = DomainXml::parse(&xml)?;
-        Ok(flash_check(&xml, is_paused).or(disk_check(libvirt, &mut connection, (domain, &xml))?))
-    }
-
     fn offer_by(
         libvirt: &Libvirt,
         domain: &Domain,
@@ -135,13 +122,6 @@ impl Departure {
             let (regions, sizes) = layout.transpose()?.map(|it| (it.regions, it.sizes)).unzip();
             let mut regions = Vec::from_iter(regions.into_iter().flatten().map(|it| it.name));
             let is_paused = connection.state(domain)? == State::Paused(User);
-            let xml = DomainXml::parse(&begun.xml)?;
-            regions.extend(flash_check(&xml, is_paused).map(String::from));
-            // QEMU's stream knows only later which disks it copies.
-            if stream.is_none() {
-                let check = disk_check(libvirt, &mut connection, (domain, &xml))?;
-                regions.extend(check.map(String::from));
-            }
             Ok::<_, decant_libvirt::Error>(Offer {
                 xml: begun.xml,
                 cookie: begun.cookie,
@@ -845,23 +825,6 @@ impl Mover for Departure {
             false => Ok(()),
         }
     }
-}
-
-/// What a destination must do for the domain's flash, and one of the last release would not.
-fn flash_check(xml: &DomainXml<'_>, is_paused: bool) -> Option<&'static str> {
-    (is_paused && !xml.writable_flash().is_empty()).then_some(flash::NEEDS_STORING)
-}
-
-/// The same for its disks.
-fn disk_check(
-    libvirt: &Libvirt,
-    connection: &mut Connection,
-    (domain, xml): (&Domain, &DomainXml<'_>),
-) -> Result<Option<&'static str>, decant_libvirt::Error> {
-    if libvirt.has_shared_bitmaps(connection, domain)? {
-        return Ok(Some(NEEDS_CHECKING));
-    }
-    Ok(xml.disks().iter().any(samples::is_compared).then_some(samples::NEEDS_COMPARING))
 }
 
 fn cannot_carry(reason: impl ToString) -> Error {

@@ -1,6 +1,5 @@
 //! What keeps a domain from moving at all, or by one carrier. None of it asks QEMU.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use decant_api::{DomainSettings, MigrationEngine};
@@ -84,7 +83,7 @@ impl Libvirt {
             .extend(misplaced.map(|it| format!("{} is no place for a socket", it.path.display())));
         let carrier =
             if blockers.is_empty() { MigrationEngine::Decant } else { MigrationEngine::Libvirt };
-        let consent = risks.first().map(|it| format!("it needs `fallback_uri` or the proxy: {it}"));
+        let consent = risks.first().map(|it| format!("it needs `trust_peers` or the proxy: {it}"));
         let cloud = xml.cloud().map(|it| format!("{it} runs it, and must order its moves"));
         (Some(carrier), blockers.into_iter().chain(consent).chain(cloud).collect())
     }
@@ -103,47 +102,5 @@ impl Libvirt {
             ));
         }
         why_busy(connection, domain)
-    }
-
-    /// Whether libvirt's own migration can be encrypted from here, unless it need not be.
-    pub fn check_fallback_tls(&self) -> Result<(), String> {
-        let settings = fs::read_to_string("/etc/libvirt/qemu.conf").unwrap_or_default();
-        let authority = certificate_directory(&settings).join("ca-cert.pem");
-        // `doctor` may be run by a user who cannot look there.
-        if !self.needs_qemu_tls() || authority.try_exists().unwrap_or(true) {
-            return Ok(());
-        }
-        Err(format!(
-            "libvirt's own migration needs TLS, and there is no {}; give QEMU certificates on each \
-             host, remove `fallback_migrate_uri`, or set `fallback_plaintext = true` to send the \
-             guest's memory in the clear",
-            authority.display()
-        ))
-    }
-}
-
-/// Where libvirt looks for a migration's certificates, by its `qemu.conf`.
-pub(crate) fn certificate_directory(settings: &str) -> PathBuf {
-    let find = |key: &str| {
-        settings.lines().find_map(|line| {
-            let value = line.trim_start().strip_prefix(key)?.trim_start().strip_prefix('=')?;
-            value.split(['"', '\'']).nth(1).map(Path::new)
-        })
-    };
-    let own = || Some(Path::new("/etc/pki/libvirt-migrate")).filter(|it| it.exists());
-    let found =
-        find("migrate_tls_x509_cert_dir").or_else(own).or(find("default_tls_x509_cert_dir"));
-    found.unwrap_or(Path::new("/etc/pki/qemu")).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_migrations_own_certificates_come_first() {
-        let settings = "#migrate_tls_x509_cert_dir = \"/no\"\ndefault_tls_x509_cert_dir = \"/all\"\n\
-                        migrate_tls_x509_cert_dir='/own' # ours";
-        assert_eq!(certificate_directory(settings), Path::new("/own"));
     }
 }

@@ -91,7 +91,7 @@ pub enum ToSource {
     Invitation {
         /// The notes of the destination's libvirt for the source's.
         cookie: String,
-        /// The port on which QEMU listens, unless the source has chosen it.
+        /// Always `None`, since the relay carries the stream.
         port: Option<u16>,
     },
     /// With [`RESERVATIONS`]: as `PongWith`, while the destination's link is offered or reserved.

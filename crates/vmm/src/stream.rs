@@ -1,6 +1,5 @@
 //! A VMM that sends its guest's RAM by itself, so that the engine only runs the handover.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use crate::Error;
@@ -10,8 +9,6 @@ use crate::Error;
 pub struct Invitation {
     /// libvirt's notes to the source's libvirt.
     pub cookie: String,
-    /// The port on which the VMM listens, unless the source has chosen it.
-    pub port: Option<u16>,
 }
 
 /// What a VMM says of its stream, in bytes and bytes a second. Copied disks count too.
@@ -48,7 +45,7 @@ pub trait StreamSender: Send + Sync {
     /// [`Vmm::pause`](crate::Vmm::pause) and `save` follow, as for any VMM.
     ///
     /// It takes as long as that does, unless [`Vmm::resume`](crate::Vmm::resume) ends it.
-    fn send(&self, invitation: &Invitation, address: IpAddr) -> Result<Sent, Error>;
+    fn send(&self, invitation: &Invitation) -> Result<Sent, Error>;
 
     /// The figures so far, if the VMM gives any now. It fails if the stream must not go on.
     fn poll(&self) -> Result<Option<StreamFigures>, Error>;

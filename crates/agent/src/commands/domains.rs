@@ -192,10 +192,8 @@ impl Agent {
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         let offer = match attempt.vm.engine() {
             Some(MigrationEngine::Decant) => Departure::offer(libvirt, &domain),
-            Some(MigrationEngine::Libvirt) => {
-                (libvirt.stream_for(&domain, &attempt.parameters, &attempt.destination))
-                    .and_then(|stream| Departure::offer_stream(libvirt, &domain, stream))
-            }
+            Some(MigrationEngine::Libvirt) => (libvirt.stream_for(&domain, &attempt.parameters))
+                .and_then(|stream| Departure::offer_stream(libvirt, &domain, stream)),
             None => {
                 let why = attempt.vm.why_not_decant().unwrap_or_default();
                 return Err(Problem::new(ProblemKind::Invalid, why));

@@ -22,7 +22,6 @@ impl Agent {
             offer: None,
             images_with_bitmaps: Vec::new(),
             overwritten_files: Vec::new(),
-            needs_upgrade: None,
         };
         if !vm.may_have_disks() {
             return Ok(needs);
@@ -34,17 +33,12 @@ impl Agent {
             let bitmaps = libvirt.connect().and_then(|mut it| plan.with_bitmaps(&mut it, &domain));
             let files = libvirt.connect().and_then(|mut it| overwritten_files(&mut it, &domain));
             needs.overwritten_files = files.map_err(internal)?;
-            let needs_upgrade = Departure::needs_upgrade(libvirt, &domain).map_err(internal)?;
-            needs.needs_upgrade = needs_upgrade.map(String::from);
             if vm.engine() == Some(MigrationEngine::Decant) {
                 needs.offer = Some(Departure::offer(libvirt, &domain).map_err(internal)?);
                 // The engine does not ask for them.
                 needs.images_with_bitmaps = bitmaps.unwrap_or_default();
             } else {
-                // The destination's name goes only where nothing is checked before the move.
-                let stream = libvirt.stream_for(&domain, &vm.parameters, "destination");
-                let stream = stream.map_err(internal)?;
-                libvirt.rehearse_sending(&stream).map_err(internal)?;
+                let stream = libvirt.stream_for(&domain, &vm.parameters).map_err(internal)?;
                 let offer = Departure::offer_stream(libvirt, &domain, stream);
                 needs.offer = Some(offer.map_err(internal)?);
                 needs.images_with_bitmaps = bitmaps.map_err(internal)?;

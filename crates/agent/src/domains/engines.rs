@@ -12,7 +12,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(300);
 /// It is kept from the last survey, so that a report waits for no disk.
 #[derive(Default)]
 pub struct Engines {
-    pub can_fall_back: bool,
     /// Why the engine can bring no domain here.
     refusal: Option<String>,
     /// The domains that it could not bring lately, by name.
@@ -26,10 +25,9 @@ impl Engines {
         libvirt: &Libvirt,
         confinement: Option<String>,
     ) {
-        let can_fall_back = libvirt.check_fallback_tls().is_ok();
         let refusal = libvirt.check_destination().err().or(confinement);
         let mut this = this.lock();
-        (this.can_fall_back, this.refusal) = (can_fall_back, refusal);
+        this.refusal = refusal;
         this.refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_LIFETIME);
     }
 

@@ -27,7 +27,7 @@ fn each_file_gets_its_carrier_and_the_reasons() {
         (WEB.into(), "decant", ""),
         (format!("\u{feff}{}", WEB.replace('\n', "\r\n")).into(), "decant", ""),
         (device("<interface type='network'><source network='default'/></interface>"), "decant", ""),
-        (device(own_socket), "decant", "fallback_uri"),
+        (device(own_socket), "decant", "trust_peers"),
         (device(&own_socket.replace("/tmp/console", "/etc/shadow")), "libvirt", "/etc/shadow"),
         (device(script), "libvirt", "script"),
         (WEB.replace("/srv/vms/web.qcow2", "/etc/shadow").into(), "libvirt", "/etc/shadow"),

@@ -79,7 +79,7 @@ impl Confinement {
         match domain.name.len() <= MAX_NAME_BYTES {
             true => Ok(path.into()),
             false => Err(format!(
-                "under AppArmor, a name of over {MAX_NAME_BYTES} bytes needs `fallback_migrate_uri`"
+                "under AppArmor, a name may have {MAX_NAME_BYTES} bytes; rename it while it is shut off"
             )),
         }
     }

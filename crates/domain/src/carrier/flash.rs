@@ -26,18 +26,8 @@ use crate::resume_blocker::give_file;
 
 type Trouble = Box<dyn std::error::Error>;
 
-/// Ends the cookie of a destination that takes flash with the state. To libvirt it is a comment.
+/// Ends a destination's cookie. A source of 0.3.0 sends flash only to one that has it. To libvirt it is a comment.
 const WELCOME: &str = "<!--decant:flash-->\0";
-
-/// Stands among the regions of a paused guest that has flash. A destination of the last release, which
-/// would not store that, finds no such RAM, and refuses the move with these words.
-pub const NEEDS_STORING: &str =
-    "a paused guest's UEFI variables; upgrade decant on the destination";
-
-/// Whether a destination that has sent this cookie takes flash, and stores it.
-pub fn is_welcome(invitation: &str) -> bool {
-    invitation.ends_with(WELCOME)
-}
 
 /// Names the job that writes the file, and the block node from which it reads.
 const JOB: &str = "decant-flash";
@@ -67,21 +57,11 @@ impl FlashWatch {
     }
 
     /// Call it after Perform. Gives what is to follow Perform's cookie in the state: nothing, or the
-    /// contents of each chip in turn. `invitation` is the destination's cookie.
-    pub fn finish(
-        self,
-        job: &mut Connection,
-        copy: &DomainCopy,
-        invitation: &str,
-    ) -> Result<Vec<u8>, Trouble> {
+    /// contents of each chip in turn.
+    pub fn finish(self, job: &mut Connection, copy: &DomainCopy) -> Result<Vec<u8>, Trouble> {
         let mut contents = Vec::new();
         if self.chips.iter().all(|(chip, old)| old.is_some() && *old == look(&self.storage, chip)) {
             return Ok(contents);
-        }
-        if !is_welcome(invitation) {
-            return Err("its guest has written UEFI variables during the move, which the \
-                        destination would lose; try again, or upgrade decant there"
-                .into());
         }
         for (chip, _) in &self.chips {
             contents.extend(Memory::open(job, copy, chip)?.read()?);

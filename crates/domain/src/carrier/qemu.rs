@@ -3,9 +3,8 @@
 //! Neither libvirtd hears of the other. Their cookies go by way of the agents, and the gap between
 //! Perform and Finish, in which libvirt resumes neither copy, is where the commit falls.
 //!
-//! The stream goes through [the relay](super::sockets), unless `fallback_migrate_uri` names another way.
+//! The stream goes through [the relay](super::sockets).
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use decant_api::Parameters;
@@ -35,7 +34,7 @@ const FIRST_THROTTLE: u8 = 50;
 const FIRST_QEMU_WITH_SAFE_MULTIFD: u64 = 11;
 
 /// The parameters that name no file or address on the destination.
-const HARMLESS: [&str; 3] = ["bandwidth", "parallel.connections", "tls.destination"];
+const HARMLESS: [&str; 2] = ["bandwidth", "parallel.connections"];
 
 /// The parameters that say where a QEMU listens. No other host sets them.
 const ADDRESSES: [&str; 4] = ["migrate_uri", "disks_uri", "disks_port", "listen_address"];
@@ -48,17 +47,14 @@ const PASSED_ON: u32 = COPIES_DISKS
     | flags::COMPRESSED
     | flags::ABORT_ON_ERROR
     | flags::AUTO_CONVERGE
-    | flags::TLS
-    | flags::PARALLEL
-    | flags::ZEROCOPY;
+    | flags::PARALLEL;
 
 impl Libvirt {
-    /// How this host's settings and a controller's parameters have QEMU send a domain to `destination`.
+    /// How this host's settings and a controller's parameters have QEMU send a domain.
     pub fn stream_for(
         &self,
         domain: &Domain,
         wanted: &Parameters,
-        destination: &str,
     ) -> Result<Stream, decant_vmm::Error> {
         let failed = |why: &dyn ToString| decant_vmm::Error::failed("be sent", why.to_string());
         let wanted = wanted.for_stream();
@@ -73,12 +69,9 @@ impl Libvirt {
         }));
         let is_parallel = wanted.streams > 1
             && has_safe_multifd(&mut connection, domain).map_err(|it| failed(&it))?;
-        let direct_uri = self.fallback_migrate_uri.as_deref();
-        let has_tls = self.needs_qemu_tls();
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
-            | flag_if(has_tls, flags::TLS)
             | flag_if(is_parallel, flags::PARALLEL)
             | flag_if(wanted.max_throttle_percent > 0, flags::AUTO_CONVERGE);
         if is_parallel {
@@ -86,14 +79,10 @@ impl Libvirt {
         }
         let mib_per_second = wanted.bandwidth.map(|bytes| bytes >> 20);
         named.extend(mib_per_second.map(|rate| ("bandwidth", StreamValue::Number(rate))));
-        if has_tls && direct_uri.is_some_and(|it| !it.contains("{host}")) {
-            // A certificate names its host, and seldom its address.
-            named.push(("tls.destination", StreamValue::Text(destination.into())));
-        }
         Ok(Stream {
             flags,
             parameters: named.into_iter().map(|(name, value)| (name.into(), value)).collect(),
-            migrate_uri: direct_uri.map(|it| it.replace("{host}", destination)),
+            migrate_uri: None,
             max_downtime_ms: Some(wanted.max_downtime_ms),
             max_throttle_percent: Some(wanted.max_throttle_percent),
             images_with_bitmaps: images_with_bitmaps.map_err(|it| failed(&it))?,
@@ -117,11 +106,6 @@ impl Libvirt {
         stream.parameters.retain(|(name, _)| name != "tls.destination");
         let is_safe = has_safe_multifd(&mut self.connect()?, domain)?;
         Ok(if is_safe { stream } else { without_multifd(stream) })
-    }
-
-    /// Whether QEMU's stream goes round the relay, and so needs certificates of its own.
-    pub fn needs_qemu_tls(&self) -> bool {
-        self.fallback_migrate_uri.is_some() && !self.fallback_plaintext
     }
 }
 
@@ -167,10 +151,9 @@ pub fn connections(stream: &Stream) -> u8 {
 
 /// What the relay carries for the stream.
 pub fn services(stream: &Stream) -> &'static [Service] {
-    match stream.migrate_uri {
-        Some(_) => &[],
-        None if stream.flags & COPIES_DISKS != 0 => &[Service::Migration, Service::Nbd],
-        None => &[Service::Migration],
+    match stream.flags & COPIES_DISKS {
+        0 => &[Service::Migration],
+        _ => &[Service::Migration, Service::Nbd],
     }
 }
 
@@ -194,13 +177,19 @@ pub(crate) fn copies(stream: &Stream, disk: &Disk) -> bool {
     }
 }
 
-/// Refuses what only a source that is trusted may ask of this host's libvirt.
-pub fn check_harmless(stream: &Stream) -> Result<(), String> {
-    let names = stream.parameters.iter().map(|(name, _)| name.as_str());
-    let uri = stream.migrate_uri.as_deref().filter(|it| !it.starts_with("tcp:"));
-    match names.filter(|it| !HARMLESS.contains(it)).chain(uri).next() {
-        Some(it) => {
-            Err(format!("its stream has `{it}`, which needs `fallback_uri` on this host too"))
+/// Refuses a stream that would go round the relay, and what only a trusted source may ask of this host's libvirt.
+pub fn check_stream(stream: &Stream, is_trusted: bool) -> Result<(), String> {
+    if stream.migrate_uri.is_some() {
+        return Err(
+            "its stream would go round the agents; remove `fallback_migrate_uri` from its \
+                    source's `agent.toml`, or upgrade decant there"
+                .into(),
+        );
+    }
+    let mut names = stream.parameters.iter().map(|(name, _)| name.as_str());
+    match names.find(|name| !is_trusted && !HARMLESS.contains(name)) {
+        Some(name) => {
+            Err(format!("its stream has `{name}`, which needs `trust_peers` on this host too"))
         }
         None => Ok(()),
     }
@@ -232,13 +221,10 @@ pub fn prepare(
     let mut named = parameters(stream);
     // The second is the source's affair, and an older libvirt would refuse it.
     named.retain(|(name, _)| !matches!(*name, "destination_xml" | "migrate_disks_detect_zeroes"));
-    // libvirt takes the scheme and the port from it, and listens where its own settings say.
-    let uri = stream.migrate_uri.as_ref().map(|it| it.replace("{address}", "0.0.0.0"));
-    named.extend(uri.map(|it| ("migrate_uri", Parameter::Text(it))));
     named.extend(sockets.parameters());
     named.push(("destination_xml", offer.xml.as_str().into()));
     let prepared = job.prepare_with(&named, &offer.cookie, flags(stream), timeout)?;
-    Ok(Invitation { cookie: prepared.cookie, port: prepared.uri.as_deref().and_then(port_of) })
+    Ok(Invitation { cookie: prepared.cookie })
 }
 
 /// Calls Perform, and gives its cookie once QEMU has sent all of the guest.
@@ -247,13 +233,10 @@ pub fn perform(
     domain: &Domain,
     (stream, sockets): (&Stream, &Sockets),
     invitation: &Invitation,
-    address: IpAddr,
 ) -> Result<String, Error> {
     stream.max_downtime_ms.map(|ms| job.set_max_downtime(domain, ms)).transpose()?;
     throttling(stream).map(|it| job.qmp(domain, "migrate-set-parameters", it)).transpose()?;
     let mut named = parameters(stream);
-    let uri = stream.migrate_uri.as_ref().map(|it| uri_to(it, address, invitation.port));
-    named.extend(uri.map(|it| ("migrate_uri", Parameter::Text(it))));
     named.extend(sockets.parameters());
     job.perform_phase(domain, &named, &invitation.cookie, flags(stream) | flags::CHANGE_PROTECTION)
 }
@@ -287,44 +270,15 @@ fn throttling(stream: &Stream) -> Option<Value> {
     })
 }
 
-/// Only the port is the destination's to choose.
-fn uri_to(template: &str, address: IpAddr, port: Option<u16>) -> String {
-    let address = if address.is_ipv6() { format!("[{address}]") } else { address.to_string() };
-    let uri = template.replace("{address}", &address);
-    match port.filter(|_| port_of(&uri).is_none()) {
-        Some(port) => format!("{}:{port}", uri.trim_end_matches('/')),
-        None => uri,
-    }
-}
-
-fn port_of(uri: &str) -> Option<u16> {
-    uri.trim_end_matches('/').rsplit_once(':')?.1.parse().ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn to(migrate_uri: &str) -> Stream {
-        Stream { migrate_uri: Some(migrate_uri.into()), ..Stream::default() }
-    }
-
-    #[test]
-    fn the_destinations_port_is_used_unless_the_source_has_its_own() {
-        for (uri, address, expected) in [
-            ("tcp://{address}", "192.0.2.2", "tcp://192.0.2.2:49152"),
-            ("tcp://{address}/", "2001:db8::2", "tcp://[2001:db8::2]:49152"),
-            ("tcp://b-fast:4000", "192.0.2.2", "tcp://b-fast:4000"),
-        ] {
-            assert_eq!(uri_to(uri, address.parse().unwrap(), Some(49152)), expected);
-        }
-    }
-
     #[test]
     fn a_peer_cannot_have_libvirt_define_resume_or_dial_anything() {
         let others = flags::PERSIST_DEST | flags::PEER2PEER | flags::POSTCOPY | flags::OFFLINE;
-        let stream = Stream { flags: others | flags::TLS, ..Stream::default() };
-        assert_eq!(flags(&stream), flags::LIVE | flags::TLS);
+        let stream = Stream { flags: others | flags::UNSAFE, ..Stream::default() };
+        assert_eq!(flags(&stream), flags::LIVE | flags::UNSAFE);
     }
 
     #[test]
@@ -363,10 +317,18 @@ mod tests {
     fn a_source_that_is_not_trusted_names_no_file_on_the_destination() {
         let with = |name: &str| {
             let parameters = vec![(name.into(), StreamValue::Number(1))];
-            check_harmless(&Stream { parameters, ..to("tcp://{address}") })
+            check_stream(&Stream { parameters, ..Stream::default() }, false)
         };
         assert_eq!(with("bandwidth"), Ok(()));
         assert!(with("disks_uri").unwrap_err().contains("`disks_uri`"));
-        assert!(check_harmless(&to("unix:///etc/passwd")).unwrap_err().contains("fallback_uri"));
+    }
+
+    #[test]
+    fn no_source_sends_round_the_relay() {
+        let direct = Stream { migrate_uri: Some("tcp://{address}".into()), ..Stream::default() };
+        for is_trusted in [false, true] {
+            let refusal = check_stream(&direct, is_trusted).unwrap_err();
+            assert!(refusal.contains("remove `fallback_migrate_uri`"), "{refusal}");
+        }
     }
 }

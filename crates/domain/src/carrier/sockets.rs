@@ -55,9 +55,6 @@ impl Sockets {
         domain: &Domain,
         confinement: Confinement,
     ) -> io::Result<Self> {
-        if services.is_empty() {
-            return Ok(Self::default());
-        }
         let first = confinement.socket(domain).map_err(io::Error::other)?;
         // AppArmor goes by the end of the name.
         let second = format!("n{}", first.file_name().unwrap_or_default().display());

@@ -18,10 +18,8 @@ use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::disks::arriving::ArrivingDisks;
-use crate::disks::bitmap_storage::NEEDS_CHECKING;
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports;
-use crate::disks::network::samples::NEEDS_COMPARING;
 use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::disks::proven_files::ProvenFiles;
 use crate::metadata::Belongings;
@@ -58,8 +56,8 @@ impl Arrival {
         mut disks: ArrivingDisks,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
-        let untrusted = offer.stream.as_ref().filter(|_| !libvirt.trusts_sources());
-        untrusted.map(qemu::check_harmless).transpose().map_err(failed)?;
+        let check = |stream| qemu::check_stream(stream, libvirt.trusts_sources());
+        offer.stream.iter().try_for_each(check).map_err(failed)?;
         let Admitted { accepted, settings } =
             admit(libvirt, (domain, memory_mib), offer, &mut disks)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
@@ -89,8 +87,8 @@ impl Arrival {
                     let offer = Offer { cookie, ..offer.clone() };
                     qemu::prepare(&mut job, &offer, (stream, &sockets), timeout)
                 });
-                let (Invitation { cookie, port }, is_sealed) = prepared.map_err(failed)?;
-                (Some(Invitation { cookie: flash::welcome(&cookie), port }), is_sealed)
+                let (Invitation { cookie }, is_sealed) = prepared.map_err(failed)?;
+                (Some(Invitation { cookie: flash::welcome(&cookie) }), is_sealed)
             }
             None => {
                 // Vetting has found it among `emulators`.
@@ -198,8 +196,8 @@ impl Arrival {
 
 /// Where a waiting QEMU maps the RAM that the engine is to fill.
 fn find_regions(qemu: &Process, names: &[String]) -> Result<Vec<Region>, Error> {
-    let checks = [flash::NEEDS_STORING, NEEDS_CHECKING, NEEDS_COMPARING];
-    let names = Vec::from_iter(names.iter().filter(|it| !checks.contains(&it.as_str())));
+    // A source of 0.3.0 lists notes for older destinations among them. No block's name has a space.
+    let names = Vec::from_iter(names.iter().filter(|name| !name.contains(' ')));
     // A record with no region is that of QEMU's stream.
     if names.is_empty() {
         return Err(failed("it was offered with no RAM"));

@@ -8,20 +8,13 @@ use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Error};
-use decant_vmm::disks::is_within;
 use serde_json::{Value, json};
 
-use crate::Libvirt;
 use crate::disks::activation::activate;
 use crate::disks::error::DiskError;
 
 /// How long a migration that has failed may take to let go of the bitmaps that it was sending.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Stands among the regions of a guest that has bitmaps in a shared image. A destination of the last
-/// release, which would not [check](check_loaded) them, finds no such RAM, and refuses the move with these words.
-pub(crate) const NEEDS_CHECKING: &str =
-    "the bitmaps of a shared disk; upgrade decant on the destination";
 
 /// A sound, persistent bitmap of a writable disk, which only QEMU's memory has up to date.
 struct Unstored {
@@ -73,10 +66,6 @@ impl NodesWithBitmaps {
         Ok(Self(nodes))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Call it once QEMU has given up its disks. It lets go of each bitmap that it could store, and only
     /// logs a failure.
     pub fn check_stored(&self, job: &mut Connection, domain: &Domain) -> Result<(), Error> {
@@ -97,21 +86,6 @@ impl NodesWithBitmaps {
                  room on that storage, or see `virsh checkpoint-delete`"
             ))),
         }
-    }
-}
-
-impl Libvirt {
-    /// Whether a disk that is not in `local_directories` has a sound bitmap.
-    pub(crate) fn has_shared_bitmaps(
-        &self,
-        libvirt: &mut Connection,
-        domain: &Domain,
-    ) -> Result<bool, Error> {
-        let mut disks = sound_bitmaps(libvirt, domain)?.into_iter().filter(|it| !it.1.is_empty());
-        Ok(disks.any(|(disk, _)| {
-            let path = disk.image.and_then(|it| libvirt.path_of(&it).ok()?);
-            path.is_none_or(|it| !is_within(&it, &self.local_directories))
-        }))
     }
 }
 

@@ -1,6 +1,5 @@
 //! What a source does only if [QEMU's own stream](crate::carrier::qemu) carries the domain.
 
-use std::net::IpAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use decant_api::stream::Stream;
@@ -11,11 +10,10 @@ use serde_json::json;
 
 use super::{Departure, is_migrating_out};
 use crate::carrier::confinement::Confinement;
-use crate::carrier::flash::{FlashWatch, NEEDS_STORING, is_welcome};
+use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
-use crate::disks::bitmap_storage::{NEEDS_CHECKING, NodesWithBitmaps};
-use crate::disks::network::samples::NEEDS_COMPARING;
+use crate::disks::bitmap_storage::NodesWithBitmaps;
 use crate::disks::network::stream_watch::StreamWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::job::{JOB, Job};
@@ -92,11 +90,8 @@ impl Departure {
     }
 
     fn plan_abort(&self) -> Abort {
-        let (now, is_relayed) = (Instant::now(), self.copy.libvirt.fallback_migrate_uri.is_none());
-        Abort {
-            due: if is_relayed { now + ABORT_INTERVAL } else { now },
-            deadline: now + ABORT_TIMEOUT,
-        }
+        let now = Instant::now();
+        Abort { due: now + ABORT_INTERVAL, deadline: now + ABORT_TIMEOUT }
     }
 
     /// libvirt's abort ends whatever job the domain has by then, which may be a call that was waiting.
@@ -140,7 +135,7 @@ impl Departure {
 }
 
 impl StreamSender for Departure {
-    fn send(&self, invitation: &Invitation, address: IpAddr) -> Result<Sent, Error> {
+    fn send(&self, invitation: &Invitation) -> Result<Sent, Error> {
         const ACTION: &str = "be sent";
         let (sending, domain) = (self.sending()?, &self.copy.domain);
         let mut kept = self.job.lock();
@@ -158,16 +153,6 @@ impl StreamSender for Departure {
             NodesWithBitmaps::query(job, domain, &sent)
         });
         let with_bitmaps = with_bitmaps.map_err(|error| self.copy.blame(ACTION, error))?;
-        if self.copy.stays_paused() && !sending.flash.is_empty() && !is_welcome(&invitation.cookie)
-        {
-            return Err(Error::failed(ACTION, format!("no file would hold {NEEDS_STORING}")));
-        }
-        if !with_bitmaps.is_empty() && !is_welcome(&invitation.cookie) {
-            return Err(Error::failed(ACTION, format!("nothing would check {NEEDS_CHECKING}")));
-        }
-        if !self.sampler.is_empty() && !is_welcome(&invitation.cookie) {
-            return Err(Error::failed(ACTION, format!("nothing would compare {NEEDS_COMPARING}")));
-        }
         let flash = FlashWatch::start(&sending.flash).map_err(|it| self.copy.blame(ACTION, it))?;
         let servers =
             StreamWatch::start(&self.copy.libvirt, (domain, process.pid()), &self.servers);
@@ -177,8 +162,7 @@ impl StreamSender for Departure {
         // QEMU pauses the guest when it likes, and no waiting call may get in then.
         job.keep_paused();
         let began = Instant::now();
-        let performed =
-            qemu::perform(job, domain, (&sending.options, &sockets), invitation, address);
+        let performed = qemu::perform(job, domain, (&sending.options, &sockets), invitation);
         sending.watches.lock().take();
         let cookie = match self.copy.watch(performed) {
             Ok(cookie) => cookie,
@@ -190,7 +174,7 @@ impl StreamSender for Departure {
         };
         self.take_steps(ACTION, job, steps.after)?;
         with_bitmaps.check_stored(job, domain).map_err(|error| self.copy.blame(ACTION, error))?;
-        let flash = flash.map(|it| it.finish(job, &self.copy, &invitation.cookie)).transpose();
+        let flash = flash.map(|it| it.finish(job, &self.copy)).transpose();
         let flash = flash.map_err(|it| self.copy.blame(ACTION, it))?.unwrap_or_default();
         let statistics = cookie_statistics(&cookie);
         let paused_at = SystemTime::UNIX_EPOCH + Duration::from_millis(statistics.get("stopped"));

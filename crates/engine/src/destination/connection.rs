@@ -99,7 +99,7 @@ impl Incoming {
         let (greeting, needs_finals) = self.machine.with(|destination| destination.greeting());
         sender.tell(&greeting);
         if let (ToSource::Step(Step::Receiving, _), Some(it)) = (&greeting, &self.invitation) {
-            sender.tell(&ToSource::Invitation { cookie: it.cookie.clone(), port: it.port });
+            sender.tell(&ToSource::Invitation { cookie: it.cookie.clone(), port: None });
         }
         let arrival = self.arrival.upgrade().filter(|_| needs_finals);
         if let Some(finals) = arrival.map(|arrival| arrival.stage.memory().finals.words()) {

@@ -93,10 +93,10 @@ impl Dialer {
             self.this.carrier() == Carrier::Qemu || self.has_mirror.load(Ordering::Relaxed);
         if is_invited && peer == Peer::Receiving {
             control.receiver.allow_messages_of(MAX_INVITATION_BYTES);
-            let ToSource::Invitation { cookie, port } = control.receiver.message()? else {
+            let ToSource::Invitation { cookie, .. } = control.receiver.message()? else {
                 return Err(unexpected().into());
             };
-            invitation = Some(Invitation { cookie, port });
+            invitation = Some(Invitation { cookie });
         }
         control.receiver.allow_messages_of(message::max_finals_bytes(self.this.pages()));
         Ok(Opening { session, control, features, peer, reason, invitation, setup: began.elapsed() })

@@ -432,7 +432,6 @@ impl Runner {
 
     fn start_stream(&mut self) {
         let (dialer, guest, progress) = (self.dialer.clone(), self.guest(), self.progress.clone());
-        let address = dialer.this.address().expect("a source has its destination's address").ip();
         let invitation =
             self.invitation.take().expect("a destination that is receiving has invited");
         let stream = self.spawn_or_fail("stream", move |report| {
@@ -445,7 +444,7 @@ impl Runner {
                 return;
             }
             report(Event::Dequeued);
-            report(match stream::run(&dialer, &guest, (invitation, address), &progress) {
+            report(match stream::run(&dialer, &guest, invitation, &progress) {
                 Ok(paused_for) => Event::Streamed(paused_for),
                 Err(error) => Event::Input(Input::Failed(guest.cause_of(error))),
             });

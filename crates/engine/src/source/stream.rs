@@ -1,6 +1,5 @@
 //! Precopy by the VMM's own stream. The engine only starts it, shows its figures and sets it limits.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -61,7 +60,7 @@ impl Progress {
 pub fn run(
     dialer: &Arc<Dialer>,
     guest: &Guest,
-    (invitation, address): (Invitation, IpAddr),
+    invitation: Invitation,
     progress: &Arc<Progress>,
 ) -> Result<Duration, Error> {
     let Dialer { this, flow, .. } = &**dialer;
@@ -78,7 +77,7 @@ pub fn run(
             }
         }
     })?;
-    let sent = sender(guest).send(&invitation, address);
+    let sent = sender(guest).send(&invitation);
     progress.latest.lock().take();
     drop(done);
     let sent = sent?;

@@ -120,7 +120,7 @@ impl Leader {
         match (Inquiry::new(self).ask(question(&planned)).await, sent) {
             (Answer::Consent, _) => Ok(planned),
             (Answer::Doubt(doubt), _) => Ok(ProposedMove { doubt: Some(doubt), ..planned }),
-            (Answer::Refusal(it), Some((vm, true))) if it.is_of_engine => {
+            (Answer::Refusal(it), Some(vm)) if it.is_of_engine => {
                 Ok(ProposedMove::new(&fall_back(&vm, destination, &it.reason), source, destination))
             }
             (Answer::Refusal(Refusal { vm, reason, .. }), _) => {
@@ -165,12 +165,12 @@ impl Leader {
             return self.rehearse_with_nova(question).await;
         }
         let sent = self.read(|fleet| fleet.for_rehearsal(name, source, destination));
-        let Some((vm, can_fall_back)) = sent else {
+        let Some(vm) = sent else {
             return Answer::Doubt(format!("it is not at rest on host `{source}`"));
         };
         match self.rehearse_as(vm.clone(), question, copies).await {
             // The plan will have libvirt carry it instead, so that must work.
-            Answer::Refusal(it) if it.is_of_engine && can_fall_back => {
+            Answer::Refusal(it) if it.is_of_engine => {
                 let vm = fall_back(&vm, destination, &it.reason);
                 match self.rehearse_as(vm, question, copies).await {
                     Answer::Consent => Answer::Refusal(it),
@@ -243,17 +243,12 @@ impl Leader {
             // They also go by themselves, after a while.
             _ = self.ask(source, async |agent| agent.unmark_disks(rehearsal.id).await).await;
         }
-        let unchecked = needs.needs_upgrade.map(|it| format!("nothing would see to {it}"));
-        let why_not = consent.map(|consent| {
-            let unchecked = unchecked.filter(|_| !consent.is_current).map(|it| (it, false));
-            unchecked.or(consent.engine_refusal.map(|it| (it, true)))
-        });
-        match why_not {
+        match consent.map(|consent| consent.engine_refusal) {
             Ok(None) => Answer::Consent,
-            Ok(Some((mut why, is_of_engine))) => {
+            Ok(Some(mut why)) => {
                 why = why.chars().take(1000).collect();
                 state::make_printable(&mut why);
-                refusal(Some(destination), why, is_of_engine)
+                refusal(Some(destination), why, true)
             }
             Err(error) => judge(destination, error),
         }

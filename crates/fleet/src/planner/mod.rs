@@ -343,7 +343,7 @@ impl<'a> CapacityTable<'a> {
         let [source, destination] =
             [assignment.source, assignment.destination].map(|it| &self.snapshot.hosts[it]);
         let spec = source.spec_of(assignment.vm);
-        let vm = source.engines().as_sent(spec, (destination.name, destination.engines()));
+        let vm = destination.engines().as_sent(spec, destination.name);
         let vm = match self.snapshot.refusal(assignment.vm, destination.name) {
             Some(refusal) => fall_back(&vm, destination.name, &refusal.reason),
             None => vm,

@@ -175,11 +175,9 @@ impl<'a> Host<'a> {
     }
 }
 
-/// What a host has said of the two ways to move a domain.
+/// What a host has said of the engine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Engines<'a> {
-    /// Whether it can send a domain by libvirt's own migration in place of the engine.
-    pub can_fall_back: bool,
     /// The domains that the engine cannot bring to it.
     pub refusals: &'a [EngineRefusal],
 }
@@ -187,7 +185,7 @@ pub struct Engines<'a> {
 impl<'a> Engines<'a> {
     /// What a report says.
     pub fn of(report: &'a Report) -> Self {
-        Self { can_fall_back: report.can_fall_back, refusals: &report.engine_refusals }
+        Self { refusals: &report.engine_refusals }
     }
 
     /// Why the host refuses the engine for a domain, if its source would send it by `engine`.
@@ -197,10 +195,10 @@ impl<'a> Engines<'a> {
         (engine == Some(MigrationEngine::Decant)).then_some(&refusal.why)
     }
 
-    /// A VM as it would go from this host to `destination`.
-    pub fn as_sent(&self, vm: &VmSpec, (destination, its): (&str, Self)) -> VmSpec {
+    /// A VM as it would come to this host, whose name is `destination`.
+    pub fn as_sent(&self, vm: &VmSpec, destination: &str) -> VmSpec {
         let engine = vm.domain().and_then(|it| it.engine);
-        let refusal = its.refusal_of(&vm.name, engine).filter(|_| self.can_fall_back);
+        let refusal = self.refusal_of(&vm.name, engine);
         refusal.map_or_else(|| vm.clone(), |why| fall_back(vm, destination, why))
     }
 }

@@ -1,7 +1,5 @@
 //! Which hosts suit a VM, and by which rule the others do not.
 
-use decant_api::MigrationEngine;
-use decant_api::stream::STREAM_FEATURE;
 use decant_api::traits::TraitKind;
 
 use super::capacity::{CapacityTable, Class, Fit, VmToPlace};
@@ -43,14 +41,8 @@ pub(super) enum Unsuitable<'a> {
     HasCopy,
     #[error("has no VMM called `{0}` (its agent needs a `[vmm.{0}]` table)")]
     NoVmm(&'a str),
-    #[error("cannot take it by libvirt's own migration until you upgrade decant on `{0}`")]
-    NoStream(&'a str),
-    #[error("cannot take its local disks until you upgrade decant there")]
-    NoMirror,
     #[error("has `{0}`, which is in the same anti-affinity group, `{1}`")]
     SameGroup(&'a str, &'a str),
-    #[error("refuses decant's engine, and the source has no `fallback_uri` that it can use: {0}")]
-    NoEngine(&'a str),
     #[error("would not get it: {0}")]
     Refused(&'a str),
     #[error("is incompatible: {0}")]
@@ -212,24 +204,8 @@ impl<'a> CapacityTable<'a> {
             _ => {}
         }
         let (from, to) = (source.report, host.report);
-        let engine = match host.engines().refusal_of(&vm.name, vm.engine) {
-            Some(why) if !from.can_fall_back => return Err(Unsuitable::NoEngine(why)),
-            Some(_) => Some(MigrationEngine::Libvirt),
-            None => vm.engine,
-        };
-        let is_old = |it: &&Host| !it.report.features.iter().any(|it| it == STREAM_FEATURE);
-        if engine == Some(MigrationEngine::Libvirt)
-            && let Some(old) = [source, host].into_iter().find(is_old)
-        {
-            return Err(Unsuitable::NoStream(old.name));
-        }
-        if !vm.disks.is_empty() && is_old(&host) {
-            return Err(Unsuitable::NoMirror);
-        }
-        match self.snapshot.refusal(vm, host.name) {
-            Some(it) if !it.is_of_engine => return Err(Unsuitable::Refused(&it.reason)),
-            Some(it) if !from.can_fall_back => return Err(Unsuitable::NoEngine(&it.reason)),
-            _ => {}
+        if let Some(refusal) = self.snapshot.refusal(vm, host.name).filter(|it| !it.is_of_engine) {
+            return Err(Unsuitable::Refused(&refusal.reason));
         }
         let applies = |known: &&Compatibility| {
             known.only.as_ref().is_some_and(|only| *only == [source.name, host.name])

@@ -134,44 +134,24 @@ fn a_dry_run_says_which_engine_and_why_and_a_domain_with_none_blocks_the_drain()
 }
 
 #[test]
-fn a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine() {
+fn a_domain_goes_by_libvirt_if_its_destination_refuses_the_engine() {
     use MigrationEngine::{Decant, Libvirt};
-    for (refused, can_fall_back, engine) in [
-        (None, true, Some(Libvirt)),
-        (Some("web"), true, Some(Libvirt)),
-        (Some("db"), false, Some(Decant)),
-        (None, false, None),
-    ] {
+    for (refused, engine) in
+        [(None, Some(Libvirt)), (Some("web"), Some(Libvirt)), (Some("db"), Some(Decant))]
+    {
         let mut script = with_a_domain(Some(Decant));
         let refusal = EngineRefusal { vm: refused.map(Into::into), why: "AppArmor".into() };
         let vms = vec![domain("a", "1", Some(Decant), VmState::Running)];
-        let a = Report { vms, can_fall_back, ..script.report("a", None, None) };
+        let a = Report { vms, ..script.report("a", None, None) };
         let b = Report { engine_refusals: vec![refusal], ..script.report("b", None, None) };
         for report in [a, b] {
             script.fleet.handle_report(Report { vmms: vec!["libvirt".into()], ..report });
         }
         let plan = script.fleet.drain_plan("a", 0).unwrap();
         assert_eq!(plan.moves.first().map(|it| it.engine), engine);
-        assert_eq!(plan.blockers.iter().any(|it| it.reason.contains("AppArmor")), engine.is_none());
+        assert!(plan.blockers.is_empty());
         let order = script.fleet.migrate_vm("web", MigrateVm::default());
         assert_eq!(order.ok().and_then(|it| it.attempt.vm.engine()), engine);
-    }
-}
-
-#[test]
-fn no_domain_moves_to_or_from_an_earlier_release() {
-    // Release 0.1 leaves QEMU's stream to libvirt.
-    for old in ["a", "b"] {
-        let engine = Some(MigrationEngine::Libvirt);
-        let mut script = with_a_domain(engine);
-        let vms = Vec::from_iter((old == "a").then(|| domain("a", "1", engine, VmState::Running)));
-        let (report, vmms) = (script.report(old, None, None), vec!["libvirt".into()]);
-        script.fleet.handle_report(Report { vms, vmms, features: vec![], ..report });
-        let refusal = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap_err();
-        assert!(refusal.to_string().contains("upgrade decant"), "{refusal}");
-        assert!(script.fleet.drain_plan("a", 0).unwrap().moves.is_empty());
-        script.drain("a");
-        assert!(script.step().is_empty() && script.blocker().contains("upgrade decant"));
     }
 }
 

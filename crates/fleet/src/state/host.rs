@@ -226,7 +226,6 @@ impl HostRecord {
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
             || report.never_ran != last.never_ran
-            || report.can_fall_back != last.can_fall_back
             || report.engine_refusals != last.engine_refusals
             || report.refuses_starts != last.refuses_starts
             || report.was_drained != last.was_drained

@@ -124,28 +124,22 @@ impl Fleet {
         Parameters { max_brownout_ms, ..own }
     }
 
-    /// A VM as it would go between two hosts: a domain goes by libvirt if the engine is refused.
-    pub(super) fn as_sent(&self, vm: &VmSpec, source: &str, destination: &str) -> VmSpec {
-        self.hosts[source].engines().as_sent(vm, (destination, self.hosts[destination].engines()))
+    /// A VM as it would go to a host: a domain goes by libvirt if the engine is refused.
+    pub(super) fn as_sent(&self, vm: &VmSpec, destination: &str) -> VmSpec {
+        self.hosts[destination].engines().as_sent(vm, destination)
     }
 
-    /// A VM as it would be sent now, and whether its source can fall back. `None` unless it runs there.
-    pub fn for_rehearsal(
-        &self,
-        vm: &str,
-        source: &str,
-        destination: &str,
-    ) -> Option<(VmSpec, bool)> {
+    /// A VM as it would be sent now. `None` unless it runs there.
+    pub fn for_rehearsal(&self, vm: &str, source: &str, destination: &str) -> Option<VmSpec> {
         let host = self.hosts.get(source).filter(|_| self.hosts.contains_key(destination))?;
         let copy = host.live_copy(vm).filter(|copy| copy.can_leave())?;
-        let spec = self.as_sent(&copy.spec, source, destination);
-        Some((spec, host.engines().can_fall_back))
+        Some(self.as_sent(&copy.spec, destination))
     }
 
     /// Whether an attempt that did not start would now be made by libvirt's own migration instead.
     pub fn would_fall_back(&self, Attempt { vm, source, destination, .. }: &Attempt) -> bool {
         [source, destination].iter().all(|host| self.hosts.contains_key(*host))
-            && self.as_sent(vm, source, destination) != *vm
+            && self.as_sent(vm, destination) != *vm
     }
 
     /// Builds the order for a move. The planner must have found that the VM runs on `source` and
@@ -169,7 +163,7 @@ impl Fleet {
         let attempt = Attempt {
             id: MigrationId(self.random.random()),
             ticket: format!("{:032x}", self.random.random::<u128>()),
-            vm: self.as_sent(&copy.spec, source, destination),
+            vm: self.as_sent(&copy.spec, destination),
             epoch: plausible.fold(copy.epoch, u64::max).saturating_add(1),
             source: source.into(),
             destination: destination.into(),

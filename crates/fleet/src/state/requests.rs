@@ -297,7 +297,7 @@ impl Fleet {
                     return Err(Error::Refused { vm: vm.into(), reason: WAS_ASKED.into() });
                 }
                 let destination = self.choose(found, Some(source), wanted)?;
-                let vm = self.as_sent(spec, source, &destination);
+                let vm = self.as_sent(spec, &destination);
                 Ok(ProposedMove::new(&vm, source, &destination))
             }
         }

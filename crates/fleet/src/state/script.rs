@@ -80,7 +80,7 @@ impl Script {
             version: None,
             kernel: None,
             unlisted: None,
-            can_fall_back: false,
+            can_fall_back: true,
             refuses_starts: None,
             was_drained: None,
             shut_down: None,

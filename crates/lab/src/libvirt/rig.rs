@@ -71,7 +71,7 @@ impl Rig {
                 storage_servers = (StorageServer::ADDRESSES.to_vec())
             });
             if !needs_fallback && !backends.iter().any(|it| it.needs_trust()) {
-                table.remove("fallback_uri");
+                table.remove("trust_peers");
                 table.remove("local_directories");
             }
         })
@@ -115,8 +115,7 @@ impl Rig {
             // Each host's daemon serves the same file of the shared storage.
             vouched_servers = ["/run/*"]
             interfaces = ["*"]
-            fallback_uri = "qemu+tcp://{host}/system"
-            fallback_plaintext = true
+            trust_peers = true
         };
         edit(&mut table);
         options.libvirt = Some(toml::Table::from_iter([("libvirt".into(), table.into())]));

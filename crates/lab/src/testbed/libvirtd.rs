@@ -114,7 +114,7 @@ impl Libvirtd {
         };
         let table = options.libvirt.as_ref().and_then(|vmms| vmms.get("libvirt"));
         let has = |key| table.is_some_and(|it| it.get(key).is_some());
-        if !has("fallback_uri") && !has("proxy_socket") {
+        if !has("trust_peers") && !has("proxy_socket") {
             Self::guard_against_peers(etc, options)?;
         }
         let libvirtd = daemon("libvirtd", &["--listen"])?;

@@ -463,9 +463,7 @@ pub fn with_swtpm(options: Options) -> Options {
 #[test]
 fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
     in_sandbox(|options| {
-        // QEMU's stream cannot crawl as the engine can, so it goes to ports that nothing reaches.
-        let direct = toml::toml!(fallback_migrate_uri = "tcp://{address}");
-        let rig = Rig::start_with(2, 10.0, with_swtpm(options), |table| table.extend(direct))?;
+        let rig = Rig::start(2, 10.0, with_swtpm(options))?;
         rig.run("b", "nft add table hold")?;
         rig.run("b", "nft add chain hold input { type filter hook input priority 0 ; }")?;
         rig.testbed.start_agents()?;
@@ -477,11 +475,13 @@ fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
                 postcopy: Postcopy::Never,
                 ..Parameters::default()
             };
-            rig.run("b", "nft add rule hold input tcp dport 49152-49215 tcp flags == syn drop")?;
+            if carrier == MigrationEngine::Libvirt {
+                // QEMU's stream cannot crawl as the engine can, so only its start gets through.
+                let rest = "meta length gt 1000 quota over 60 kbytes drop";
+                rig.run("b", &format!("nft add rule hold input ip saddr a {rest}"))?;
+            }
             let id = send(&rig, name, carrier, crawl)?;
-            await_status(&rig, id, |it| {
-                it.phase == Phase::Active || carrier == MigrationEngine::Libvirt
-            })?;
+            await_status(&rig, id, |it| it.phase == Phase::Active)?;
             ensure!(rig.virsh("b", &format!("domstate {name}"))? == "paused", "no QEMU waits");
             let b = rig.testbed.host("b");
             let (libvirtd, agent) = (b.kill_libvirtd()?, b.kill_agent()?);

@@ -46,13 +46,13 @@ fn a_chain_of_block_devices_moves_while_in_use() {
     assert_moved_by_the_engine(&[Kind::BlockChain]);
 }
 
-/// The hosts have neither `fallback_uri` nor `local_directories`, and the guests write without a break.
+/// The hosts have neither `trust_peers` nor `local_directories`, and the guests write without a break.
 #[test]
 fn local_disks_move_while_in_use() {
     assert_moved_by_the_engine(&[Kind::LocalDisk, Kind::LocalOverlay]);
 }
 
-/// The hosts have no `fallback_uri`, as by default.
+/// The hosts have no `trust_peers`, as by default.
 #[test]
 fn a_host_of_virt_installs_domains_is_drained_by_the_engine() {
     in_sandbox(|options| {

@@ -9,7 +9,7 @@ use decant_lab::testbed::Options;
 use crate::arrival::{send, start_bare};
 use crate::qemu::in_sandbox;
 
-/// The hosts have no `fallback_uri` and no certificates for QEMU, and libvirt's ports are shut.
+/// The hosts have no `trust_peers` and no certificates for QEMU, and libvirt's ports are shut.
 fn start_hosts(suite: &str, options: Options) -> Result<Rig> {
     let options = Options { debian: vec![suite.into()], ..options };
     let rig =
@@ -89,7 +89,7 @@ fn xml_that_is_not_known_to_be_safe_still_needs_consent() {
                 let why = it.spec.why_not_decant().unwrap_or_default();
                 it.spec.engine().is_none()
                     && why.contains("web.sock")
-                    && why.contains("fallback_uri")
+                    && why.contains("trust_peers")
             };
             ensure!(listed.iter().any(is_refused), "{listed:?}");
             Ok(())

@@ -71,5 +71,5 @@ pub fn prepare(
         awaited.insert(disk.target, AwaitedCopy { base, node });
     }
     let cookie = serde_json::to_string(&awaited).expect("its keys and paths are text");
-    Ok(Some(Invitation { cookie, ..Invitation::default() }))
+    Ok(Some(Invitation { cookie }))
 }

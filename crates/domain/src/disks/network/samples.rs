@@ -27,11 +27,6 @@ use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
 use crate::disks::flush::flush_node;
 
-/// Stands among the regions of a guest that has such an image. A destination of the last release, which
-/// would ignore the samples, finds no such RAM, and refuses the move with these words.
-pub(crate) const NEEDS_COMPARING: &str =
-    "the blocks of a network disk; upgrade decant on the destination";
-
 /// Has what the guest writes during the move.
 const BITMAP: &str = "decant-written";
 

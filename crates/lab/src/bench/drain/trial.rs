@@ -44,7 +44,7 @@ struct Account {
 
 /// Call it once, in a sandbox.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
-    // The last release knows these settings too, and they let no domain go by QEMU's stream.
+    // The last release knows these settings too.
     let engine_only =
         |table: &mut toml::Table| table.retain(|key, _| ["inject", "directories"].contains(&key));
     let rig = Arc::new(Rig::start_fleet(trial.scene.fleet(trial.seed)?, options, engine_only)?);
