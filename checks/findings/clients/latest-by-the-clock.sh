@@ -1,6 +1,7 @@
 #!/bin/bash
 # a's clock is half an hour ahead (with `control`, right). web has moved from a to b, and is moving on when the controller restarts.
 # `migration watch web` and `migration cancel web` must mean the move that is under way.
+export TRUST=1
 HERE=$(dirname "$0"); . "$HERE/../libvirt/lib/hosts.sh"
 gcc -O2 -shared -fPIC -o "$W/skew.so" "$HERE/../../outsider/skew.c" || fail gcc
 python3 -c "import struct, sys; sys.stdout.buffer.write(struct.pack('q', 0 if '$1' else 1800))" >"$W/skew"

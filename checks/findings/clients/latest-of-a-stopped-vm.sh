@@ -1,6 +1,7 @@
 #!/bin/bash
 # a's clock is half an hour ahead. web has moved from a to b, its move on to c was cancelled, and the controller has restarted.
 # Then web is powered off (not with `control`). `migration watch web` must still mean the cancelled move.
+export TRUST=1
 HERE=$(dirname "$0"); . "$HERE/../libvirt/lib/hosts.sh"
 gcc -O2 -shared -fPIC -o "$W/skew.so" "$HERE/../../outsider/skew.c" || fail gcc
 python3 -c "import struct, sys; sys.stdout.buffer.write(struct.pack('q', 1800))" >"$W/skew"

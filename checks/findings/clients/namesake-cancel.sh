@@ -1,5 +1,6 @@
 #!/bin/bash
 # Two domains are called web, and both are moving. `migration cancel web` must ask which is meant, as `vm destroy` does, and take `web@a`.
+export TRUST=1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 ADDRESS[d]=10.9.0.5; decant certs issue --dir "$W/certs" --host d >/dev/null 2>&1
 for h in a b c d; do host $h; throttle $h 20mbit; done

@@ -1,6 +1,7 @@
 #!/bin/bash
 # usage: [control]. One web has moved and was destroyed. Its hosts were rebooted, and the controller restarted (not in `control`).
 # An older domain of that name then has a move that is cancelled. `migration watch web` must mean that one.
+export TRUST=1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 host a; host b; host c; UUID=$(printf %032d 1) FILL=64 boot c web; fleet a b c; await 60 listed web 'c *running' || fail "not listed"
 UUID=$(printf %032d 2) boot a web; await 60 listed web 'a *running' && decant vm migrate web@a --to b && await 20 decant vm destroy web@b || fail "no first move"

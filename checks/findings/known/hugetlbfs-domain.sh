@@ -1,6 +1,7 @@
 #!/bin/bash
 # K9. The engine moves a domain on hugetlbfs there and back, with postcopy. Its guest checks every page that it has filled.
 # It needs 128 free huge pages, which are a setting of the whole machine: the lab's tests run it in the nested one.
+export TRUST=1
 QEMU_CONF="hugetlbfs_mount = '/srv/vms/huge'"; . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 mkdir "$W/shared/huge"
 eval "$(declare -f start_libvirtd | sed 's|^ *daemon |on "$1" mount -n -t hugetlbfs huge /srv/vms/huge; &|')"

@@ -2,6 +2,7 @@
 # shellcheck disable=SC1091,SC2034,SC2154
 # usage: [control]. b's agent refuses 20 requests of host a (2 in the control). Then a's proxy sends it a domain, and b's agent dies once it has
 # started that QEMU. The request must be in b's audit trail.
+export TRUST=1
 . checks/findings/libvirt/lib/hosts.sh
 COUNT=20; [ "$1" != control ] || COUNT=2
 TABLE=$PROXY; MIB=32 FILL=4; host a; host b; start_proxy; boot a web

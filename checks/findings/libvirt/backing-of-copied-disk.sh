@@ -2,6 +2,7 @@
 # A backup has put an overlay on web's local disk, so its XML lists the chain. On b the base's path is the disk of db, which is shut off.
 # The backup ends with a commit, which must not reach db's disk. With `control` there is no overlay, and the move is refused.
 # With `twin` db's disk has the base's very contents. With `spare` there is no db, but a copy of the base, and web must move.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/disk0.qcow2
 [ "$1" = spare ] || { define b db "$(HOST=b disk $file)"; on b qemu-io -c 'write -P 9 0 1M' $file >/dev/null; }

@@ -4,6 +4,7 @@
 # So the guest must not run on b. It must go on at a, with its data and its bitmap.
 #   late       the bitmap is made after the proof
 #   passed-on  the proxy would leave the move to libvirt, and must refuse it
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A domain has a disk by <qemu:commandline>. b has another file at its path, or with `control` the same, and that is vouched for. The guest must not move onto another disk.
 # With `wrapper`, a script in <emulator> adds that disk.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 image=/var/lib/libvirt/images/disk0.raw
 [ "$1" != control ] || image=/srv/vms/disk0.raw TABLE='vouched_servers = ["if=none,id=d,format=raw,file=/srv/vms/*"]'

@@ -5,6 +5,7 @@
 #   one-client   an export of a `qemu-nbd` that exits after its first client
 #   released     an export with data, on a server that is vouched for, where b has the last release
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 [ "$1" != released ] || export COMMON="vouched_servers = ['10.9.0.1:*']"
 for h in a b; do TABLE=$PROXY host $h; done

@@ -2,6 +2,7 @@
 # defined-disk.sh other|stale|control: the definition names a local disk that the running domain does not have, as after
 # `virsh attach-disk --config`. The next start on the destination must find that disk's data.
 # other: b has another file of that path. stale: b has the copy that the domain once left there. control: the disk is attached live too.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/data.raw
 put() { echo "$2" | dd of="$W/$1$file" conv=notrunc status=none; }

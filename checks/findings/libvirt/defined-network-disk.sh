@@ -1,6 +1,7 @@
 #!/bin/bash
 # defined-network-disk.sh: only a domain's definition has an NBD disk. The domain must move only if that server's name means the same on b.
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; host b; ip addr add 10.9.0.9/24 dev lan; echo "10.9.0.1 san" >>"$W/a/etc/hosts"; echo "10.9.0.9 san" >>"$W/b/etc/hosts"
 exports 10.9.0.1 data; exports 10.9.0.9 data

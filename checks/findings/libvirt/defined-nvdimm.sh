@@ -1,5 +1,6 @@
 #!/bin/bash
 # Only a domain's definition has an NVDIMM, in a file of its host's. A move would leave that data behind.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/pmem0; truncate -s 16M "$W/a$file"; boot a web
 define a web "<memory model='nvdimm' access='shared'><source><path>$file</path></source><target><size unit='MiB'>16</size><node>0</node></target></memory>" \

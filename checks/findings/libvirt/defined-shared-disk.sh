@@ -1,6 +1,7 @@
 #!/bin/bash
 # defined-shared-disk.sh engine|fallback: only the definition names a disk on the shared storage, and an image that is yet to be made.
 # The domain must stay while b has another file at that disk's path, and move once it has the same.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; mkdir "$W/shared/data" "$W/other"; truncate -s 1M "$W/shared/data/disk" "$W/other/disk"
 devices=$(disk /srv/vms/web.qcow2); [ "$1" = engine ] || devices+=$(disk /var/lib/libvirt/images/local.qcow2 vdb)

@@ -3,6 +3,7 @@
 #   locked   another program locks its disk between the commit and Finish
 #   hung     a write to its disk begins to hang just before the pause
 #   copied   its disk is local, and b's QEMU stands still as the copy begins
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 for h in a b; do

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Straight after a move, the copy that its source is about to end must not make the doctor call a drain blocked.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; boot a web; fleet a b
 await 60 listed web || fail "web is not listed"

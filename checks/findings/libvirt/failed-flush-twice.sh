@@ -1,6 +1,7 @@
 #!/bin/bash
 # As failed-flush.sh, but the move is tried again once the file server has room. The kernel reports the lost write-back
 # only once, and the guest has not been told yet.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # This file server takes no marker and no lock.
 TABLE='vouched_directories = ["/srv/vms/nfs"]'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # fallback-aborted.sh abort|libvirtd|control: libvirt's own migration ends on its source, by `virsh domjobabort` or as libvirtd is killed.
 # That must not be told as the destination's failure. With `control`, decant cancels it.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; FILL=64 boot a web "" "$BY_LIBVIRT"; fleet a b; await 60 listed web || fail "not listed"; throttle a 5mbit
 is_sending() { v a domjobinfo web | grep -q 'Data processed'; }

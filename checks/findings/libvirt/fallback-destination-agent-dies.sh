@@ -1,6 +1,7 @@
 #!/bin/bash
 # b's agent dies early in the precopy of libvirt's own migration, which has some 15 s to go, and stays down. The guest must run somewhere.
 # With `engine` the domain moves by the engine, as a control.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 [ "$1" = engine ] || more="$BY_LIBVIRT"

@@ -19,6 +19,7 @@
 #   deleted-shown   as deleted-unseen, but that QEMU is killed, and libvirt still shows it when the agent is back
 #   operator        b's libvirtd dies just before the resume, b never comes back, and an operator resumes the held copy
 CASE=$1
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 mkdir -p "$W/a/etc/libvirt/hooks"
 printf '#!/bin/sh\n[ "$2" != stopped ] || ! rm %s 2>/dev/null || kill -9 $PPID\n' "$W/armed" >"$W/a/etc/libvirt/hooks/qemu"; chmod 755 "$W/a/etc/libvirt/hooks/qemu"

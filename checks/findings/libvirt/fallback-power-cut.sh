@@ -3,6 +3,7 @@
 # In precopy the VM dies with it, and must keep its autostart. After the handover it runs on b, and a must forget it.
 # With `copied` it has a local disk, whose copying has libvirt write the definition again. a must also set that disk aside.
 CASE=$1
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = '$W/b.sock'" host b
 python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" delay 28 "$W/struck" &

@@ -6,6 +6,7 @@
 # With `refused` a's daemons die after the commit, and root tries to resume a's copy, which has opened the image by the time that is refused. So b must give the guest back.
 # With `file` the image is a file with a bare bitmap, behind an overlay mount for each host, so that its locks stay there as with NFS's `nolock`.
 CASE=$1 KIND=${2:-$1}
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"

@@ -1,5 +1,6 @@
 #!/bin/bash
 # The runbook's checks for the day before must pass only if the night can work.
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"; fleet a b; await 30 listed web || fail "web is not listed"

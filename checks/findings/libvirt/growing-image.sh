@@ -2,6 +2,7 @@
 # growing-image.sh engine|fallback [checkpoints|bitmaps [server]|writeback_cache [fixed]]: a qcow2 image on FUSE grows once b has cached its size. No fault.
 # With `checkpoints` the domain has one, whose bitmap is appended in the pause. With `bitmaps` libvirt has forgotten it,
 # as after any migration of its own. With `server` a has the files themselves. lib/client.py explains the other options.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$3" != fixed ] || TABLE='vouched_directories = ["/srv/vms/fuse"]'
 host a; host b

@@ -5,6 +5,7 @@
 #   removed   at that moment, that ISO is deleted
 #   ejected   the ISO is ejected just before libvirt's migration begins
 #   hook      b's `migrate` hook points the disk at another mount of the same storage
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = \"$W/a.sock\"" host a
 iso=$W/shared/cd.iso; truncate -s 1M "$iso" "$iso.new"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # [control]: a passed-on guest is destroyed on b, which reboots. The held copy must resume. `control` gives the disk back to the user of QEMU by hand.
 [[ $* = *passed-on ]] || set -- "$@" passed-on
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 [ ${#PASSED_ON[@]} = 0 ] || COMMON=$PROXY

@@ -1,5 +1,6 @@
 #!/bin/bash
 # A guest of 2 GiB that uses 16 MiB moves by the engine, and on by QEMU's stream. It must still take little of its host's memory.
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; host c; MIB=2048 boot a web "$(disk /srv/vms/web.qcow2)"; fleet a b c

@@ -2,6 +2,7 @@
 # io-thread-hangs.sh [kvm|proxy]: a pause can lose the interrupt of a disk that has an I/O thread. The disk must work after a move that fails, and after
 # one that completes. A library widens QEMU's race, and `virsh suspend` provokes it, so that each move surely has an interrupt to repeat.
 # With `proxy`, the hosts are the proxy's, and libvirt moves the domain with no agent's order.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 gcc -shared -fPIC -o "$W/shared/slow.so" -x c - <<'END' || fail gcc
 #define _GNU_SOURCE

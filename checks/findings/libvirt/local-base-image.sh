@@ -1,5 +1,6 @@
 #!/bin/bash
 # Each host has its own base image and ISO. The domain moves only if all their bytes are the same. No fault.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 images=/var/lib/libvirt/images

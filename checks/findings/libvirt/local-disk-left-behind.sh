@@ -3,6 +3,7 @@
 #   cloned     web left it there, and it is the backing file of a domain that is shut off
 #   detached   it was web's disk, but web left b without it
 #   data-file  it is blank, and its data is in another file
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 images=/var/lib/libvirt/images; device=$(disk $images/web.qcow2)

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Which places a local disk is copied into. No fault.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 file=/var/lib/libvirt/images/web.qcow2

@@ -1,5 +1,6 @@
 #!/bin/bash
 # A domain leaves its local disk behind, and someone gives that file its name back and puts other data into it. The domain must not come back over it.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 file=/var/lib/libvirt/images/web.qcow2

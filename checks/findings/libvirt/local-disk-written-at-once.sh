@@ -2,6 +2,7 @@
 # local-disk-written-at-once.sh failed|device: someone writes to a domain's local disk on a host that it has just left. It must not come back over that.
 #   failed  a copy to b is cancelled, and a file is written at that path before b's agent can clear up. With no write, a retry may use the place.
 #   device  the disk is a device, and the write is far from its start. The domain may come back once the device is zeroed.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 file=/var/lib/libvirt/images/web
 # libvirt answers no question about a domain while its hook runs. `stopped` comes before it has cleaned up, and `release` after.

@@ -3,6 +3,7 @@
 #   soon  the domain had come to a only a moment before
 #   down  a's agent is down from the end of the move until after the write. That file must be kept, and the domain may come back.
 #   power-cut  b loses power as the disk is copied to it, and is written before its agent is back. With no write, a retry may use the place.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = '$W/a.sock'" host a; host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &

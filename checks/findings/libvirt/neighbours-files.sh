@@ -1,6 +1,7 @@
 #!/bin/bash
 # neighbours-files.sh: b has a domain `odd`, whose metadata and description no strict parser reads. No arrival may take its
 # files, be they disks or not, and it keeps no other domain away.
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b

@@ -2,6 +2,7 @@
 # network-clone.sh [by-stream]: a guest has two qcow2 images on NBD, one with a bitmap, and a large raw one. It must not move while b's
 # connections are sent to clones of them, and must once they are not.
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; host b
 for name in plain marked; do qemu-img create -qf qcow2 "$W/$name" 16M; done

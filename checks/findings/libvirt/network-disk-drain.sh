@@ -1,6 +1,7 @@
 #!/bin/bash
 # network-disk-drain.sh: a guest must leave though the NBD server of its idle disk has been restarted, and must not if its own host is that server.
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; host b; exports 10.9.0.1 idle
 boot a web "$(nbd_disk vda idle | sed "s|</source>|<reconnect delay='60'/>&|")"; end "$SERVER"; exports 10.9.0.1 idle

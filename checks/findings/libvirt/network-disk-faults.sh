@@ -2,6 +2,7 @@
 # network-disk-faults.sh cut|reset|hang [by-stream]: a fault comes in precopy. With `cut`, one of the destination's connections to an NBD server
 # goes silent, and with `reset` it is closed. With `hang`, the server of an idle disk stops. The guest must stay and work, and move once that is over.
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; host b; ip addr add 10.9.0.9/24 dev lan; exports 10.9.0.1 one two; exports 10.9.0.9 idle
 FILL="D 16" boot a web "$(nbd_disk vda one; nbd_disk vdb two; nbd_disk vdc idle 10.9.0.9)"

@@ -2,6 +2,7 @@
 # network-disk-gaps.sh serves|full: with `serves`, a host that serves the disk of another host's guest must not be called drained.
 # With `full`, an NBD server with no room for a further client stops during QEMU's stream. The guest, whose disk is idle, must run on.
 # shellcheck disable=SC1091
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; host b; truncate -s 16M "$W/data"
 if [ "$1" = serves ]; then

@@ -3,6 +3,7 @@
 # It must not move. In a call that is passed on, it must once they are not.
 #   idle        the guest has written only before the move, and once more higher up
 #   old-source  a has 0.2.0
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 # shellcheck source=checks/findings/libvirt/lib/nbd.sh

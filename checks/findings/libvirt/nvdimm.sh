@@ -1,6 +1,7 @@
 #!/bin/bash
 # A domain's NVDIMM is a file of its host's. b has another domain's at the same path, which a drain must not overwrite.
 # With `control`, that one has another path.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/pmem0; theirs=$file; [ "$1" != control ] || theirs=$file.db
 nvdimm() { echo "<memory model='nvdimm' access='shared'><source><path>$1</path></source><target><size unit='MiB'>16</size><node>0</node></target></memory>"; }

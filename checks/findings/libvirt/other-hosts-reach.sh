@@ -3,6 +3,7 @@
 #   bridge   with default settings it may join br0, and not b's management network
 #   trusted  with `trust_peers`, it must not have b's libvirt run a program of a's choosing as root
 #   trusted-file  nor write to a file of a's choosing
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b

@@ -1,6 +1,7 @@
 #!/bin/bash
 # pivoted-after-proof.sh [control|late]: just before libvirt's Begin, which bars it, a block copy pivots the disk to a path at which b has
 # another file. The guest must not run on that. With `control` the pivot comes before the order. With `late` it is tried just before Perform.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="socket = \"$W/a.sock\"" host a; host b
 file=/srv/vms/new/web.qcow2; mkdir -m 777 "$W"/{shared/new,own}; on b mount -n --bind "$W/own" /srv/vms/new || fail "mount"

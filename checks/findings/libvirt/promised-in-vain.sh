@@ -4,6 +4,7 @@
 #   device        nor one with shared memory, of which decant knows nothing
 #   destination   b refuses the engine, and nothing falls back on libvirt's own migration, which it would take
 #   storage       b has not mounted the shared storage
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 if [ "$1" = block-job ]; then

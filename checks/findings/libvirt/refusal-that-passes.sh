@@ -1,6 +1,7 @@
 #!/bin/bash
 # The source loses power just after the commit, and the guest's NBD server stands still for longer than b waits to read from it.
 # b has every page, and then a sound disk, so the guest must run there.
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; TABLE="socket = '$W/b.sock'" host b; touch "$W/steps"

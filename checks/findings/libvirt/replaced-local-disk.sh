@@ -1,6 +1,7 @@
 #!/bin/bash
 # replaced-local-disk.sh [qcow2|raw] [control]: before the move, the file of a disk that the fallback copies is replaced. QEMU still has the old one.
 # The move must either copy that, or be refused by its dry run too.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/local; format=${1:-raw}
 on a qemu-img create -q -f $format $file 16M; on a qemu-io -f $format -c 'write -P 0x31 0 1M' $file >/dev/null

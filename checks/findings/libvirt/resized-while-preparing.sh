@@ -3,6 +3,7 @@
 # domains/resized-in-setup.sh shows what it would do to Linux.
 # With `lun`, QEMU reaches the disk by iSCSI.
 [ "$1" != lun ] || export SUITE=trixie+storage
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 mkdir -p "$W/b/etc/libvirt/hooks"
 printf '%s\n' '#!/bin/sh' "[ \$2 != started ] || { touch $W/started; until [ -e $W/resized ]; do sleep 0.05; done; }" >"$W/b/etc/libvirt/hooks/qemu"

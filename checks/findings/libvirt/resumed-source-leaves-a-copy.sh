@@ -1,6 +1,7 @@
 #!/bin/bash
 # b's agent and QEMU die just after Finish, so nothing tells whether the guest ran there. The operator resumes a's held copy,
 # whose local disk then goes ahead of b's. b must not start the domain on that older one.
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; TABLE="socket = '$W/b.sock'" host b; touch "$W/steps"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A domain with a local disk and a checkpoint, which has been restarted since, leaves a and comes back, as in a rollout.
 # With `control`, the file that it left on a is removed first.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; file=/var/lib/libvirt/images/web.qcow2
 boot a web "$(disk $file)"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Two domains on a share one writable disk (<shareable/>) in `local_directories`. A move of one must not give it a copy of its own.
 # With `control`, the disk is on the shared storage.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 file=/var/lib/libvirt/images/quorum.raw; [ "$1" != control ] || file=/srv/vms/quorum.raw

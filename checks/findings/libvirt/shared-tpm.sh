@@ -5,6 +5,7 @@
 #   proxy        b's libvirtd dies in precopy, where b has a proxy and virsh orders the move
 #   proxy late   no fault, but b's agent is slow, and Finish defines the domain first. That definition must stay
 #   proxy unseen as `proxy`, for a call that a's proxy would pass on, and b's agent dies just before Prepare
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays of `killed` share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"

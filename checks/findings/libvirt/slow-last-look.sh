@@ -1,6 +1,7 @@
 #!/bin/bash
 # slow-last-look.sh [control]: with postcopy forbidden, the storage of an image that the guest never reads hangs in the precopy.
 # The pause must stay near its goal.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # This guest writes 4.6 MB a second.
 sed 's/if (!page(next, 0)) say("BAD\\n");/answers = tick, page(next, 1);/; s/2654435761u + 1;/2654435761u + 1 + answers;/' "$LIB/guest.c" >"$W/guest.c"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # socket-disk.sh unix|localhost [control]: a daemon on the domain's own host serves its disk. b has one at the same address, with another
 # image, or with `control` the same, and vouched for. The guest must not move onto another disk.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$2" != control ] || TABLE="vouched_servers = ['/run/disk0.sock', '127.0.0.1:10809']"
 host a; host b; target="<target dev='vda' bus='virtio'/><address type='pci' slot='16'/>"

@@ -2,6 +2,7 @@
 # shellcheck disable=SC1091,SC2034,SC2154,SC2317
 # usage: [control]. Under the proxy, a guest runs on b in postcopy, and a has heard so. b loses power, and a's agent restarts
 # (not in the control). The operator then says `vm resolve --resume --local`, which must be refused.
+export TRUST=1
 . checks/findings/libvirt/lib/hosts.sh
 MIB=64 FILL=40 TABLE="$PROXY"$'\nproxy_timeout_s = 5'
 host a; host b; boot a web; throttle a 10mbit; start_proxy

@@ -1,6 +1,7 @@
 #!/bin/bash
 # stream-figures.sh SUITE: a move by QEMU's stream shows the connections that QEMU has, and one downtime, which is no less than libvirt's.
 export SUITE=$1
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; FILL=100 boot a web "" "$BY_LIBVIRT"; fleet a b; await 30 listed web || fail "web is not listed"

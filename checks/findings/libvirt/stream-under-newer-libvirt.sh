@@ -1,6 +1,7 @@
 #!/bin/bash
 # stream-under-newer-libvirt.sh drain|proxy [passed-on]: QEMU's stream, under a libvirt whose Begin activates every block node.
 export SUITE=forky
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "$0")/lib/hosts.sh"
 [ "$1" != proxy ] || export COMMON=$PROXY

@@ -1,6 +1,7 @@
 #!/bin/bash
 # struck-while-sampling.sh agent|frozen|libvirtd: the source's agent or libvirtd dies in the pause, while QEMU exports a qcow2 image on NBD
 # for its samples. Nothing is committed, so the guest must run on without them, and move once they are back.
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 # shellcheck source=checks/findings/libvirt/lib/nbd.sh

@@ -3,6 +3,7 @@
 #   control  they do not
 #   slow     the link stays slow, so the precopy goes on for a minute more
 #   late     they do so only as the engine pauses the guest
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 swap="cd $W/shared; mv one.qcow2 x; mv two.qcow2 one.qcow2; mv x two.qcow2"
 TABLE=$([ "$2" != late ] || echo "socket = '$W/a.sock'") host a; host b

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Both hosts lose power in the pause, and a sets the disk aside. a then reboots, and hears that the guest never ran on b before the disk's
 # file system is mounted. Once that is, the disk must be put back, and until then the doctor must not offer to remove it.
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 mount_images() { on a mount -n --bind "$W/images" /var/lib/libvirt/images || fail mount; }

@@ -3,6 +3,7 @@
 # [control]: DK1, with the disk named as a pool's volume. The source loses power in postcopy, and its agent is back before the pool's
 # file system. The guest must not start on the disk that it left. `control` names the same file by its path.
 export SUITE=bookworm
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 pool=/var/lib/libvirt/images; file=$pool/web.qcow2

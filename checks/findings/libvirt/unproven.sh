@@ -2,6 +2,7 @@
 # unproven.sh engine|restart: a move of a domain whose disks nobody has vouched for. It plays the controller.
 #   engine    as an earlier release, which asks for no proof. b has an old copy of the disk under the mount point.
 #   restart   a's agent restarts after the proof, and the disk is resized once b's QEMU has read its size.
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
 devices=$(disk /srv/vms/web.qcow2)

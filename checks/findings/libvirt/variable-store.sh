@@ -2,6 +2,7 @@
 # Under libvirt 12, a guest has its UEFI variables in a <varstore>. It must not move while another domain on b names that file, or while b has no
 # room for them. Once it does, what the file held must have been saved.
 export SUITE=forky
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; directory=/var/lib/libvirt/qemu/varstore; file=$directory/web.json

@@ -2,6 +2,7 @@
 # volume-commands-in-a-copy.sh [by-stream]: while a disk is copied into a pool, an operator on b uploads to that volume, deletes it, or makes
 # one of its name. The guest must keep its data, wherever it ends up, and a new volume must stay.
 export SUITE=bookworm MACHINE=q35
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; pool=/var/lib/libvirt/images

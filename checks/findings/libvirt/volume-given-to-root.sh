@@ -1,6 +1,7 @@
 #!/bin/bash
 # A domain's disk is a volume of a pool on storage that libvirt does not know for shared. After a move it must still belong to QEMU's user.
 export SUITE=bookworm
+export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 for h in a b; do

@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # Sourced. Hosts a and b with the package's hook for libvirt, guests that obey the power button, and a store that can be put back.
+export TRUST=1
 # shellcheck source=/dev/null
 . "$(dirname "${BASH_SOURCE[0]}")/hosts.sh"
 button='short events; __asm__ volatile("inw %1, %0" : "=a"(events) : "Nd"((short)0x600)); if (events \& 0x100) out16(0x604, 0x2000);'
