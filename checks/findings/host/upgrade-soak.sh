@@ -1,7 +1,7 @@
 #!/bin/bash
 # usage: [ROLLBACK=1] [VMS="small linux"] upgrade-soak.sh OLD_BINARY ROUNDS SEED
 # In each round an old fleet boots its VMs and moves them about. Then one daemon after another is replaced by the new one, at a
-# drawn step of a move. With ROLLBACK they are then put back likewise. Every VM must live, check its pages, and still be movable.
+# drawn step of a move. With ROLLBACK the agents are then put back likewise; a controller cannot be. Every VM must live, check its pages, and still be movable.
 # ROLLBACK also tests the way back; the gain was not measured. It is off because it lengthens each
 # round. Turn it on after changing a record or a store. No journal entry is about it.
 LIMIT=$(($2 * 240)); . "$(dirname "$0")/lib.sh"
@@ -30,7 +30,7 @@ command = [\"$W/vcpu-mirror\", \"$W/mirror\"]"
 CLI=$OLD; start_fleet "$OLD"; vms=${VMS:-small hot linux}
 mover() { RANDOM=$2
     while [ ! -e "$W/rest" ]; do
-        pick auto force force never; goals="--postcopy $REPLY"; [ $REPLY != never ] || goals+=" --max-pause 300ms"; pick 1 4 16
+        pick auto force force never; goals="--postcopy $REPLY"; [ $REPLY != never ] || goals+=" --max-downtime 300ms"; pick 1 4 16
         CLI=$(pick "$OLD" "$NEW"; echo "$REPLY") decant vm migrate "$1" $goals --streams $REPLY --timeout 90s >"$W/$1.out" 2>&1
         echo "$1 exit $? $(tail -1 "$W/$1.out" | sed -E 's/[0-9a-f]{16}/ID/g; s/[0-9.]+/N/g' | cut -c1-${CUT:-170})" >>"$W/moves"; sleep 0.3
     done; }
@@ -51,7 +51,7 @@ for round in $(seq "$2"); do
     for vm in $vms; do mover $vm $RANDOM & movers+=" $!"; done
     sleep $((RANDOM % 3))
     for binary in "$NEW" ${ROLLBACK:+"$OLD" "$NEW"}; do
-        pick "a b c" "b a c" "c a b" "c b a" "a c b"; for daemon in $REPLY; do replace $daemon "$binary"; done
+        pick "a b c" "b a c" "c a b" "c b a" "a c b"; for daemon in $REPLY; do [ "$daemon$binary" = "c$OLD" ] || replace $daemon "$binary"; done
     done
     touch "$W/rest"; wait $movers; sleep 2
     for vm in $vms; do
@@ -62,10 +62,10 @@ for round in $(seq "$2"); do
         speaks linux && [[ $(said linux) = *" 0 failed, 0 bad blocks, 0 bad pages" ]] || bug "linux says: $(said linux)"
     fi
     echo "round $round: $(grep -hs swept "$W"/mirror/*.log | tail -1); $(said linux)"
-    for vm in $vms; do decant vm stop $vm >/dev/null; done; sleep 1
+    for vm in $vms; do decant vm destroy $vm >/dev/null; done; sleep 1
     [[ $vms != *linux* ]] || qemu-img check -q "$W/vms/disk" || [ $? = 3 ] || bug "the image is corrupt"
     left=$(find "$W"/?/memory "$W"/?/state/vms -mindepth 1 -maxdepth 1 ! -name '*.lock'); [ -z "$left" ] || echo "left behind: $left"
-    for daemon in a b c; do stop $daemon; done; agent a "$OLD"; agent b "$OLD"; controller "$OLD"
+    for daemon in a b c; do stop $daemon; done; agent a "$OLD"; agent b "$OLD"; controller
     within 20 hosts_answer || bug "the old release does not start again: $(tail -qn1 "$W"/?.log)"
 done
 echo "moves, by exit status: $(cut -d" " -f3 "$W/moves" | sort | uniq -c | xargs)"; echo "replaced at: $(cut -d' ' -f2 "$W/steps" | sort | uniq -c | xargs)"

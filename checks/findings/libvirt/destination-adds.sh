@@ -23,5 +23,5 @@ fi
 timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
 runs b web || bug "the guest stays, though libvirt could move it"
 decant migration list --json | jq -e 'any(.. | .engine?; . == "libvirt")' >/dev/null || bug "the engine moved the guest to a QEMU with $1"
-grep -q "as this host runs it, .*$1" "$W/said" || bug "nothing says why"
+decant migration list --json | grep -q "as this host runs it, .*$1" || bug "nothing says why"
 fine "b refused the engine, and said why"

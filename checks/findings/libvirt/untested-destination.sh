@@ -9,5 +9,5 @@ boot a web "$(disk /srv/vms/web.qcow2)"; fleet a b; await 60 listed web || fail 
 timeout 120 decant vm migrate web --to b 2>&1 | tee "$W/said" | tail -n 4
 runs b web || bug "the guest stays, though libvirt could move it"
 decant migration list --json | jq -e 'any(.. | .engine?; . == "libvirt")' >/dev/null || bug "the engine moved the guest to an untested QEMU"
-grep -q "QEMU 19's disks are untested" "$W/said" || bug "nothing says why"
+decant migration list --json | grep -q "QEMU 19's disks are untested" || bug "nothing says why"
 fine "b refused the engine, and said why"

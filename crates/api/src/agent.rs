@@ -26,12 +26,6 @@ pub fn counter_limit(now_ms: u64) -> u64 {
     now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
 }
 
-/// A request header that lists, with commas, the parts of the API that a client understands.
-pub const FEATURES_HEADER: &str = "decant-features";
-
-/// What every supported client lists. An agent of 39a7c91 holds these back from one that does not.
-pub const FEATURES: &str = "paused,queued,checkpoints,start-lock";
-
 /// The part of a [`Report::boot_id`] that stays if a host loses its records without a reboot.
 pub fn boot_of(boot_id: &str) -> &str {
     boot_id.split_once('.').map_or(boot_id, |(boot, _)| boot)
@@ -42,18 +36,16 @@ pub fn boot_of(boot_id: &str) -> &str {
 pub struct Report {
     /// The host's name.
     pub host: String,
-    /// The agent's release. Absent from 0.1.0.
+    /// The agent's release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
-    /// The host's kernel, as `uname -r` gives it. Absent from 39a7c91.
+    /// The host's kernel, as `uname -r` gives it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kernel: Option<String>,
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
     /// If it is known not to have rebooted, the part before any `.` stays.
-    #[serde(alias = "boot")]
     pub boot_id: String,
     /// Taken before anything else in the report was read.
-    #[serde(alias = "stamp")]
     pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
@@ -61,11 +53,10 @@ pub struct Report {
     pub stream_port: u16,
     /// The stream features that the agent supports.
     pub features: Vec<String>,
-    /// Which migration parameters the agent knows, and what they mean to it. 39a7c91 is 1. With 2 the
-    /// postcopy timeout defaults to 10 minutes, and the controller may keep it.
-    #[serde(default, alias = "goals_version")]
+    /// Which migration parameters the agent knows, and what they mean to it.
+    #[serde(default)]
     pub parameters_version: u8,
-    /// True of every supported agent, so a controller refuses one that does not say so.
+    /// Always true.
     #[serde(default)]
     pub verifies_disks: bool,
     /// Always true. A controller of 0.3.0 orders QEMU's stream in place of the engine only if it is.
@@ -78,11 +69,11 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refuses_starts: Option<bool>,
     /// Whether a controller has drained the host, and none has opened it since. It outlasts a reboot.
-    /// Absent from f0f1ece6, and if the agent has no libvirt or cannot keep the record.
+    /// Absent if the agent has no libvirt or cannot keep the record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub was_drained: Option<bool>,
     /// The names, by UUID, of the domains that a controller has had shut down, and has neither started
-    /// nor given up since. It outlasts a reboot. Absent from f0f1ece6, and if the agent cannot tell.
+    /// nor given up since. It outlasts a reboot. Absent if the agent cannot tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shut_down: Option<BTreeMap<String, String>>,
     /// Whether `shutdown` has been told to reboot the host, or to switch it off, at some later time.
@@ -91,7 +82,7 @@ pub struct Report {
     /// The cloud that places VMs on this host, and how that is known. A controller puts none here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
-    /// What the host has for domains. Absent from 39a7c91, and from a delta if it has not changed.
+    /// What the host has for domains. Absent from a delta if it has not changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub traits: Option<Traits>,
     /// What the host's domains need. Absent in the same cases, and until the agent has scanned them.
@@ -188,7 +179,7 @@ pub struct Delta {
 }
 
 /// How seldom a reader of deltas wants the figures that change all the time. Any other change is
-/// sent at once. An agent of 39a7c91 ignores this.
+/// sent at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default)]
 pub struct Pace {
@@ -261,7 +252,7 @@ pub struct Watermark {
     /// The highest [`FencingToken::term`] that the agent has seen.
     pub term: u64,
     /// The highest [`FencingToken::store_revision`] that it has seen in that term.
-    #[serde(default, alias = "saves")]
+    #[serde(default)]
     pub store_revision: u64,
     /// Commands being carried out, whose effects the report may not show yet.
     pub busy: usize,
@@ -278,10 +269,9 @@ pub struct FencingToken {
     pub term: u64,
     /// Starts each term at random, and is raised by each save to the store. A store that never had
     /// this term and revision was lost, or restored from an old copy.
-    #[serde(default, alias = "saves")]
+    #[serde(default)]
     pub store_revision: u64,
     /// The host's [`Report::boot_id`].
-    #[serde(alias = "boot")]
     pub boot_id: String,
     /// The last [`Watermark::clock_us`] at which the command may be accepted.
     pub until_us: u64,
@@ -303,10 +293,9 @@ pub struct Attempt {
     /// The host that the VM goes to.
     pub destination: String,
     /// The migration's parameters.
-    #[serde(alias = "goals")]
     pub parameters: Parameters,
     /// Whether the controller says when the source is lost. The destination then ends no guest for
-    /// silence by itself. An agent of 39a7c91 ignores this, and a controller of 39a7c91 leaves it out.
+    /// silence by itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub timed_by_controller: bool,
 }

@@ -37,7 +37,6 @@ pub struct Host {
     /// Whether the host's agent answers.
     pub reachable: bool,
     /// Why the agent does not answer.
-    #[serde(alias = "silence")]
     pub unreachable_reason: Option<String>,
     /// Whether the host is closed to further VMs.
     pub cordoned: bool,
@@ -115,7 +114,6 @@ pub enum Drain {
     /// Nothing is moving and nothing can. The drain goes on by itself when that changes.
     Blocked {
         /// Each VM that is left, and why.
-        #[serde(alias = "obstacles")]
         blockers: Vec<Blocker>,
     },
     /// No VM runs here or needs a page from here. The host may be rebooted.
@@ -131,8 +129,7 @@ pub struct StartDrain {
     pub max_brownout_ms: Option<u64>,
     /// What to do about VMs that cannot move: `block` or `shut-down`. Each request replaces the last one's.
     pub unmovable: Unmovable,
-    /// Whether a drain that is under way keeps its own `unmovable` instead. A controller of f0f1ece6
-    /// refuses this key.
+    /// Whether a drain that is under way keeps its own `unmovable` instead.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keeps_unmovable: bool,
 }
@@ -169,7 +166,6 @@ pub struct DrainPlan {
     /// The moves still to start, those that only make room on other hosts included.
     pub moves: Vec<ProposedMove>,
     /// The VMs that would be left, and why.
-    #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,
     /// The moves that their hosts would refuse, and that the plan avoids.
     #[serde(default)]
@@ -190,7 +186,7 @@ pub struct Consolidate {
 /// The plan of a consolidation, by the hosts' reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Consolidation {
-    /// Tells it from any other. Absent from a dry run, and from a controller of f0f1ece6.
+    /// Tells it from any other. Absent from a dry run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<u64>,
     /// The hosts to empty, by name.
@@ -297,7 +293,6 @@ pub struct MigrateVm {
     /// The destination host; the controller chooses if this is left out.
     pub destination: Option<String>,
     /// Replaces the VM's own migration parameters.
-    #[serde(alias = "goals")]
     pub parameters: Option<Parameters>,
 }
 

@@ -67,7 +67,6 @@ pub struct Parameters {
     /// The downtime limit. With postcopy forbidden, the guest is paused only once the forecast
     /// downtime is within it. In any mode, a paused guest waits this long for a silent destination,
     /// but from 1 to 10 s.
-    #[serde(alias = "max_pause_ms")]
     pub max_downtime_ms: u64,
     /// The limit on auto-converge, which applies with postcopy forbidden: the most of its time for
     /// which a guest may be stopped, in slices of a few milliseconds. From 0, which is never, to
@@ -84,7 +83,6 @@ pub struct Parameters {
     /// For how long a guest in postcopy waits for a source that neither its destination nor the
     /// controller hears. A source that does not hear its destination holds its copy after as long.
     /// `null` is for ever.
-    #[serde(alias = "grace_ms")]
     pub postcopy_timeout_ms: Option<u64>,
     /// The number of parallel connections for pages, like QEMU's multifd channels: from 1 to 64.
     pub streams: u8,
@@ -123,9 +121,6 @@ impl Parameters {
     /// Rises with each release that adds a parameter, or changes one. See
     /// [`crate::agent::Report::parameters_version`].
     pub const VERSION: u8 = 2;
-
-    /// The version of f0f1ece6. A controller refuses an agent that has an older one.
-    pub const OLDEST_VERSION: u8 = 2;
 
     /// The default postcopy timeout of 39a7c91, which it wrote into every VM's parameters.
     pub(crate) const OLD_POSTCOPY_TIMEOUT_MS: Option<u64> = Some(30_000);
@@ -196,7 +191,6 @@ pub struct Migration {
     /// The host that the VM goes to.
     pub destination: String,
     /// The migration's parameters.
-    #[serde(alias = "goals")]
     pub parameters: Parameters,
     /// What carries the memory.
     #[serde(default)]
@@ -207,7 +201,7 @@ pub struct Migration {
     pub failure: Option<Failure>,
     /// Why the guest cannot be resumed, while that is being retried: a disk that another program
     /// has locked, say.
-    #[serde(default, alias = "hindrance")]
+    #[serde(default)]
     pub resume_error: Option<String>,
     /// What an operator should know of how the migration ended, which its phase does not say.
     #[serde(default)]
@@ -222,11 +216,9 @@ pub struct Migration {
     /// What happened when, in order, by the reporting host's clock.
     pub timeline: Vec<Mark>,
     /// The migration's statistics.
-    #[serde(alias = "figures")]
     pub stats: Stats,
     /// The source's end of every bulk stream that it opened, in order of connection.
     #[schema(value_type = Vec<String>)]
-    #[serde(alias = "streams")]
     pub stream_addresses: Vec<SocketAddr>,
     /// The source's end of its latest control and urgent connections.
     #[serde(default)]
@@ -348,7 +340,6 @@ pub struct Failure {
     /// The cause, for programs.
     pub kind: FailureKind,
     /// What became of the VM, as far as the reporting host can vouch.
-    #[serde(alias = "fate")]
     pub vm_outcome: VmOutcome,
     /// The cause, for people.
     pub message: String,
@@ -479,11 +470,9 @@ pub struct Stats {
     #[serde(default)]
     pub stalls: u64,
     /// Why precopy ended.
-    #[serde(alias = "switchover")]
     pub switchover_reason: Option<String>,
     /// The downtime: from the pause until the source heard that the guest runs. If the source did not
     /// measure it, the controller works it out from both timelines.
-    #[serde(alias = "pause_us")]
     pub downtime_us: Option<u64>,
     /// The brownout that a switchover would bring, as last forecast.
     #[serde(default)]

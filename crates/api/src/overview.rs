@@ -16,7 +16,6 @@ pub struct Overview {
     /// Every host, by name.
     pub hosts: Vec<HostSummary>,
     /// The VMs that are `held` or `failed`.
-    #[serde(alias = "troubled_vms")]
     pub unhealthy_vms: Vec<VmSummary>,
     /// The migrations under way, and the latest that this controller saw start. Newest first.
     pub migrations: Vec<MigrationSummary>,
@@ -44,7 +43,6 @@ pub struct HostSummary {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub compute_service: Option<crate::controller::ComputeService>,
     /// Why the host is `blocked`, `failed` or `unreachable`.
-    #[serde(alias = "obstacles")]
     pub blockers: Vec<Blocker>,
     /// How many VMs the host holds a copy of.
     pub vms: usize,

@@ -26,10 +26,8 @@ pub struct StartRollout {
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// The most hosts out at once. With `null`, as many as spare capacity allows.
-    #[serde(alias = "max_out")]
     pub max_unavailable: Option<usize>,
     /// The most hosts of one rack out at once.
-    #[serde(alias = "max_out_per_rack")]
     pub max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once; twice as many may reach one. With `null`, as in any
     /// drain.
@@ -294,7 +292,6 @@ pub enum Stage {
     Waiting {
         /// What holds the host back. Mere lack of room is listed only when the whole rollout is
         /// blocked.
-        #[serde(alias = "obstacles")]
         blockers: Vec<Blocker>,
     },
     /// The host is cordoned, and its VMs are leaving.
@@ -330,10 +327,8 @@ pub struct Forecast {
     /// From the start until the last host that can be patched is back.
     pub duration_ms: u64,
     /// The most hosts out at once.
-    #[serde(alias = "most_out")]
     pub peak_unavailable: usize,
     /// The hosts, in the order in which they are patched.
-    #[serde(alias = "turns")]
     pub patches: Vec<PlannedPatch>,
     /// The moves, in the order of their starts.
     pub moves: Vec<PlannedMove>,

@@ -5,10 +5,9 @@
 //! reaches the disk, and a field that the API gains or renames does not compile until it is given
 //! its place here.
 //!
-//! **Never change a key or a word.** Older releases read these records too: after a rollback, and
-//! when an old controller takes the lead. Give a new field `#[serde(default)]`. Older releases refuse
-//! unknown keys in `VmSpec`, `Parameters` and `Policy`, so what those gain is stored beside them: see
-//! [`spec`].
+//! **Never change a key or a word.** What any release has stored must still open, and the last release
+//! reads an agent's records after a rollback. Give a new field `#[serde(default)]`. What `VmSpec`,
+//! `Parameters` and `Policy` have gained since 39a7c91 is stored beside them: see [`spec`].
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 

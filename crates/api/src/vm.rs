@@ -19,13 +19,13 @@ pub struct VmSpec {
     // Keeps one host's loss from taking two replicas; the gain was not measured. Off because only
     // the owner knows which VMs those are, and a group narrows where a drain may put them. Set it
     // on the replicas of one service. No journal entry discusses it.
-    #[serde(default, alias = "group")]
+    #[serde(default)]
     pub anti_affinity_group: Option<String>,
     /// Settings for that VMM.
     #[serde(default)]
     pub settings: serde_json::Value,
     /// The VM's migration parameters, unless a request gives others.
-    #[serde(default, alias = "goals")]
+    #[serde(default)]
     pub parameters: Parameters,
 }
 
@@ -78,7 +78,6 @@ pub enum VmState {
     Incoming,
     /// The VM runs here, but is still fetching pages or restoring its huge pages, so it may not
     /// move yet.
-    #[serde(alias = "arriving")]
     Postcopy,
     /// The migration failed after the commit, so the VM may have run elsewhere. This copy stays
     /// paused until it is resolved.

@@ -7,6 +7,7 @@ mod doctor;
 mod error;
 mod logs;
 mod manual;
+mod renamed;
 mod session;
 mod show;
 mod units;
@@ -150,7 +151,9 @@ async fn main() -> ExitCode {
         print_panic(panic);
         std::process::abort();
     }));
-    match run(Cli::try_parse().unwrap_or_else(|error| with_noun(error).exit())).await {
+    match run(Cli::try_parse().unwrap_or_else(|error| renamed::explain(with_noun(error)).exit()))
+        .await
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             show::note(format!("decant: {error}"));

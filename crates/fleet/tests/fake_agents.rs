@@ -358,10 +358,10 @@ async fn a_vm_can_move_back_as_soon_as_its_move_is_completed() {
 #[tokio::test]
 async fn an_agent_from_before_the_last_release_is_refused_with_the_reason() {
     let (api, [_, b], _directory) = start().await;
-    b.report.lock().parameters_version = 1;
+    b.report.lock().version = Some("0.2.0".into());
     let is_refused = async |host| {
         let reason = api.host(host).await.ok()?.unreachable_reason?;
-        reason.contains("older than f0f1ece6").then_some(())
+        reason.contains("older than 0.3.0").then_some(())
     };
     eventually(async || is_refused("b").await).await;
     assert!(migrate(&api).await.is_err());

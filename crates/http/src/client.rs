@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{FEATURES, FEATURES_HEADER, FencingToken};
+use decant_api::agent::FencingToken;
 use decant_api::lists::CURSOR_HEADER;
 use decant_api::{Problem, ProblemKind};
 use decant_trust::{Identity, Principal};
@@ -122,7 +122,7 @@ impl Client {
             Method::GET => (to_query(body), String::new()),
             _ => (String::new(), Some(to_json(body)).filter(|it| it != "null").unwrap_or_default()),
         };
-        let mut request = Request::builder().header(FEATURES_HEADER, FEATURES);
+        let mut request = Request::builder();
         if let Some(token) = &self.token {
             request = request.header(TOKEN_HEADER, token);
         }

@@ -37,7 +37,7 @@ pub struct Label {
     pub epoch: u64,
 }
 
-/// What a body holds. Kinds 4, 6 and 7 are 39a7c91's other codecs, which this release does not offer.
+/// What a body holds. Kinds 4, 6 and 7 are retired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A [`Hello`](crate::handshake::Hello) or its reply.

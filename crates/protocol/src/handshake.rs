@@ -19,8 +19,9 @@ use crate::{PAGE_BYTES, StreamId, delta, frame, message};
 /// The protocol versions that this release speaks.
 pub const VERSIONS: [u32; 1] = [1];
 
-/// The features that every session uses. They are listed as offers, as 39a7c91 lists them.
-const ALWAYS_USED: [&str; 3] = [message::JOINT_ANSWERS, message::FAILOVER, message::SHARING];
+/// The features that every session uses. They are listed as offers, as 0.3.0 lists them.
+const ALWAYS_USED: [&str; 4] =
+    [message::JOINT_ANSWERS, message::FAILOVER, message::SHARING, message::GIVE_BACK];
 
 /// How a host sends pages that hold only zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +76,6 @@ impl Format {
                     frame::TLS_INTEGRITY,
                     crate::pages::LARGE_FRAMES,
                     message::RESERVATIONS,
-                    message::GIVE_BACK,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))
@@ -122,7 +122,7 @@ impl Format {
         Err(Refusal::Format { ours, theirs })
     }
 
-    /// Whether it has what 39a7c91, the oldest supported release, always offers.
+    /// Whether it has what 0.3.0, the oldest supported release, always offers.
     fn is_supported(&self) -> bool {
         let features = self.features();
         self.checks_disks && ALWAYS_USED.iter().all(|&it| features.contains(it))
@@ -132,7 +132,7 @@ impl Format {
 impl fmt::Display for Format {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.is_supported() {
-            return write!(f, "a release before 39a7c91, so upgrade decant there");
+            return write!(f, "a release before 0.3.0, so upgrade decant there");
         }
         let Self { versions, page_bytes, requires, offers, .. } = self;
         write!(f, "versions {versions:?} with {page_bytes}-byte pages, ")?;
@@ -308,11 +308,11 @@ mod tests {
     }
 
     #[test]
-    fn a_release_before_39a7c91_is_refused_on_either_side_and_named() {
-        let mut without_failover = ours();
-        without_failover.offers.remove(message::FAILOVER);
-        for old in [without_failover, Format { checks_disks: false, ..ours() }] {
-            let advice = "has a release before 39a7c91, so upgrade decant there";
+    fn a_release_before_0_3_is_refused_on_either_side_and_named() {
+        let mut of_0_2 = ours();
+        of_0_2.offers.remove(message::GIVE_BACK);
+        for old in [of_0_2, Format { checks_disks: false, ..ours() }] {
+            let advice = "has a release before 0.3.0, so upgrade decant there";
             let as_source = old.agree(&ours()).unwrap_err().to_string();
             assert!(as_source.contains(&format!("the source {advice}")), "{as_source}");
             let as_destination = ours().agree(&old).unwrap_err().to_string();

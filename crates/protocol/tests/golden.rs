@@ -76,10 +76,11 @@ fn a_frame() {
 
 #[test]
 fn the_handshake() {
-    let offers = ["failover", "joint-answers", "sharing", "zstd"].map(String::from).into();
+    let offers =
+        ["failover", "give-back", "joint-answers", "sharing", "zstd"].map(String::from).into();
     let format = Format { offers, ..Format::ours(ZeroPages::Markers) };
     let is_still_offered = format.offers.is_subset(&Format::ours(ZeroPages::Markers).offers);
-    assert!(is_still_offered, "39a7c91 knows its features by these names");
+    assert!(is_still_offered, "0.3.0 knows its features by these names");
     let ticket = "000102030405060708090a0b0c0d0e0f".into();
     let hello = Hello {
         format: format.clone(),

@@ -70,8 +70,6 @@ pub struct Destination {
     missing: u32,
     /// The first page of each frame that has come since one last made a page final.
     repeated: BTreeSet<Page>,
-    /// Whether the source has [`GIVE_BACK`](decant_protocol::message::GIVE_BACK).
-    source_asks_back: bool,
     refused_at: Option<Instant>,
     resumed_at: Option<Instant>,
     ended_at: Option<Instant>,
@@ -104,7 +102,6 @@ impl Destination {
             is_timed_by_controller: false,
             missing: u32::MAX,
             repeated: BTreeSet::new(),
-            source_asks_back: true,
             refused_at: None,
             resumed_at: None,
             ended_at: None,
@@ -142,11 +139,6 @@ impl Destination {
     /// should cancel this end if the source fails.
     pub fn awaiting_slow_start(self, awaits_slow_start: bool) -> Self {
         Self { awaits_slow_start, ..self }
-    }
-
-    /// Says whether the source would ask for a guest that cannot resume. If not, it gets that back unasked.
-    pub fn set_source_asks_back(&mut self, source_asks_back: bool) {
-        self.source_asks_back = source_asks_back;
     }
 
     /// The source's machine has answered, and its agent does not. Its pages are safe, so for a moment its
@@ -189,14 +181,10 @@ impl Destination {
             self.resumed_at = Some(now);
         }
         let step = self.handover.step();
-        let refusal = if let Input::Refused(cause) = &input { Some(cause.reason()) } else { None };
-        self.handover.handle(input);
-        if refusal.is_some() {
+        if matches!(input, Input::Refused(_)) {
             self.refused_at = Some(now);
-            if !self.source_asks_back {
-                self.handover.handle(Input::Heard(Peer::Pausing, refusal));
-            }
         }
+        self.handover.handle(input);
         // The wait for the commit is not charged to the postcopy timeout.
         if (step, self.handover.step()) == (Step::Loaded, Step::Running) {
             self.idle.on_progress();

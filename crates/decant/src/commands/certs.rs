@@ -11,7 +11,7 @@ use crate::show::Output;
 use crate::{Error, units};
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
+#[command(arg_required_else_help = true)]
 #[command(override_usage = "decant certs <COMMAND> --dir <DIR> [OPTIONS]")]
 #[command(after_help = "\
 To replace the authority, run these in turn. After each, copy the subdirectories to every machine.
@@ -20,9 +20,7 @@ To replace the authority, run these in turn. After each, copy the subdirectories
   decant certs retire-old-ca --dir ./certs")]
 pub struct Args {
     #[command(subcommand)]
-    command: Option<Command>,
-    #[command(flatten)]
-    old: OldFlags,
+    command: Command,
 }
 
 #[derive(clap::Subcommand)]
@@ -91,56 +89,12 @@ struct Issue {
     validity: Validity,
 }
 
-/// The older form, `decant certs DIR --renew` and the like. It works, but the help does not show it.
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("change").conflicts_with_all(["host", "operator"]))]
-struct OldFlags {
-    #[arg(hide = true)]
-    dir: Option<PathBuf>,
-    #[arg(hide = true, long)]
-    host: Vec<String>,
-    #[arg(hide = true, long)]
-    operator: Vec<String>,
-    #[arg(hide = true, long, group = "change")]
-    renew: bool,
-    #[arg(hide = true, long, group = "change", num_args = 1..)]
-    revoke: Vec<PathBuf>,
-    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
-    publish_revocations: bool,
-    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
-    new_authority: bool,
-    #[arg(hide = true, long, group = "change", conflicts_with = "valid_for")]
-    retire_old_authority: bool,
-    #[arg(hide = true, long, value_parser = units::parse_time)]
-    valid_for: Option<Duration>,
-}
-
-impl OldFlags {
-    fn into_command(self) -> Option<Command> {
-        let (dir, validity) = (CaDir { dir: self.dir? }, Validity { valid_for: self.valid_for });
-        // A bare word is far more likely a mistyped command than the place for a new authority.
-        let is_path = dir.dir.exists() || dir.dir.to_string_lossy().contains('/');
-        let has_flag =
-            !self.host.is_empty() || !self.operator.is_empty() || validity.valid_for.is_some();
-        Some(match self.revoke {
-            paths if !paths.is_empty() => Command::Revoke { dir, paths, validity },
-            _ if self.renew => Command::Renew { dir, validity },
-            _ if self.publish_revocations => Command::PublishRevocations(dir),
-            _ if self.new_authority => Command::RotateCa(dir),
-            _ if self.retire_old_authority => Command::RetireOldCa(dir),
-            _ if !is_path && !has_flag => return None,
-            _ => Command::Init(Issue { dir, hosts: self.host, operators: self.operator, validity }),
-        })
-    }
-}
-
 type Holders = Vec<(PathBuf, Principal)>;
 
 impl Args {
     pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
         let output = session.output();
-        let command = self.command.or(self.old.into_command());
-        match command.ok_or(Error::Usage("give a command; see `decant certs --help`"))? {
+        match self.command {
             Command::Init(issue) => issue.run(output),
             Command::Issue(issue) => issue.dir.require_authority().and_then(|()| issue.run(output)),
             Command::Renew { dir, validity } => dir.issue(dir.holders()?, validity, output),

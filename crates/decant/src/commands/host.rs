@@ -73,7 +73,7 @@ pub enum Command {
         // Outlasts a block that clears by itself; the gain was not measured. Off because a block
         // may need an operator, and a script would then hang. Use it, with `--timeout`, when room
         // is about to come free. No journal entry discusses it.
-        #[arg(long, alias = "patient", conflicts_with = "no_wait")]
+        #[arg(long, conflicts_with = "no_wait")]
         wait_blocked: bool,
         /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
         // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.

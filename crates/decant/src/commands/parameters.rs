@@ -15,7 +15,7 @@ pub struct ParameterArgs {
     postcopy: Option<Postcopy>,
     /// With `--postcopy never`, the longest downtime to aim for. In any mode, a paused guest
     /// waits this long for a silent destination, but from 1 to 10 s [a new VM's: 50ms]
-    #[arg(long, alias = "max-pause", value_name = "TIME", value_parser = units::parse_ms)]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     max_downtime: Option<u64>,
     /// With `--postcopy never`, the auto-converge limit: the most that a guest whose dirty rate outruns the link may be slowed; 0% is not at all [a new VM's: 99%]
     #[arg(long, value_name = "PERCENT", value_parser = parse_throttle)]
@@ -26,7 +26,7 @@ pub struct ParameterArgs {
     max_brownout: Option<u64>,
     /// How long a VM in postcopy waits for a source that nobody hears, before it is killed; or `forever` [a new VM's: 10m]
     // `forever` is off by default: see `Parameters` in crates/api/src/migration.rs.
-    #[arg(long, alias = "grace", value_name = "TIME", value_parser = parse_postcopy_timeout)]
+    #[arg(long, value_name = "TIME", value_parser = parse_postcopy_timeout)]
     postcopy_timeout: Option<PostcopyTimeout>,
     /// How many parallel connections carry its pages [a new VM's: 16]
     #[arg(long, alias = "parallel-connections", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]

@@ -1,6 +1,6 @@
 //! `decant rollout`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use decant_api::rollout::{
     Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
@@ -50,11 +50,11 @@ pub struct Start {
     hosts: Vec<String>,
     /// Hosts out of service at once; by default as many as spare capacity allows
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
-    #[arg(long, alias = "max-out", value_name = "N")]
+    #[arg(long, value_name = "N")]
     max_unavailable: Option<usize>,
     /// Hosts of one rack out of service at once
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
-    #[arg(long, alias = "max-out-per-rack", value_name = "N")]
+    #[arg(long, value_name = "N")]
     max_unavailable_per_rack: Option<usize>,
     /// Moves that leave one host at once [default: 4, or up to 12 to keep its link busy]
     #[arg(long, value_name = "N")]
@@ -193,11 +193,7 @@ impl Start {
         let goes_on = "the rollout goes on; see `decant rollout status`".into();
         let last = self.wait.on(follow(session, started.started_ms), goes_on).await?;
         output.result(&last, status);
-        // A leader of f0f1ece6 drops a host that is removed.
-        let skipped = last.skipped.iter().map(|it| &it.name);
-        let listed: HashSet<_> = last.hosts.iter().map(|it| &it.name).chain(skipped).collect();
-        let all_patched = started.hosts.iter().all(|host| listed.contains(&host.name))
-            && last.hosts.iter().all(|host| host.stage == Stage::Patched)
+        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
             && last.skipped.iter().all(|host| host.blocked_by.is_none());
         match last.state {
             State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),

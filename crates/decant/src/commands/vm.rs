@@ -66,7 +66,6 @@ pub enum Command {
     #[command(
         after_help = "Examples:\n  decant vm destroy web\n  decant vm destroy web --if-failed"
     )]
-    #[command(alias = "stop")]
     Destroy {
         /// The VM; NAME@HOST if several have its name
         name: String,
@@ -82,7 +81,6 @@ pub enum Command {
     #[command(
         after_help = "Examples:\n  decant vm resolve web --discard\n  sudo decant vm resolve web --resume --local"
     )]
-    #[command(alias = "release")]
     Resolve {
         /// The VM; NAME@HOST if several have its name
         name: String,
@@ -121,7 +119,7 @@ pub struct Start {
     host: Option<String>,
     /// Keep it on another host than any other VM of this anti-affinity group
     // Off by default: see `VmSpec` in crates/api/src/vm.rs.
-    #[arg(long, alias = "group", value_name = "NAME")]
+    #[arg(long, value_name = "NAME")]
     anti_affinity_group: Option<String>,
     #[command(flatten)]
     parameters: ParameterArgs,

@@ -86,21 +86,21 @@ fn the_authority_is_replaced_under_running_daemons_one_machine_at_a_time() {
 }
 
 #[test]
-fn the_first_releases_commands_and_flags_still_work() {
+fn older_names_are_refused_with_the_new() {
     let site = Site::start();
-    site.expect("certs old --host c --operator ann", 0, "made old/hosts/c");
-    site.expect("certs old --new-authority", 0, "changed ca.pem");
-    site.expect("certs old --renew --valid-for 90d", 0, "made old/operators/ann");
-    site.expect("certs old --retire-old-authority", 0, "are refused");
-    site.expect("certs old --publish-revocations", 2, "no certificate has been revoked");
-    site.expect("certs old --revoke old/nobody", 2, "cannot use old/nobody");
-    // Each of these is understood, and reaches the controller.
-    site.expect("vm stop ghost --if-failed", 2, "`ghost`");
-    site.expect("vm release ghost --discard", 2, "`ghost`");
-    site.expect("vm migrate ghost --max-pause 9ms --grace 9s", 2, "`ghost`");
-    site.expect("vm start vm --memory 1GiB --vmm mine --group g --host ghost", 2, "`ghost`");
-    site.expect("host drain ghost --patient", 2, "`ghost`");
-    site.expect("rollout start ghost --max-out 1 --max-out-per-rack 1", 2, "`ghost`");
+    for (command, advice) in [
+        ("certs old --host c", "decant certs <COMMAND> --dir <DIR>"),
+        ("vm stop web", "`vm destroy`"),
+        ("vm release web --discard", "`vm resolve`"),
+        ("vm migrate web --max-pause 9ms", "`--max-downtime`"),
+        ("vm migrate web --grace=9s", "`--postcopy-timeout`"),
+        ("vm start vm --memory 1GiB --group g", "`--anti-affinity-group`"),
+        ("host drain a --patient", "`--wait-blocked`"),
+        ("rollout start --max-out 1", "`--max-unavailable`"),
+        ("rollout start --max-out-per-rack 1", "`--max-unavailable-per-rack`"),
+    ] {
+        site.expect(command, 2, advice);
+    }
 }
 
 #[test]

@@ -91,9 +91,8 @@ fn a_result_that_cannot_be_printed_is_a_failure() {
 #[test]
 fn a_mistyped_command_makes_no_authority() {
     let site = Site::start();
-    site.expect("certs rotate", 2, "give a command");
+    site.expect("certs rotate", 2, "unrecognized subcommand");
     assert!(!site.path("rotate").exists());
-    site.expect("certs ./rotate", 0, "made");
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn in_typing() {
 fn with_certificates() {
     let site = Site::start();
     site.make_expired_certificates();
-    site.expect("certs ./other", 0, "made");
+    site.expect("certs init --dir other", 0, "made");
     #[rustfmt::skip]
     check(&site, &[
         ("host list --certs old/operator", 2, "expired at", "decant certs renew --dir DIR"),

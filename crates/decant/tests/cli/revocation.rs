@@ -102,7 +102,7 @@ fn the_doctor_finds_a_missing_or_bad_list_and_neither_stops_a_daemon() {
     site.expect("certs publish-revocations --dir authority", 0, "list 1: certificates revoked: 1");
     site.expect(doctor, 0, "every daemon enforces list 1");
 
-    site.expect("certs ./foreign", 0, "made");
+    site.expect("certs init --dir foreign", 0, "made");
     site.expect("certs revoke --dir foreign foreign/monitor", 4, "not signed by an authority");
     site.write("certs/hosts/a/crl.pem", "nonsense");
     site.kill("agent");

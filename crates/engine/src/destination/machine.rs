@@ -54,8 +54,6 @@ impl Machine {
     pub fn join(&self, hello: &Hello, sender: &Sender) -> Result<ConnectionId, Refusal> {
         self.update(|state| {
             let id = state.destination.on_hello(hello.session, hello.lane)?;
-            let feature = decant_protocol::message::GIVE_BACK;
-            state.destination.set_source_asks_back(hello.format.features().contains(feature));
             state.senders.insert(id, sender.clone());
             Ok(id)
         })

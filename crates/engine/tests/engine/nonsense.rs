@@ -223,11 +223,11 @@ fn nothing_that_a_destination_says_in_precopy_harms_the_guest() {
 }
 
 #[test]
-fn a_destination_of_a_release_before_39a7c91_is_refused_and_the_guest_runs_on() {
+fn a_destination_of_a_release_before_0_3_is_refused_and_the_guest_runs_on() {
     let pair = Pair::new(Postcopy::Auto);
     let old = Format { offers: Default::default(), ..Format::ours(ZeroPages::Markers) };
     let message = assert_runs_on(&pair, &false_destination(&pair, Ok(old)).0);
-    assert!(message.contains("the destination has a release before 39a7c91"), "{message}");
+    assert!(message.contains("the destination has a release before 0.3.0"), "{message}");
 }
 
 #[test]

@@ -61,7 +61,7 @@ enum Unreachable {
     #[error("the agent at its address is `{0}`; mend the address, or that agent's `name`")]
     Impostor(String),
     #[error(
-        "its decant is older than f0f1ece6; upgrade it to that first, which leaves its guests running"
+        "its decant is older than 0.3.0; upgrade it to that first, which leaves its guests running"
     )]
     TooOld,
     #[error("it has rebooted since its last report")]
@@ -285,7 +285,9 @@ impl AgentConnection {
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
         }
-        if report.parameters_version < Parameters::OLDEST_VERSION {
+        if report.parameters_version < Parameters::VERSION
+            || report.version.as_deref() == Some("0.2.0")
+        {
             return Err(Unreachable::TooOld);
         }
         let watermark = report.watermark;

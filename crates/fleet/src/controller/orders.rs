@@ -272,7 +272,7 @@ impl Leader {
     }
 }
 
-/// `None` if the agent will never take the repair: it is of an earlier release, or has no libvirt.
+/// `None` if the agent will never take the repair: it does not know it, or has no libvirt.
 fn why_repeat(error: &Error) -> Option<Failure> {
     use ProblemKind::{Invalid, NotFound};
     let is_final = matches!(error, Error::Refused(it) if matches!(it.kind, NotFound | Invalid));

@@ -79,27 +79,6 @@ fn a_host_that_is_upgraded_in_mid_patch_refuses_starts_and_an_old_agent_is_not_a
 }
 
 #[test]
-fn a_closed_host_is_told_of_a_domain_that_its_old_agent_has_shut_down() {
-    let web = BTreeMap::from([("1".to_owned(), "web".to_owned())]);
-    for (is_locked, shut_down, is_told) in
-        [(true, None, true), (false, None, false), (true, Some(web.clone()), false)]
-    {
-        let mut script = Script::new();
-        script.drain("b");
-        script.fleet.amend("b", |it| it.to_restart = web.clone());
-        let shut_off = vec!["web".into()];
-        let definitions = Some(Definitions { shut_off, ..Definitions::default() });
-        let report = Report { definitions, shut_down, ..locked(&script, is_locked, true) };
-        script.fleet.handle_report(report);
-        let mut orders = script.fleet.advance_shutdowns();
-        script.fleet.handle_saved(script.fleet.changes_made());
-        orders.extend(script.fleet.advance_shutdowns());
-        let order = Order::Repair { host: "b".into(), repair: Repair::ShutDown("1".into()) };
-        assert_eq!(orders.contains(&order), is_told);
-    }
-}
-
-#[test]
 fn a_vm_that_may_be_on_a_host_that_an_old_store_lacks_is_neither_failed_nor_destroyed() {
     let mut script = Script::new().with_a_new_controller();
     script.fleet.handle_old_store("a", 5);

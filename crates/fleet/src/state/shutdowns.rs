@@ -75,7 +75,6 @@ impl Fleet {
         let mut orders = Vec::new();
         for name in names {
             let repairs = self.advance_shutdown(&name).into_iter().chain(self.given_up(&name));
-            let repairs = repairs.chain(self.unrecorded(&name));
             orders.extend(repairs.map(|repair| Order::Repair { host: name.clone(), repair }));
         }
         orders.retain(|order| !self.repairing.contains(order));
@@ -100,24 +99,6 @@ impl Fleet {
         let own = host.own_restarts().filter(|_| is_sure).into_iter().flat_map(BTreeMap::keys);
         let stale = own.filter(|id| !host.intent.to_restart.contains_key(*id));
         stale.take(CORRECTED_AT_ONCE).cloned().map(Repair::ForgetShutdown).collect()
-    }
-
-    /// Has a host add to its list the domains that its agent of f0f1ece6 has shut down. That order would
-    /// shut down a domain that runs, so the host must be closed to starts.
-    fn unrecorded(&self, name: &str) -> Vec<Repair> {
-        let host = &self.hosts[name];
-        let is_closed = host.was_drained() == Some(true) && !host.has_lock_part(false);
-        let is_due =
-            host.reachable && host.last_change <= self.changes.saved && is_closed && !is_back(host);
-        let is_missing = |id: &&String| host.own_restarts().is_none_or(|it| !it.contains_key(*id));
-        let definitions = host.report.as_ref().and_then(|it| it.definitions.as_ref());
-        let is_off = |vm| definitions.is_some_and(|it| it.shut_off.contains(vm));
-        let missing = host
-            .unstarted()
-            .filter(|(_, vm)| is_due && is_off(vm))
-            .map(|(id, _)| id)
-            .filter(is_missing);
-        missing.take(CORRECTED_AT_ONCE).cloned().map(Repair::ShutDown).collect()
     }
 
     /// Nothing is shut down that could not be started again. A host that has lost its turn for that

@@ -176,8 +176,7 @@ impl Fleet {
                 .filter(|it| it.is_emptied)
                 .map(|it| it.id),
             reachable: host.reachable,
-            version: (host.report.as_ref())
-                .map(|report| report.version.clone().unwrap_or_else(|| "0.1.0".into())),
+            version: host.report.as_ref().and_then(|report| report.version.clone()),
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),

@@ -22,7 +22,7 @@ use decant_api::RevocationList;
 use decant_api::agent::Watermark;
 use decant_api::stored::Stored;
 use decant_http::SideRuntime;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::state::{Change, HookEnd, HookRun, HostIntent, Intent};
 use embedded::Embedded;
@@ -33,6 +33,7 @@ pub(crate) use gateway::Resolver;
 use lineage::{Lineage, Position};
 use replica::Replica;
 
+/// Holds a [`Term`].
 const TERM: &str = "term";
 const STORE_REVISION: &str = "saves";
 const GAPS: &str = "gaps";
@@ -59,6 +60,32 @@ const REVOCATIONS: &str = "decant/revocations/";
 /// How long a silent leader keeps the lead, and so the longest that a command stays valid after it
 /// is sent.
 pub const LEASE: Duration = Duration::from_secs(4);
+
+/// Raise it when a controller of the last release would drop or misread anything that is stored.
+const FORMAT: u32 = 4;
+
+/// The latest leader's term, and the format in which it writes. A controller leads only if it knows that.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Term {
+    /// Up to 0.3.0, whose controllers refuse any other shape.
+    Bare(u64),
+    Versioned {
+        term: u64,
+        format: u32,
+    },
+}
+
+impl Term {
+    fn parse(json: &[u8]) -> serde_json::Result<u64> {
+        match serde_json::from_slice(json)? {
+            Self::Bare(term) | Self::Versioned { term, format: ..=FORMAT } => Ok(term),
+            Self::Versioned { format, .. } => Err(serde::de::Error::custom(format_args!(
+                "it has format {format}, and this controller knows none after {FORMAT}"
+            ))),
+        }
+    }
+}
 
 /// What is read: a key with its value.
 type Entry = (String, Vec<u8>);
@@ -140,7 +167,7 @@ impl Store {
         floor.into_iter().for_each(|floor| lineage.forgive(floor));
         let gaps = (GAPS.into(), Some(encode(&lineage.gaps)));
         let of_this_term = vec![
-            number(TERM, term),
+            (TERM.into(), Some(encode(&Term::Versioned { term, format: FORMAT }))),
             number(STORE_REVISION, revision),
             number(LAST_WORDS_TERM, term),
             gaps,
@@ -341,7 +368,7 @@ impl Contents {
         let (json, intent) = (value.unwrap_or(b"null"), &mut self.intent);
         let (kind, name) = key.split_at(key.find('/').map_or(key.len(), |at| at + 1));
         match kind {
-            TERM => self.position.0 = from_slice(json)?,
+            TERM => self.position.0 = Term::parse(json)?,
             STORE_REVISION => self.position.1 = from_slice(json)?,
             GAPS => self.lineage.gaps = from_slice(json)?,
             TERMS => _ = self.lineage.terms.insert(from_slice(name.as_bytes())?, from_slice(json)?),
@@ -519,7 +546,17 @@ mod tests {
         assert_eq!([silences().await, silences().await], [0, 0]);
     }
 
-    /// Controllers of two releases may share etcd, so each must read what the other writes.
+    #[tokio::test]
+    async fn a_later_format_is_refused() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let file = Embedded::open(&directory.path().join("store")).unwrap();
+        let later = encode(&Term::Versioned { term: 7, format: FORMAT + 1 });
+        file.write(vec![(TERM.into(), Some(later.clone()))]).await.unwrap();
+        let refusal = Store(Backend::Embedded(file.clone())).lead().await.unwrap_err().to_string();
+        assert!(refusal.contains("a later release"), "{refusal}");
+        assert_eq!(file.load().unwrap(), [(TERM.into(), later)]);
+    }
+
     #[test]
     fn records_of_earlier_releases_load_and_are_written_back_unchanged() {
         let goals =
