@@ -11,7 +11,7 @@ fn main() {
     let status = Command::new(std::env::var_os("CC").unwrap_or("cc".into()))
         .args(["-shared", "-fPIC", "-Os", "-s", "-Wall", "-pthread"])
         .args(
-            ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c", "images.c"]
+            ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c"]
                 .map(|it| format!("{SOURCES}/{it}")),
         )
         .arg("-o")

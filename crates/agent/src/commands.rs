@@ -28,7 +28,7 @@ use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-pub use self::proxied::StartError;
+pub use self::proxied::{CannotCarry, StartError};
 use crate::config::Config;
 use crate::domains::{Engines, FormerMoves, ShutDown, StartLock};
 use crate::epochs::{is_impossible, now_ms};
@@ -179,8 +179,7 @@ impl Agent {
             (*self.scanned_us.lock(), self.start_lock.refuses_starts());
         let was_drained = self.start_lock.was_drained();
         // Migrations are read next, so that no VM's state lags behind its migration's.
-        let passed_on = crate::domains::passthrough::ended::list();
-        let migrations = self.moves().iter().map(|it| it.migration()).chain(passed_on).collect();
+        let migrations = self.moves().iter().map(|it| it.migration()).collect();
         let booting = self.booting.lock().clone();
         let host = self.fresh_host();
         let mut vms = host.vms(&self.config.name);

@@ -1,7 +1,7 @@
 //! The agent's files. They are on tmpfs: they outlive the agent but not the VMs, and need no fsync.
 //!
 //! ```text
-//! state_dir/   boot, epochs, escorted, proven, term, engine/, fallback/, proxy.sock
+//! state_dir/   boot, epochs, proven, term, engine/, fallback/, proxy.sock
 //!              vms/ID/   entry, and the VMM's identity, sockets, log and list of cgroups
 //! memory_dir/  ID.ram (empty for a domain, whose RAM is libvirt's), ID.ram.final, ID.ram.domain
 //! ```

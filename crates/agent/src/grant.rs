@@ -32,7 +32,7 @@ pub fn of(attempt: &Attempt) -> Domain {
     Domain { name: format!("{PREFIX}{id}"), uuid: hash(&text.to_string()) }
 }
 
-/// The grant for one request about a migration that libvirt makes.
+/// The grant for one request about a domain's images.
 pub fn of_ticket(ticket: &str) -> Domain {
     let uuid = hash(&format!("decant request {ticket}"));
     Domain { name: format!("{PREFIX}{uuid}"), uuid }
@@ -134,17 +134,6 @@ impl Virsh {
         _ = is_done.recv_timeout(Duration::from_secs(1));
     }
 
-    /// A domain's state and its reason, if the libvirtd at `uri` knows the domain.
-    pub fn state(self, uri: &str, uuid: &str) -> Result<Option<String>, VirshError> {
-        state(uuid, |command| self.run(uri, command, ""))
-    }
-
-    /// Whether the domain has a definition at `uri`.
-    pub fn is_defined(self, uri: &str, uuid: &str) -> Result<bool, VirshError> {
-        let listed = self.run(uri, "list --all --persistent --uuid", "")?;
-        Ok(listed.split_whitespace().any(|it| it == uuid))
-    }
-
     fn run(self, uri: &str, commands: &str, input: &str) -> Result<String, VirshError> {
         let seconds = self.timeout.as_secs();
         let run = || {
@@ -176,22 +165,6 @@ impl Virsh {
                 text(&output.stderr)
             ))),
         }
-    }
-}
-
-/// `domstate` has the same words for an unknown domain as for a lookup that failed. So a list decides,
-/// also afterwards: a transient domain is forgotten as its QEMU ends.
-fn state(
-    uuid: &str,
-    mut run: impl FnMut(&str) -> Result<String, VirshError>,
-) -> Result<Option<String>, VirshError> {
-    const LIST: &str = "list --all --uuid";
-    if !run(LIST)?.contains(uuid) {
-        return Ok(None);
-    }
-    match run(&format!("domstate --reason {uuid}")) {
-        Err(VirshError::Failed(_)) if !run(LIST)?.contains(uuid) => Ok(None),
-        state => state.map(Some),
     }
 }
 
@@ -260,16 +233,5 @@ mod tests {
         assert_eq!(stale(Duration::ZERO, &[&web, &old]), []);
         assert_eq!(stale(LIFETIME / 2, &[&web, &old]), []);
         assert_eq!(stale(LIFETIME, &[&web, &old, &new]), [old]);
-    }
-
-    #[test]
-    fn l1_a_domain_that_goes_between_two_runs_of_virsh_is_absent() {
-        let state = |later_list: &str| {
-            let failure = VirshError::Failed("failed to get domain".into());
-            let mut answers = [Ok("7".into()), Err(failure), Ok(later_list.into())].into_iter();
-            state("7", |_| answers.next().unwrap())
-        };
-        assert_eq!(state("").unwrap(), None);
-        state("7").unwrap_err();
     }
 }

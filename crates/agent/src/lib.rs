@@ -66,6 +66,16 @@ pub enum Error {
         /// The underlying error.
         cause: io::Error,
     },
+    /// An earlier release has left a migration to libvirt, and has not seen it end.
+    #[error(
+        "{record} is of a migration that the last release has left to libvirt, and only its agent \
+         can end that; run that release until the file is gone, with `decant vm resolve --local` \
+         if the guest is held, and then upgrade"
+    )]
+    OpenCall {
+        /// The migration's record, which is named after its domain.
+        record: PathBuf,
+    },
     /// The API's address cannot be used.
     #[error("cannot listen on {address}: {cause}; set `listen` to a free port of this host")]
     Listen {
@@ -168,6 +178,9 @@ pub async fn run(
     })?;
     engine.guard_with(guard_arguments);
     decant_memory::injector::start_with(guard_arguments);
+    if config.vmm.libvirt.is_some() {
+        domains::passed_on::check_none_open()?;
+    }
     let records = files.former_moves();
     let former_moves = FormerMoves::load(&records).map_err(files::unusable(&records))?;
     let host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
@@ -191,14 +204,16 @@ pub async fn run(
             task(&agent)
         });
     }
-    let passages = for_proxy.map(|it| proxy_socket::serve(it, &agent, identity.clone()));
+    if let Some(listener) = for_proxy {
+        proxy_socket::serve(listener, &agent, identity.clone());
+    }
     agent.settle_resumes().await;
     let mut stops = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
     let stop = async {
         stops.recv().await;
         tracing::info!("stopping, once the moves that are committed have ended");
         tokio::select! {
-            () = agent.wind_down(passages) => {}
+            () = agent.wind_down() => {}
             _ = stops.recv() => tracing::warn!("stopping at once, on a second SIGTERM"),
         }
     };

@@ -26,8 +26,8 @@ pub struct Destination<'a> {
     pub name: &'a str,
     /// Its address, or a name for that.
     pub host: &'a str,
-    /// Its libvirtd, if the caller is peer to peer. Without it no grant can be left.
-    pub uri: Option<&'a str>,
+    /// Its libvirtd.
+    pub uri: &'a str,
 }
 
 /// Why another host's agent has not done as asked.
@@ -51,46 +51,21 @@ impl PeerError {
 }
 
 impl Peers {
-    /// Asks the agent `destination` at `host`. With a URI and a ticket, it leaves a [grant] first.
-    pub fn ask<T>(
-        &self,
-        destination: &str,
-        host: &str,
-        grant: Option<(&str, &str)>,
-        request: impl AsyncFn(AgentClient) -> Result<T, Error>,
-    ) -> Result<T, PeerError> {
-        let grant = grant.map(|(uri, ticket)| (uri, grant::of_ticket(ticket)));
-        if let Some((uri, grant)) = &grant {
-            self.virsh.leave(uri, grant)?;
-        }
-        self.call(destination, host, request).map_err(|error| {
-            grant.iter().for_each(|(uri, grant)| self.virsh.withdraw(uri, grant));
-            PeerError::of(destination, error)
-        })
-    }
-
-    /// Asks what the destination has at the paths of a domain's images.
+    /// Leaves a [grant], and asks what the destination has at the paths of a domain's images.
     pub fn examine(
         &self,
-        destination: Destination,
+        Destination { name, host, uri }: Destination,
         uuid: &str,
         images: Vec<Image>,
     ) -> Result<Vec<Finding>, PeerError> {
-        self.ask_of_files(
-            destination,
-            GrantedDisks { uuid: uuid.into(), images, ..Default::default() },
-        )
-    }
-
-    /// Sends `request`, with a grant if one can be left.
-    pub fn ask_of_files(
-        &self,
-        Destination { name, host, uri }: Destination,
-        request: GrantedDisks,
-    ) -> Result<Vec<Finding>, PeerError> {
-        let request = GrantedDisks { ticket: uri.map(|_| grant::new_ticket()), ..request };
-        let ask = async |peer: AgentClient| peer.granted_disks(&request).await;
-        self.ask(name, host, uri.zip(request.ticket.as_deref()), ask)
+        let ticket = grant::new_ticket();
+        let grant = grant::of_ticket(&ticket);
+        self.virsh.leave(uri, &grant)?;
+        let request = GrantedDisks { ticket: Some(ticket), uuid: uuid.into(), images, watch: None };
+        self.call(name, host, async |peer| peer.granted_disks(&request).await).map_err(|error| {
+            self.virsh.withdraw(uri, &grant);
+            PeerError::of(name, error)
+        })
     }
 
     /// What became of the move `id` on its destination.

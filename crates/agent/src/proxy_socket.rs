@@ -6,23 +6,23 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{DiskProgress, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{DiskProgress, Outcome, Progress, Request, STAYED, Steer, Update};
 use decant_api::{
-    Failure, Migration, MigrationEngine, MigrationId, Milestone, Phase, Postcopy, Problem,
-    ProblemKind, VmOutcome,
+    Failure, Migration, MigrationEngine, MigrationId, Milestone, Phase, Postcopy, VmOutcome,
 };
 use decant_threads::BACKGROUND;
 use decant_trust::Identity;
 use serde::Serialize;
 
 use crate::Error;
-use crate::commands::{Agent, StartError};
+use crate::commands::{Agent, CannotCarry, StartError};
 use crate::config::Config;
-use crate::domains::passthrough::Passages;
 use crate::files::unusable;
 use crate::peers::Peers;
 
-const STAYED: &str = "the guest has stayed on the source";
+/// A proxy outlives an upgrade, and may then ask to leave a migration to libvirt.
+const UNKNOWN_REQUEST: &str = "decant's agent does not serve what its proxy asks for; use --live --p2p, \
+                               and restart decant-proxy, which is of another release";
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,18 +38,12 @@ pub fn bind(config: &Config) -> Result<Option<UnixListener>, Error> {
 }
 
 /// Serves each connection on a thread of its own, for as long as the agent exists.
-pub fn serve(
-    listener: UnixListener,
-    agent: &Arc<Agent>,
-    identity: Option<Identity>,
-) -> Arc<Passages> {
-    let (libvirt, peers) = agent.peers(identity).expect("only a host with a proxy has this socket");
-    let passages = Passages::recover(libvirt, peers.clone(), &agent.config);
+pub fn serve(listener: UnixListener, agent: &Arc<Agent>, identity: Option<Identity>) {
+    let peers = agent.peers(identity).expect("only a host with a proxy has this socket");
     let agent = Arc::downgrade(agent);
     let tidied = (agent.clone(), peers.clone());
     BACKGROUND.run("tidy", move || Agent::keep_tidying(&tidied.0, &tidied.1));
     peers.runtime.spawn(Agent::keep_probing(agent.clone(), peers.clone()));
-    let served = passages.clone();
     BACKGROUND.run("proxy", move || {
         for socket in listener.incoming() {
             let Some(agent) = agent.upgrade() else { return };
@@ -57,33 +51,29 @@ pub fn serve(
                 std::thread::sleep(UPDATE_INTERVAL);
                 continue;
             };
-            let (peers, passages) = (peers.clone(), served.clone());
+            let peers = peers.clone();
             // The proxy takes a dropped connection for a dead agent, and this may follow a committed move.
             BACKGROUND.run("proxy", move || {
                 let _in_runtime = peers.runtime.enter();
-                if let Err(error) = answer(&agent, &passages, &peers, &socket) {
+                if let Err(error) = answer(&agent, &peers, &socket) {
                     tracing::warn!(%error, "the connection from the proxy failed");
                 }
             });
         }
     });
-    passages
 }
 
-fn answer(
-    agent: &Agent,
-    passages: &Arc<Passages>,
-    peers: &Peers,
-    mut socket: &UnixStream,
-) -> io::Result<()> {
+fn answer(agent: &Agent, peers: &Peers, socket: &UnixStream) -> io::Result<()> {
     let mut line = String::new();
     BufReader::new(socket).read_line(&mut line)?;
-    let id = match serde_json::from_str(&line)? {
-        // Only the outcome says whether that came in time.
-        Request::Steer(id, Steer::Cancel) if let Some(passage) = passages.find(id) => {
-            passages.abort(&passage);
-            return send(socket, &Err::<(), _>("libvirt may have completed the migration"));
+    let request = match serde_json::from_str(&line) {
+        Ok(request) => request,
+        Err(error) => {
+            send(socket, &Err::<(), _>(format!("{UNKNOWN_REQUEST}; {STAYED}")))?;
+            return Err(error.into());
         }
+    };
+    let id = match request {
         Request::Steer(id, steer) => {
             return send(socket, &agent.steer_proxied(id, steer).map_err(|it| it.message));
         }
@@ -91,56 +81,20 @@ fn answer(
             return send(socket, &agent.abort_proxied(&uuid).map_err(|it| it.message));
         }
         Request::Resolve { vm, resume } => {
-            let outcome = match passages.resolve(&vm, resume) {
-                Some(outcome) => outcome.map_err(|why| Problem::new(ProblemKind::Conflict, why)),
-                None => agent.resolve_proxied(&vm, resume),
-            };
+            let outcome = agent.resolve_proxied(&vm, resume);
             let refusal = outcome.as_ref().err().map(tracing::field::display);
             tracing::info!(target: decant_http::AUDIT, vm, resume, refusal, "root asked to resolve");
             return send(socket, &outcome);
-        }
-        Request::PassOn(id, call) => {
-            let begin = |()| passages.begin(id, &call).map_err(|it| it.to_string());
-            let (passage, consent) =
-                match agent.check_not_stopping().map_err(|it| it.message).and_then(begin) {
-                    Ok(begun) => begun,
-                    Err(why) => return send(socket, &Err::<(), _>(format!("{why}; {STAYED}"))),
-                };
-            let sent = send(socket, &Ok::<_, ()>(consent));
-            _ = socket.read_to_end(&mut Vec::new());
-            passage.on_hang_up();
-            return sent;
-        }
-        Request::Conclude(id, has_succeeded) => {
-            return send(socket, &passages.conclude(id, has_succeeded));
-        }
-        Request::EndedUnsent(id) => {
-            passages.find(id).iter().for_each(|it| it.on_ended_unsent());
-            return send(socket, &());
         }
         Request::StandBy => {
             let own = socket.local_addr()?.as_pathname().ok_or(io::ErrorKind::NotFound)?.into();
             return decant_proxy::stand_by(socket, own);
         }
-        Request::Follow(id) if passages.has_completed(id) => {
-            return send(socket, &Update::Ended(Outcome::Completed));
-        }
-        Request::Follow(id) if let Some(passage) = passages.find(id) => {
-            return send(socket, &Update::Ended(passages.await_outcome(&passage)));
-        }
         Request::Follow(id) => id,
-        Request::Start(_, order) if passages.is_undecided(&order.uuid) => {
-            let why = "another migration of the domain has not ended".into();
-            return send(socket, &Update::Ended(Outcome::Failed(why)));
-        }
         Request::Start(id, order) => match agent.start_proxied(id, &order, peers) {
             Ok(()) => id,
-            Err(error) => {
-                let outcome = match error {
-                    StartError::CannotCarry(why) => Outcome::Declined(why.0.message),
-                    StartError::Unsafe(problem) => Outcome::Failed(format!("{problem}; {STAYED}")),
-                };
-                return send(socket, &Update::Ended(outcome));
+            Err(StartError::CannotCarry(CannotCarry(why)) | StartError::Unsafe(why)) => {
+                return send(socket, &Update::Ended(Outcome::Failed(format!("{why}; {STAYED}"))));
             }
         },
     };

@@ -8,9 +8,9 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, DomainState, FailedCheck, GrantedArrival, GrantedDisks,
-    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve,
-    SourceLost, StreamPort, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, FailedCheck, GrantedDisks, IncomingDisks, IncomingDomain,
+    Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
+    Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
@@ -20,7 +20,6 @@ use decant_http::{
     certificate_expiry, lines, probe_port, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
-use tokio::sync::Semaphore;
 
 use crate::commands::Agent;
 use crate::doctor::Doctor;
@@ -58,8 +57,6 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::INCOMING_DOMAIN, incoming_domain)
         .on(route::INCOMING_GRANTED, incoming_granted)
         .on(route::GRANTED_DISKS, granted_disks)
-        .on(route::GRANTED_ARRIVAL, granted_arrival)
-        .on(route::DOMAIN_STATE, domain_state)
         .on(route::ARRIVAL, arrival)
         .on(route::OUTGOING, outgoing)
         .on(route::TIDY, tidy)
@@ -95,21 +92,6 @@ impl Access {
         let outcome = (decant_http::blocking("command", run).await)
             .unwrap_or_else(|error| Err(Problem::new(decant_api::ProblemKind::Unavailable, error)));
         Ok(Json(outcome.inspect_err(|problem| tracing::warn!(%problem, "a command was refused"))?))
-    }
-
-    /// For slow work that any host may ask for. It waits without a thread, since the controller's
-    /// commands need those too. Its route bounds each host's share of the queue.
-    async fn run_in_turn<T: Send + 'static>(
-        self,
-        turns: &'static Semaphore,
-        command: impl FnOnce(&Agent) -> Result<T, Problem> + Send + 'static,
-    ) -> Reply<T> {
-        let turn = turns.acquire().await.expect("it is never closed");
-        self.run(move |agent| {
-            let _turn = turn;
-            command(agent)
-        })
-        .await
     }
 }
 
@@ -244,32 +226,11 @@ async fn incoming_granted(
 }
 
 async fn granted_disks(
-    caller: Caller,
     access: Access,
     audit: Audit,
-    Json(it): Json<GrantedDisks>,
+    Json(request): Json<GrantedDisks>,
 ) -> Reply<Vec<Finding>> {
-    static TURNS: Semaphore = Semaphore::const_new(16);
-    let has_ticket = it.ticket.is_some();
-    let examine = move |agent: &Agent| agent.granted_disks(&it, &caller, &audit);
-    if has_ticket { access.run(examine).await } else { access.run_in_turn(&TURNS, examine).await }
-}
-
-async fn granted_arrival(
-    access: Access,
-    audit: Audit,
-    Json(it): Json<GrantedArrival>,
-) -> Result<(), ErrorResponse> {
-    access.run(move |agent| agent.granted_arrival(&it, &audit)).await.map(drop)
-}
-
-async fn domain_state(
-    caller: Caller,
-    access: Access,
-    Path(uuid): Path<String>,
-) -> Reply<DomainState> {
-    static TURNS: Semaphore = Semaphore::const_new(4);
-    access.run_in_turn(&TURNS, move |agent| agent.domain_state(&uuid, &caller)).await
+    access.run(move |agent| agent.granted_disks(&request, &audit)).await
 }
 
 async fn arrival(

@@ -472,73 +472,18 @@ pub struct Accepted {
     pub stream_port: u16,
 }
 
-/// Asks a destination what it has at the paths of a domain that the proxy leaves to libvirt.
+/// Asks a destination what it has at the paths of a domain's images, for a caller of the proxy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantedDisks {
-    /// The secret behind the grant. Without one, libvirt must be expecting the domain already.
+    /// The secret behind the grant. A request without one is refused.
     pub ticket: Option<String>,
     /// The domain's UUID.
     pub uuid: String,
     /// What its source has marked.
     pub images: Vec<Image>,
-    /// Has the destination watch this migration, so that it can say if the guest never ran.
+    /// A migration that the source means to leave to libvirt. A request with one is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub watch: Option<MigrationId>,
-    /// Whether no [`GrantedArrival`] will follow, so that the destination's agent may stop sooner.
-    #[serde(default)]
-    pub needs_no_hand_over: bool,
-    /// The files other than disks that it would overwrite, such as its UEFI variables. If another domain has one, that is the only finding.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<String>)]
-    pub overwritten_files: Vec<std::path::PathBuf>,
-    /// With `watch`: the domain, which the destination then admits as it would any other. The last
-    /// release ignores it, and goes by `overwritten_files`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub domain: Option<PassedOn>,
-}
-
-/// A domain that libvirt is about to bring by itself. It may hold passwords.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct PassedOn {
-    /// What the destination is to run, as the source's libvirt has completed it.
-    pub xml: String,
-    /// The definition that goes along, if one does.
-    pub definition: Option<String>,
-    /// The images that QEMU will open, and the places of the copies.
-    pub images: Vec<Image>,
-}
-
-/// What a destination must still do for such a domain, once libvirt has brought it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct GrantedArrival {
-    /// The secret behind the grant.
-    pub ticket: String,
-    /// The domain's UUID.
-    pub uuid: String,
-    /// The XML of each of its checkpoints, parents first.
-    pub checkpoints: Vec<String>,
-    /// Whether it was left paused, so that its images' sizes can be refreshed.
-    pub arrives_paused: bool,
-    /// Whether it is then to be resumed.
-    pub resumes: bool,
-    /// Whether it is to be ended instead, since its source has resumed.
-    pub discards: bool,
-    /// The qcow2 files whose locks do not reach from one host to the other.
-    #[schema(value_type = Vec<String>)]
-    pub unlocked_files: Vec<std::path::PathBuf>,
-}
-
-/// What libvirt says of such a domain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DomainState {
-    /// Such as `paused (user)`. `None` if libvirt knows no such domain.
-    pub state: Option<String>,
-    /// Whether it has a definition here.
-    #[serde(default)]
-    pub is_defined: bool,
-    /// The watched migration whose QEMU has ended here without running the guest.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub never_ran: Option<MigrationId>,
 }
 
 /// What one host of a move tells the other, which may have lost its own record.

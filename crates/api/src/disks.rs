@@ -141,13 +141,6 @@ pub enum Expected {
     },
 }
 
-impl Expected {
-    /// Whether it is the place of a copy on the network.
-    pub fn is_copy_to_network(&self) -> bool {
-        matches!(self, Self::Served(ServedImage { copy: Some(_), .. }))
-    }
-}
-
 /// An RBD image, an iSCSI LUN or an NBD export, as the source's QEMU has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ServedImage {
@@ -166,33 +159,10 @@ pub struct ServedImage {
     pub peers: Vec<Peer>,
     /// Its size, unless the VM can make it grow.
     pub bytes: Option<u64>,
-    /// Set if the disk is copied `there`, which must then be blank, and not the source's image.
+    /// Set by a source that means to copy the disk `there`, which is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub copy: Option<Box<CopyPlace>>,
-    /// Set if the destination is to read blocks of it, and give their [hashes](Finding::hashes).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub probe: Option<Box<Probe>>,
-}
-
-/// What to read of an image on the network, before a call is passed on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Probe {
-    /// As whom to ask for it.
-    pub login: Login,
-    /// Each block's offset and length.
-    #[schema(value_type = Vec<Vec<u64>>)]
-    pub blocks: Vec<(u64, u32)>,
-}
-
-/// How to read the image on the network into which a disk is copied.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct CopyPlace {
-    /// The image's format.
-    pub format: String,
-    /// Whether it is encrypted.
-    pub is_encrypted: bool,
-    /// As whom to ask for it.
-    pub login: Login,
+    #[schema(value_type = Option<Object>)]
+    pub copy: Option<Box<serde_json::Value>>,
 }
 
 /// As whom QEMU asks a server for an image.
@@ -319,16 +289,10 @@ pub struct Below {
 pub struct Finding {
     /// Set unless it is the source's image.
     pub difference: Option<String>,
-    /// Whether this host's kernel may keep an old size for it.
+    /// Always false. The last release cannot read an answer without it.
     pub may_miss_growth: bool,
-    /// Whether it is a qcow2 file that the VM writes to, and whose locks do not reach this host.
+    /// Always false, for the same reason.
     pub is_unlocked: bool,
-    /// Whether it is the place of a copy on the network, and has been found blank.
-    #[serde(default)]
-    pub is_blank: bool,
-    /// Of each block that a [`Probe`] names. There are none if they could not be read.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub hashes: Vec<u64>,
 }
 
 impl VmSpec {

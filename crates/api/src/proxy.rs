@@ -1,12 +1,16 @@
 //! What a host's proxy and its agent say to each other, in lines of JSON on a Unix socket.
 //!
 //! A connection carries one [`Request`]. The proxy outlives upgrades of the agent, so these types may
-//! only gain fields that have defaults.
+//! only gain fields that have defaults. A request that the agent does not know is answered by one
+//! `Err(String)`.
 
 use serde::{Deserialize, Serialize};
 
 use crate::MigrationId;
 use crate::stream::Stream;
+
+/// Ends the error of a migration that has changed nothing.
+pub const STAYED: &str = "the guest has stayed on the source";
 
 /// The file by which the proxy tells that a move's own caller has suspended the guest, and so only forces
 /// the move through. It must be there before libvirtd has the call, whether or not the agent is up.
@@ -27,14 +31,6 @@ pub enum Request {
     /// Cancels any move of the domain with this UUID, which an earlier proxy may have begun. Is answered
     /// by one `Result<(), String>`.
     Abort(String),
-    /// Asks whether libvirt may make a migration. Is answered by one `Result<Consent, String>`, and
-    /// the proxy then keeps the connection until libvirtd has replied.
-    #[serde(rename = "escort")]
-    PassOn(MigrationId, Unserved),
-    /// Says whether that reply is a success. Is answered by one [`Ending`].
-    Conclude(MigrationId, bool),
-    /// Says that the source's QEMU has ended before it could send the guest whole. Is answered by one `()`.
-    EndedUnsent(MigrationId),
     /// Has the agent take a caller over when this connection ends. Is answered by one byte, after which
     /// the proxy sends that caller's socket and its notes.
     StandBy,
@@ -81,41 +77,6 @@ pub struct Order {
     pub stream: Option<Stream>,
 }
 
-/// A migration that decant does not make itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Unserved {
-    /// The domain's UUID.
-    pub uuid: String,
-    /// The destination's libvirtd, if the migration is peer to peer and its transport names a host.
-    pub uri: Option<String>,
-    /// See [`Order::host`].
-    pub host: Option<String>,
-    /// The destination's name, if the caller has had it prepare already.
-    pub destination: Option<String>,
-    /// See [`Order::destination_xml`].
-    pub destination_xml: Option<String>,
-    /// See [`Order::persistent_xml`].
-    pub persistent_xml: Option<String>,
-    /// The domain's name on the destination, if the call gives one.
-    pub destination_name: Option<String>,
-    /// Whether the guest is to run while it is sent.
-    pub is_live: bool,
-    /// Whether the caller asks for multifd.
-    pub is_parallel: bool,
-    /// The disks that libvirt copies.
-    pub copies: Copies,
-    /// Whether the destination gets a definition.
-    pub persists: bool,
-    /// Whether the source loses its definition.
-    pub undefines_source: bool,
-    /// Whether the caller wants the guest paused on the destination.
-    pub stays_paused: bool,
-    /// Whether the caller may ask for postcopy, which libvirt is not allowed. Only the proxy needs to know.
-    #[serde(skip)]
-    pub allows_postcopy: bool,
-}
-
 /// The disks that libvirt copies, by their targets. An empty list stands for libvirt's choice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -127,28 +88,6 @@ pub enum Copies {
     Whole(Vec<String>),
     /// These, without their backing files.
     Top(Vec<String>),
-}
-
-/// The agent's consent to an [`Unserved`] migration.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Consent {
-    /// Whether libvirt must leave the guest paused, for the destination's agent to resume.
-    pub arrives_paused: bool,
-    /// Whether the call must do without multifd, at whose failure this QEMU would abort.
-    pub drops_multifd: bool,
-}
-
-/// What the caller of such a migration is to be told.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Ending {
-    /// What libvirtd replied.
-    AsReplied,
-    /// Success: the destination has the guest, and the source's QEMU is gone.
-    Moved,
-    /// This error.
-    Failed(String),
 }
 
 /// A change to a migration under way.
@@ -179,15 +118,12 @@ pub enum Update {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
-    /// Neither carrier can make it, for this reason, and libvirt may instead. No refusal ends so.
-    Declined(String),
     /// The destination holds every page, and the source's QEMU is gone.
     Completed,
-    /// Only for a caller that is not peer to peer: it must go on to Finish, with this cookie.
-    Performed(String),
     /// It was cancelled before the commit.
     Cancelled,
     /// Why it failed, and what became of the guest.
+    #[serde(alias = "declined")]
     Failed(String),
 }
 

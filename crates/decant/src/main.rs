@@ -242,7 +242,6 @@ fn proxy_settings(path: &Path) -> Result<decant_proxy::Settings, decant_agent::E
                 libvirt: libvirt.socket,
                 agent,
                 stand_by_command: "stand-by",
-                libraries: &decant_domain::LIBRARIES,
             })
         });
     let cause = "set `proxy_socket = \"/run/decant/libvirt-sock\"` in [vmm.libvirt]".into();

@@ -348,7 +348,7 @@ pub(crate) fn give_checkpoints(
     Ok(refusal)
 }
 
-/// The same for a call that was passed on, which has no report to carry a refusal.
+/// The same, where no report can carry a refusal.
 pub fn restore_checkpoints(
     connection: &mut Connection,
     domain: &Domain,

@@ -22,7 +22,6 @@ mod job;
 mod leases;
 mod metadata;
 mod offer;
-pub mod passthrough;
 mod qemu_conf;
 mod record;
 pub mod resume_blocker;

@@ -240,11 +240,11 @@ mod tests {
             ErrorResponse::new(ProblemKind::Internal, "it has failed")
         };
         let (recorded, bodies) = std::sync::mpsc::channel();
-        let router = Router::new().on(agent::GRANTED_ARRIVAL, handler);
+        let router = Router::new().on(agent::GRANTED_DISKS, handler);
         let router = audited(router, agent::all(), move |it| recorded.send(it.body).unwrap());
         for body in ["0"; 30].into_iter().chain(["1"]) {
             let host = Caller::Verified(Principal::Host("a".into()));
-            let request = Request::post("/v2/granted-arrival").extension(host);
+            let request = Request::post("/v2/granted-disks").extension(host);
             router.clone().oneshot(request.body(body.to_owned()).unwrap()).await.unwrap();
         }
         assert_eq!(String::from_iter(bodies.try_iter().flatten()), "0".repeat(20) + "1");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use axum::Router;
-use decant_http::routes::{agent::GRANTED_ARRIVAL, controller::DESTROY_VM};
+use decant_http::routes::{agent::GRANTED_DISKS, controller::DESTROY_VM};
 use decant_http::{ControllerClient, RouterExt, audited, serve};
 use decant_trust::{Authority, Identity, Principal};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -28,7 +28,7 @@ impl Api {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, recorded) = (listener.local_addr().unwrap(), Arc::<AtomicUsize>::default());
         let api = Self { authority: tempdir().unwrap(), address, recorded: recorded.clone() };
-        let routes = vec![DESTROY_VM, GRANTED_ARRIVAL];
+        let routes = vec![DESTROY_VM, GRANTED_DISKS];
         let router =
             routes.iter().fold(Router::new(), |it, route| it.on(route.clone(), async || ()));
         let router = audited(router, routes, move |_| _ = recorded.fetch_add(1, Relaxed));
@@ -140,7 +140,7 @@ async fn each_command_that_a_host_has_carried_out_is_in_the_audit_trail() {
     let api = Api::start().await;
     let host = api.identity(Principal::Host("a".into()));
     for _ in 0..50 {
-        assert!(ask(&api, &host, "POST /v2/granted-arrival").await.starts_with("HTTP/1.1 200"));
+        assert!(ask(&api, &host, "POST /v2/granted-disks").await.starts_with("HTTP/1.1 200"));
         assert!(ask(&api, &host, "DELETE /v2/vms/vm").await.starts_with("HTTP/1.1 403"));
     }
     assert_eq!(api.recorded.load(Relaxed), 50 + 20);

@@ -1,12 +1,9 @@
 //! The files that a domain's XML names.
 
-mod passed_on;
-
 use std::path::{Path, PathBuf};
 
 use roxmltree::Node;
 
-use self::passed_on::is_appended;
 use crate::DomainXml;
 use crate::writer::{Edits, escaped};
 use crate::xml::{child, is_named, text_of};
@@ -309,4 +306,8 @@ impl DomainXml<'_> {
 /// The format of a `<disk>` or a `<backingStore>`.
 pub(crate) fn format_of<'a>(image: Node<'a, '_>) -> Option<&'a str> {
     child(image, if is_named(image, "disk") { "driver" } else { "format" })?.attribute("type")
+}
+
+fn is_appended(output: roxmltree::Node<'_, '_>) -> bool {
+    output.attribute("append") == Some("on")
 }

@@ -8,13 +8,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use decant_api::proxy::{Consent, Ending, Request, Steer, Unserved};
+use decant_api::proxy::{Request, Steer};
 use decant_api::{MigrationId, Problem};
 use decant_libvirt::Uuid;
 use serde::de::DeserializeOwned;
 
 use crate::channel::Channel;
-use crate::source_events::SourceEvents;
 
 /// As long as libvirt waits for a domain's job.
 const STEER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,48 +55,6 @@ impl Agent {
     /// Cancels a move that the proxy does not know of. Without an agent there is libvirt's word alone.
     pub fn abort(&self, domain: Uuid) -> Result<(), String> {
         self.ask_briefly(&Request::Abort(domain.to_string())).unwrap_or(Ok(()))
-    }
-
-    /// Asks whether libvirt may make a migration. Keep the connection until libvirtd has replied.
-    pub fn ask_consent(
-        &self,
-        id: MigrationId,
-        call: Unserved,
-    ) -> Result<(Consent, Answers), String> {
-        let ask = || {
-            let mut answers = self.ask(&Request::PassOn(id, call))?;
-            io::Result::Ok(answers.read::<Result<_, String>>()?.map(|it| (it, answers)))
-        };
-        ask().unwrap_or_else(|error| {
-            Err(format!(
-                "decant's agent does not answer ({error}), so nothing can check the domain's disks; \
-                 start it, or use libvirtd's own socket; the guest has stayed on the source"
-            ))
-        })
-    }
-
-    /// Waits for an agent if the guest may be paused until there is one.
-    pub fn conclude(
-        &self,
-        id: MigrationId,
-        has_succeeded: bool,
-        consent: Consent,
-        mut events: Option<SourceEvents>,
-    ) -> Ending {
-        let mut tell = || {
-            if events.as_mut().is_some_and(SourceEvents::has_ended_unsent) {
-                // An agent of the last release hangs up at this.
-                _ = self.ask(&Request::EndedUnsent(id))?.read::<()>();
-            }
-            self.ask(&Request::Conclude(id, has_succeeded))?.read()
-        };
-        loop {
-            match tell() {
-                Ok(ending) => return ending,
-                Err(_) if has_succeeded && !consent.arrives_paused => return Ending::AsReplied,
-                Err(_) => std::thread::sleep(RECONNECT_INTERVAL),
-            }
-        }
     }
 
     /// Keeps an agent and a child process standing by for a [caller](crate::caller), for as long as that `is_connected`.

@@ -2,37 +2,33 @@
 //!
 //! The bytes come from anyone who can open the socket, before libvirtd has judged them.
 
-use decant_api::proxy::{Consent, Order, Steer, Unserved};
-use decant_api::stream::needs_multifd;
+use decant_api::proxy::{Order, Steer};
 use decant_libvirt::message::{Message, Procedure};
-use decant_libvirt::xdr::{Decoder, Encoder, Malformed};
+use decant_libvirt::xdr::{Decoder, Malformed};
 use decant_libvirt::{Domain, Parameter, Uuid, flags};
 
-use crate::order::{STARTS_NO_GUEST, bandwidth, order, unserved};
+use crate::order::{Unserved, bandwidth, order};
 
 /// Two kinds of message.
 pub(crate) const CALL_WITH_FDS: u32 = 4;
 pub(crate) const REPLY_WITH_FDS: u32 = 5;
-/// `MigratePerform3`.
-const OLD_PERFORM: u32 = 216;
 /// libvirt's `VIR_NET_MESSAGE_NUM_FDS_MAX`.
 const MAX_DESCRIPTORS: u32 = 32;
 /// libvirt's `REMOTE_DOMAIN_MIGRATE_PARAM_LIST_MAX`.
 const MAX_PARAMETERS: u32 = 64;
 
+/// A call with one of these moves only a definition, or goes on with a postcopy that libvirt has begun.
+const STARTS_NO_GUEST: u32 = flags::OFFLINE | flags::POSTCOPY_RESUME;
+
 /// A call that the proxy looks into.
 #[derive(Debug, PartialEq)]
 pub enum Call {
-    /// `MigrateBegin3Params` or `MigrateBegin3`, if it is to start a guest. Its caller is not
-    /// peer to peer, and takes the reply to the destination's libvirtd itself.
-    Begin(Handle),
+    /// A Begin or Perform that would start a guest on another host, other than by decant's own move.
+    Unserved(Handle, Unserved),
     /// The first call of an offline migration that removes the source's definition.
     MoveDefinition(Handle),
-    /// `MigratePerform3Params` or `MigratePerform3`: an order, or why decant cannot serve it; and
-    /// what the agent must check if libvirt is to serve it.
-    Perform(Handle, Result<Box<Order>, String>, Option<Box<Unserved>>),
-    /// `MigrateConfirm3Params` or `MigrateConfirm3`, of a guest that has left and is to be undefined.
-    ConfirmAndUndefine(Handle),
+    /// `MigratePerform3Params`.
+    Perform(Handle, Box<Order>),
     /// `GetJobStats`, of the job under way.
     JobStats(Uuid),
     /// `GetJobStats`, of the last job.
@@ -83,6 +79,11 @@ impl Call {
         match number {
             28 => Ok(Some(Self::Resume(Handle::decode(from)?))),
             34 => Ok(Some(Self::Suspend(Domain::decode(from)?.uuid))),
+            // `MigratePerform`, with a cookie and a URI.
+            62 => {
+                let (handle, _, _) = (Handle::decode(from)?, from.bytes()?, from.bytes()?);
+                Ok(Self::by_flags(handle, from.u64()? as u32, Unserved::OldProtocol))
+            }
             163 => Ok(Some(Self::JobInfo(Domain::decode(from)?.uuid))),
             164 => Ok(Some(Self::Steer(Handle::decode(from)?, Steer::Cancel))),
             166 => {
@@ -95,17 +96,13 @@ impl Call {
             }
             213 => {
                 let (handle, _xml) = (Handle::decode(from)?, optional(from)?);
-                Ok(Self::begin(handle, from.u64()? as u32))
+                Ok(Self::by_flags(handle, from.u64()? as u32, Unserved::NotPeerToPeer))
             }
-            OLD_PERFORM => Self::decode_old_perform(from).map(Some),
-            218 | 307 => {
-                // Both end with the low word of their flags, and whether they cancel.
-                let (handle, rest) = (Handle::decode(from)?, from.clone().rest());
-                let mut end = Decoder::new(&rest[rest.len().saturating_sub(CONFIRMS_FLAGS)..]);
-                let (flags, is_cancelled) = (end.u32()?, end.u32()? != 0);
-                let undefines =
-                    flags & (flags::UNDEFINE_SOURCE | STARTS_NO_GUEST) == flags::UNDEFINE_SOURCE;
-                Ok((undefines && !is_cancelled).then_some(Self::ConfirmAndUndefine(handle)))
+            // `MigratePerform3`, with an XML, a cookie and two URIs.
+            216 => {
+                let (handle, _, _) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
+                let (_, _, flags) = (optional(from)?, optional(from)?, from.u64()?);
+                Ok(Self::by_flags(handle, flags as u32, Unserved::OldProtocol))
             }
             298 => Ok(Some(match (Domain::decode(from)?.uuid, from.u32()?) {
                 (domain, 0) => Self::JobStats(domain),
@@ -113,9 +110,9 @@ impl Call {
             })),
             302 => {
                 let (handle, _) = (Handle::decode(from)?, parameters(from)?);
-                Ok(Self::begin(handle, from.u32()?))
+                Ok(Self::by_flags(handle, from.u32()?, Unserved::NotPeerToPeer))
             }
-            305 => Self::decode_perform(from).map(Some),
+            305 => Self::decode_perform(from),
             316 => {
                 let event = from.u32()?;
                 let domain = (from.u32()? != 0).then(|| Domain::decode(from)).transpose()?;
@@ -128,37 +125,21 @@ impl Call {
         }
     }
 
-    fn begin(handle: Handle, flags: u32) -> Option<Self> {
-        match moves_definition(flags) {
+    /// For a call that decant does not make itself, for the reason `why`.
+    fn by_flags(handle: Handle, flags: u32, why: Unserved) -> Option<Self> {
+        match flags & flags::OFFLINE != 0 && flags & flags::UNDEFINE_SOURCE != 0 {
             true => Some(Self::MoveDefinition(handle)),
-            false => (flags & STARTS_NO_GUEST == 0).then_some(Self::Begin(handle)),
+            false => (flags & STARTS_NO_GUEST == 0).then_some(Self::Unserved(handle, why)),
         }
     }
 
-    fn decode_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
-        let handle = Handle::decode(from)?;
-        let uri = optional(from)?;
-        let (parameters, cookie, flags) = (parameters(from)?, from.bytes()?, from.u32()?);
-        if moves_definition(flags) {
-            return Ok(Self::MoveDefinition(handle));
-        }
-        let unserved = unserved(handle.domain.uuid, uri.as_deref(), &parameters, cookie, flags);
-        let order = order(handle.domain.uuid, uri, parameters, flags).map(Box::new);
-        Ok(Self::Perform(handle, order, unserved))
-    }
-
-    /// libvirt's client makes this call for `virDomainMigrate`, unless that is peer to peer.
-    fn decode_old_perform(from: &mut Decoder<'_>) -> Result<Self, Malformed> {
-        let (handle, xml, cookie) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
-        let (_peer, uri, flags) = (optional(from)?, optional(from)?, from.u64()? as u32);
-        let named =
-            [("destination_xml", xml), ("migrate_uri", uri), ("destination_name", optional(from)?)]
-                .into_iter();
-        let parameters = Vec::from_iter(
-            named.filter_map(|(name, it)| Some((name.into(), Parameter::Text(it?)))),
-        );
-        let unserved = unserved(handle.domain.uuid, None, &parameters, cookie, flags);
-        Ok(Self::Perform(handle, Err("it is of an older protocol".into()), unserved))
+    fn decode_perform(from: &mut Decoder<'_>) -> Result<Option<Self>, Malformed> {
+        let (handle, uri) = (Handle::decode(from)?, optional(from)?);
+        let (parameters, _cookie, flags) = (parameters(from)?, from.bytes()?, from.u32()?);
+        Ok(match order(handle.domain.uuid, uri, parameters, flags) {
+            Ok(order) => Some(Self::Perform(handle, order.into())),
+            Err(why) => Self::by_flags(handle, flags, why),
+        })
     }
 }
 
@@ -178,82 +159,6 @@ pub fn descriptors_after(message: &Message) -> Result<u32, Malformed> {
     }
     let count = Decoder::new(&message.body).u32()?;
     (count <= MAX_DESCRIPTORS).then_some(count).ok_or(Malformed("it has too many descriptors"))
-}
-
-/// Fits a `MigratePerform3Params` to the agent's terms, and gives it any other `xml` for the destination.
-pub(crate) fn amend(
-    call: &mut Message,
-    terms: Consent,
-    xml: Option<String>,
-) -> Result<(), Malformed> {
-    if terms == Consent::default() && xml.is_none() {
-        return Ok(());
-    }
-    let mut from = Decoder::new(&call.body);
-    let (_, head) = with_bytes(&mut from, |it| Handle::decode(it).and_then(|_| optional(it)))?;
-    // As their bytes, since decoding forgets the width of a number.
-    let mut parameters = from.array(|it| with_bytes(it, Parameter::decode))?;
-    let (cookie, mut flags) = (from.bytes()?, from.u32()?);
-    if terms.arrives_paused {
-        flags |= flags::PAUSED;
-    }
-    if terms.drops_multifd {
-        flags &= !flags::MULTIFD;
-        parameters.retain(|((name, _), _)| !needs_multifd(name));
-    }
-    if let Some(xml) = xml.map(Parameter::Text) {
-        const NAME: &str = "destination_xml";
-        parameters.retain(|((name, _), _)| name != NAME);
-        let list = Parameter::encode_all(Encoder::default(), &[(NAME, xml.clone())]).finish();
-        parameters.push(((NAME.into(), xml), list[size_of::<u32>()..].into()));
-    }
-    let body = Encoder::default().fixed(&head).u32(parameters.len() as u32);
-    let body = parameters.iter().fold(body, |to, (_, bytes)| to.fixed(bytes));
-    call.body = body.bytes(cookie).u32(flags).finish();
-    Ok(())
-}
-
-/// How many bytes before the end of their call the flags are.
-pub(crate) const PERFORMS_FLAGS: usize = 4;
-pub(crate) const CONFIRMS_FLAGS: usize = 8;
-
-/// Leaves the source's definition to the agent, which first has the destination sync its own.
-pub(crate) fn keep_definition(call: &mut Message, flags_from_end: usize) {
-    clear_flag(call, flags_from_end, flags::UNDEFINE_SOURCE)
-}
-
-/// Keeps either kind of Perform from switching to libvirt's postcopy, in which a lost host or libvirtd
-/// leaves the guest where no agent can decide on it. See `journal/no-postcopy-when-passed-on.md`.
-pub(crate) fn forbid_postcopy(call: &mut Message) -> Result<(), Malformed> {
-    let mut flags_from_end = PERFORMS_FLAGS;
-    if call.procedure.number == OLD_PERFORM {
-        let from = &mut Decoder::new(&call.body);
-        let (_, _xml, _cookie) = (Handle::decode(from)?, optional(from)?, from.bytes()?);
-        let (_peer, _uri, _flags) = (optional(from)?, optional(from)?, from.u64()?);
-        flags_from_end += from.clone().rest().len();
-    }
-    clear_flag(call, flags_from_end, flags::POSTCOPY);
-    Ok(())
-}
-
-fn clear_flag(call: &mut Message, flags_from_end: usize, flag: u32) {
-    let start = call.body.len() - flags_from_end;
-    let mask = (!flag).to_be_bytes();
-    call.body[start..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte &= mask);
-}
-
-/// What `decode` gives, and the bytes that it has read.
-fn with_bytes<'a, T>(
-    from: &mut Decoder<'a>,
-    decode: impl FnOnce(&mut Decoder<'a>) -> Result<T, Malformed>,
-) -> Result<(T, Vec<u8>), Malformed> {
-    let before = from.clone().rest();
-    let value = decode(from)?;
-    Ok((value, before[..before.len() - from.clone().rest().len()].into()))
-}
-
-fn moves_definition(flags: u32) -> bool {
-    flags & flags::OFFLINE != 0 && flags & flags::UNDEFINE_SOURCE != 0
 }
 
 fn optional(from: &mut Decoder<'_>) -> Result<Option<String>, Malformed> {

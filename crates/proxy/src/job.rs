@@ -1,12 +1,11 @@
 //! The migrations that the proxy is serving. Any session may ask about them, or steer them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Order, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{Order, Outcome, Progress, Request, STAYED, Steer, Update};
 use decant_libvirt::Uuid;
 use parking_lot::{Condvar, Mutex};
 
@@ -15,15 +14,9 @@ use crate::agent::{Agent, Answers, RECONNECT_INTERVAL};
 /// At most one job for each domain.
 pub struct Jobs {
     pub agent: Agent,
-    /// libvirtd's socket. One who stands by has none.
-    pub libvirtd: Option<PathBuf>,
-    /// See [`crate::Settings::libraries`].
-    pub libraries: &'static [&'static str],
     open: Mutex<BTreeMap<Uuid, Arc<Job>>>,
     /// Each domain's latest move, while a session keeps that job.
     latest: Mutex<BTreeMap<Uuid, Weak<Job>>>,
-    /// See [`Self::pass_on`]. A later call that is refused displaces none.
-    passed_on: Mutex<BTreeMap<Uuid, Weak<Job>>>,
     /// The engine's latest completed moves, newest first. libvirt's own record of each has only zeros.
     completed: Mutex<VecDeque<(Uuid, Status)>>,
 }
@@ -43,7 +36,6 @@ struct State {
     /// `None` until the engine has begun.
     progress: Option<Progress>,
     outcome: Option<Outcome>,
-    wants_cancel: bool,
     /// Whether it is to be cancelled as soon as the engine has begun.
     is_abandoned: bool,
     /// Whether the job's caller has had it switch to postcopy.
@@ -72,17 +64,10 @@ impl Jobs {
     pub fn new(agent: Agent) -> Self {
         Self {
             agent,
-            libvirtd: None,
-            libraries: &[],
             open: Mutex::default(),
             latest: Mutex::default(),
-            passed_on: Mutex::default(),
             completed: Mutex::default(),
         }
-    }
-
-    pub fn with_libvirtd(self, socket: PathBuf, libraries: &'static [&'static str]) -> Self {
-        Self { libvirtd: Some(socket), libraries, ..self }
     }
 
     pub fn find(&self, domain: Uuid) -> Option<Arc<Job>> {
@@ -92,23 +77,6 @@ impl Jobs {
     /// Whether no caller has begun another move of the domain since this one.
     pub fn is_latest(&self, domain: Uuid, job: &Job) -> bool {
         self.latest.lock().get(&domain).and_then(Weak::upgrade).is_some_and(|it| it.id == job.id)
-    }
-
-    /// libvirt is about to move the domain by itself. The job serves only to force that move through,
-    /// and to answer the polls that libvirt cannot.
-    pub fn pass_on(&self, domain: Uuid, id: MigrationId, allows_postcopy: bool) -> Arc<Job> {
-        let progress = Some(Progress { is_streamed: true, ..Progress::default() });
-        let job = self.job(id, allows_postcopy, State { progress, ..State::default() });
-        self.latest.lock().remove(&domain);
-        let mut passed_on = self.passed_on.lock();
-        passed_on.retain(|_, it| it.strong_count() > 0);
-        passed_on.insert(domain, Arc::downgrade(&job));
-        job
-    }
-
-    /// The job that [`Self::pass_on`] gave, until that is dropped.
-    pub fn find_passed_on(&self, domain: Uuid) -> Option<Arc<Job>> {
-        self.passed_on.lock().get(&domain)?.upgrade()
     }
 
     fn set_latest(&self, domain: Uuid, job: &Arc<Job>) {
@@ -187,7 +155,9 @@ impl Job {
     pub fn run(&self, order: Order, on_progress: impl FnMut(&Progress)) -> Outcome {
         match self.agent.ask(&Request::Start(self.id, order.into())) {
             Ok(answers) => self.follow(Some(answers), on_progress),
-            Err(error) => self.end(Outcome::Declined(format!("no agent answers: {error}"))),
+            Err(error) => self.end(Outcome::Failed(format!(
+                "decant's agent does not answer ({error}); start it; {STAYED}"
+            ))),
         }
     }
 
@@ -216,7 +186,7 @@ impl Job {
                 _ => {
                     std::thread::sleep(RECONNECT_INTERVAL);
                     answers = self.agent.ask(&Request::Follow(self.id)).ok();
-                    // No agent may have heard the cancel, and a move that libvirt makes goes on.
+                    // No agent may have heard the cancel, and QEMU's stream goes on without one.
                     let is_abandoned = self.state.lock().is_abandoned;
                     if is_abandoned && answers.is_some() {
                         _ = self.agent.steer(self.id, Steer::Cancel);
@@ -229,14 +199,13 @@ impl Job {
     /// Waits until the engine has begun, and passes `steer` on.
     pub fn steer(&self, steer: Steer) -> Result<(), String> {
         let mut state = self.state.lock();
-        state.wants_cancel |= steer == Steer::Cancel;
         self.changed.wait_while(&mut state, |it| it.progress.is_none() && it.outcome.is_none());
         let has_begun = state.progress.is_some();
         drop(state);
         match steer {
             _ if has_begun => self.agent.steer(self.id, steer),
             Steer::StartPostcopy => Err("the migration has not begun".into()),
-            // libvirtd has noted the new limit, in case it makes the move itself.
+            // The move was refused, so there is nothing to cancel or to limit.
             _ => Ok(()),
         }
     }
@@ -251,7 +220,7 @@ impl Job {
     /// Cancels the job, without waiting for the engine to begin. Says whether the guest is sure to stay.
     pub fn abandon(&self) -> bool {
         let mut state = self.state.lock();
-        (state.wants_cancel, state.is_abandoned) = (true, true);
+        state.is_abandoned = true;
         let (has_begun, has_ended) = (state.progress.is_some(), state.outcome.is_some());
         drop(state);
         !has_begun || !has_ended && self.agent.steer(self.id, Steer::Cancel).is_ok()
@@ -317,12 +286,7 @@ impl Job {
     }
 
     fn end(&self, outcome: Outcome) -> Outcome {
-        let mut state = self.state.lock();
-        let outcome = match outcome {
-            Outcome::Declined(_) if state.wants_cancel => Outcome::Cancelled,
-            outcome => outcome,
-        };
-        state.outcome = Some(outcome.clone());
+        self.state.lock().outcome = Some(outcome.clone());
         self.changed.notify_all();
         outcome
     }

@@ -19,7 +19,6 @@ mod limits;
 mod order;
 mod replies;
 mod session;
-mod source_events;
 #[cfg(test)]
 mod tests;
 mod upstream;
@@ -42,6 +41,7 @@ pub use crate::agent::resolve;
 use crate::channel::Channel;
 use crate::job::Jobs;
 use crate::limits::Callers;
+pub use crate::order::Unserved;
 use crate::session::Session;
 
 /// The first byte from one who stands by.
@@ -60,8 +60,6 @@ pub struct Settings {
     pub agent: PathBuf,
     /// The argument with which this program calls [`run_stand_by`]. The agent's socket follows it.
     pub stand_by_command: &'static str,
-    /// The paths at which an agent may install the library that an arriving QEMU preloads.
-    pub libraries: &'static [&'static str],
 }
 
 /// Why the proxy cannot start.
@@ -79,10 +77,8 @@ pub fn run(settings: Settings) -> Result<Infallible, Error> {
     let listener =
         listen(&settings).map_err(|cause| Error { path: settings.listen.clone(), cause })?;
     tracing::info!(socket = %settings.listen.display(), "the proxy is up");
-    let jobs = Arc::new(
-        Jobs::new(Agent::new(settings.agent).with_stand_by(settings.stand_by_command))
-            .with_libvirtd(settings.libvirt.clone(), settings.libraries),
-    );
+    let agent = Agent::new(settings.agent).with_stand_by(settings.stand_by_command);
+    let jobs = Arc::new(Jobs::new(agent));
     let mut callers = Callers::new();
     loop {
         let accepted = listener.accept().and_then(|(caller, _)| {

@@ -1,6 +1,6 @@
 //! Turns a Perform call's flags and parameters into what the agent is asked.
 
-use decant_api::proxy::{Copies, Order, Unserved};
+use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
 use decant_libvirt::{Parameter, Uuid, flags};
 
@@ -26,9 +26,6 @@ const STREAM_FLAGS: u32 = flags::NON_SHARED_DISK
 /// The flags that QEMU's stream does not get. It has no postcopy, and the agents' relay is its tunnel.
 const ENGINE_FLAGS: u32 = flags::POSTCOPY | flags::TUNNELLED;
 
-/// A call with one of these moves only a definition, or goes on with a postcopy.
-pub const STARTS_NO_GUEST: u32 = flags::OFFLINE | flags::POSTCOPY_RESUME;
-
 /// How the names begin of the parameters that only tune QEMU's stream.
 const TUNING: [&str; 4] = ["compression", "parallel.", "auto_converge.", "tls.destination"];
 /// Those that say how disks are copied.
@@ -40,25 +37,61 @@ const WIDE_NUMBERS: [&str; 2] = ["bandwidth", "compression.xbzrle.cache"];
 const SCHEMES: [&str; 6] =
     ["qemu", "qemu+tls", "qemu+tcp", "qemu+ssh", "qemu+libssh", "qemu+libssh2"];
 
+/// Why the proxy refuses a migration, and what its caller can do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unserved {
+    /// The caller would call both hosts' libvirtds itself.
+    #[error("decant makes only peer-to-peer migrations; add --p2p")]
+    NotPeerToPeer,
+    /// The guest would be paused for the whole migration.
+    #[error("decant makes only live migrations; add --live")]
+    NotLive,
+    /// The call has no list of parameters. libvirt's client makes it for `virsh migrate --direct`.
+    #[error("decant does not serve this older call; use --live --p2p, without --direct")]
+    OldProtocol,
+    /// The destination's URI names no host, or runs a command.
+    #[error("decant must know the destination's host; name it in a URI for TLS, TCP or ssh")]
+    Transport,
+    /// `migrate_uri` is for RDMA or a socket, or names no host.
+    #[error("decant sends memory only by TCP; give --migrateuri as tcp://HOST, or leave it out")]
+    MigrateUri,
+    /// These flags are not served.
+    #[error("decant does not serve {}; leave that out", flag_names(*.0))]
+    Flags(u32),
+    /// The parameter of this name is not served, or not with that value.
+    #[error("decant does not serve the parameter {0:.40?}; leave that out")]
+    Parameter(String),
+}
+
+/// As virsh has them.
+fn flag_names(flags: u32) -> String {
+    let name = |bit| match bit {
+        14 => "--rdma-pin-all".into(),
+        18 => "--copy-storage-synchronous-writes".into(),
+        _ => format!("the flag {:#x}", 1u32 << bit),
+    };
+    Vec::from_iter((0..u32::BITS).filter(|bit| flags >> bit & 1 != 0).map(name)).join(" or ")
+}
+
 /// Fails, with the reason, if neither of decant's carriers would do all that the call asks.
 pub fn order(
     uuid: Uuid,
     uri: Option<String>,
     parameters: Vec<(String, Parameter)>,
     flags: u32,
-) -> Result<Order, String> {
+) -> Result<Order, Unserved> {
     let has = |flag| flags & flag != 0;
     let unknown = flags & !(OWN_FLAGS | STREAM_FLAGS | ENGINE_FLAGS);
     let copies = copies(&parameters, flags);
-    let uri = match uri {
-        _ if !has(flags::LIVE) => return Err("it is not live".into()),
-        _ if unknown != 0 => return Err(format!("decant does not serve the flags {unknown:#x}")),
-        Some(uri) if has(flags::PEER2PEER) => uri,
-        _ => return Err("it is not peer to peer".into()),
+    let uri = match uri.filter(|_| has(flags::PEER2PEER)) {
+        None => return Err(Unserved::NotPeerToPeer),
+        _ if !has(flags::LIVE) => return Err(Unserved::NotLive),
+        _ if unknown != 0 => return Err(Unserved::Flags(unknown)),
+        Some(uri) => uri,
     };
     let mut order = Order {
         uuid: uuid.to_string(),
-        host: host_of(&uri, &SCHEMES).ok_or("decant does not serve its URI's transport")?,
+        host: host_of(&uri, &SCHEMES).ok_or(Unserved::Transport)?,
         uri,
         persists: has(flags::PERSIST_DEST),
         undefines_source: has(flags::UNDEFINE_SOURCE),
@@ -82,7 +115,7 @@ pub fn order(
                 continue;
             }
             ("migrate_uri", Parameter::Text(uri)) => {
-                order.host = host_of(&uri, &["tcp"]).ok_or("its `migrate_uri` is not for TCP")?;
+                order.host = host_of(&uri, &["tcp"]).ok_or(Unserved::MigrateUri)?;
                 continue;
             }
             ("bandwidth.postcopy", Parameter::Number(0)) => continue,
@@ -97,7 +130,7 @@ pub fn order(
                     false => StreamValue::Int(number as i32),
                 }
             }
-            _ => return Err(format!("decant does not serve the parameter {name:.40?}")),
+            _ => return Err(Unserved::Parameter(name)),
         };
         stream.parameters.push((name, value));
     }
@@ -118,39 +151,6 @@ fn texts(parameters: &[(String, Parameter)], wanted: &str) -> impl Iterator<Item
         Parameter::Text(text) if name == wanted => Some(text.clone()),
         _ => None,
     })
-}
-
-/// `None` if the call starts no guest.
-pub fn unserved(
-    uuid: Uuid,
-    uri: Option<&str>,
-    parameters: &[(String, Parameter)],
-    cookie: &[u8],
-    flags: u32,
-) -> Option<Box<Unserved>> {
-    let has = |flag| flags & flag != 0;
-    let texts = |wanted| texts(parameters, wanted);
-    let uri = uri.filter(|it| has(flags::PEER2PEER) && host_of(it, &SCHEMES).is_some());
-    let host = texts("migrate_uri").next().and_then(|it| host_of(&it, &["tcp", "rdma"]));
-    let cookie = String::from_utf8_lossy(cookie);
-    let name = cookie.split_once("<hostname>").and_then(|it| it.1.split(['<', '.']).next());
-    let unserved = Unserved {
-        uuid: uuid.to_string(),
-        uri: uri.map(String::from),
-        host: host.or_else(|| host_of(uri?, &SCHEMES)),
-        destination: name.map(String::from),
-        destination_xml: texts("destination_xml").next(),
-        persistent_xml: texts("persistent_xml").next(),
-        destination_name: texts("destination_name").next(),
-        is_live: has(flags::LIVE),
-        is_parallel: has(flags::PARALLEL),
-        copies: copies(parameters, flags),
-        undefines_source: has(flags::UNDEFINE_SOURCE),
-        persists: has(flags::PERSIST_DEST),
-        stays_paused: has(flags::PAUSED),
-        allows_postcopy: has(flags::POSTCOPY),
-    };
-    (!has(STARTS_NO_GUEST)).then(|| unserved.into())
 }
 
 /// The host in `SCHEME://[USER@]HOST[:PORT][/...]`. libvirt also takes `tcp:HOST`.
@@ -177,7 +177,7 @@ mod tests {
 
     const NOVA: u32 = flags::LIVE | flags::PEER2PEER | flags::PERSIST_DEST | flags::UNDEFINE_SOURCE;
 
-    fn ask(uri: &str, parameters: &[(&str, Parameter)], flags: u32) -> Result<Order, String> {
+    fn ask(uri: &str, parameters: &[(&str, Parameter)], flags: u32) -> Result<Order, Unserved> {
         let parameters = parameters.iter().map(|(name, value)| (name.to_string(), value.clone()));
         order(Uuid([1; 16]), Some(uri.into()), parameters.collect(), flags)
     }
@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn what_neither_carrier_would_honour_is_left_to_libvirt() {
+    fn what_neither_carrier_would_honour_is_refused() {
         let uri = "qemu+tcp://b/system";
         for refused in [
             ask(uri, &[("migrate_disks", "vda".into())], NOVA),

@@ -88,8 +88,8 @@ pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Enco
 fn job_type(status: &Status) -> u32 {
     match status.outcome {
         None => UNBOUNDED,
-        Some(Outcome::Completed | Outcome::Performed(_)) => COMPLETED,
-        Some(Outcome::Failed(_) | Outcome::Declined(_)) => 4,
+        Some(Outcome::Completed) => COMPLETED,
+        Some(Outcome::Failed(_)) => 4,
         Some(Outcome::Cancelled) => 5,
     }
 }

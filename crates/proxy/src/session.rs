@@ -6,7 +6,7 @@
 //! own words.
 
 mod moves;
-mod passthrough;
+mod offline;
 mod polls;
 mod takeover;
 
@@ -15,8 +15,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use decant_api::MigrationId;
-use decant_api::proxy::{Order, Steer};
+use decant_api::proxy::{Order, STAYED, Steer};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
@@ -24,7 +23,7 @@ use decant_threads::Reserved;
 use parking_lot::{Condvar, Mutex};
 
 use crate::call::{self, Call, Handle};
-use crate::caller::{Caller, OpenMove};
+use crate::caller::Caller;
 use crate::channel::Channel;
 use crate::job::{Job, Jobs};
 use crate::limits::{Admission, Slot, Slots};
@@ -61,8 +60,6 @@ pub struct Session {
     /// `None` once the caller has gone.
     own_jobs: Mutex<Option<BTreeMap<Uuid, Arc<Job>>>>,
     own_job_removed: Condvar,
-    /// The caller's moves that libvirtd makes, and can commit, until the agent has judged its reply.
-    passed_on: Mutex<BTreeMap<MigrationId, OpenMove>>,
     /// The domains that the caller has polled, and heard no end of. Nova then polls again.
     polled: Mutex<BTreeSet<Uuid>>,
 }
@@ -84,7 +81,6 @@ impl Session {
             callbacks: Mutex::default(),
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
-            passed_on: Mutex::default(),
             polled: Mutex::default(),
         })
     }
@@ -120,12 +116,12 @@ impl Session {
     fn on_message(self: &Arc<Self>, message: Message, descriptors: &[OwnedFd], slot: Option<Slot>) {
         match Call::parse(&message) {
             Some(call) => self.on_call(call, message, slot),
-            None => self.pass_on(&message, descriptors),
+            None => self.forward(&message, descriptors),
         }
     }
 
     /// Sends libvirtd a message, or answers in its place once it has gone.
-    fn pass_on(&self, message: &Message, descriptors: &[OwnedFd]) {
+    fn forward(&self, message: &Message, descriptors: &[OwnedFd]) {
         let note = |_: &_| {
             if message.kind == Message::CALL {
                 self.unanswered.lock().insert(message.serial, message.procedure);
@@ -140,7 +136,7 @@ impl Session {
         }
     }
 
-    /// Gives what is to be passed on.
+    /// Gives what the caller is to get.
     fn on_libvirtd(self: &Arc<Self>, mut message: Message) -> Option<Message> {
         let Procedure { number, .. } = message.procedure;
         if message.kind == Message::REPLY && message.procedure == Procedure::remote(number) {
@@ -168,7 +164,8 @@ impl Session {
     /// `slot` is that of a large message.
     fn on_call(self: &Arc<Self>, call: Call, message: Message, slot: Option<Slot>) {
         // If libvirtd died over the probe, an earlier move's end would answer this one's polls.
-        if let Call::Perform(Handle { domain, .. }, ..) = &call
+        if let Call::Perform(Handle { domain, .. }, _) | Call::Unserved(Handle { domain, .. }, _) =
+            &call
             && let Some(past) = self.own_job(domain.uuid).filter(|it| it.is_past())
         {
             self.forget(domain.uuid, &past);
@@ -177,18 +174,12 @@ impl Session {
             Call::JobStats(uuid) | Call::JobInfo(uuid) => {
                 self.own_job(*uuid).filter(|it| !it.is_past()).or(self.jobs.find(*uuid))
             }
-            Call::Steer(it, steer @ (Steer::StartPostcopy | Steer::MaxDowntime(_)))
-                if let Some(job) = self.jobs.find_passed_on(it.domain.uuid) =>
-            {
-                (*steer == Steer::StartPostcopy || job.is_forced()).then_some(job)
-            }
             Call::Perform(it, ..)
             | Call::MoveDefinition(it)
             | Call::Steer(it, _)
             | Call::Resume(it) => self.jobs.find(it.domain.uuid),
             Call::Suspend(uuid) => self.own_job(*uuid).filter(|it| !it.is_past()),
-            Call::Begin(_)
-            | Call::ConfirmAndUndefine(_)
+            Call::Unserved(..)
             | Call::LastJobStats(_)
             | Call::Subscribe { .. }
             | Call::Unsubscribe(_) => None,
@@ -203,19 +194,18 @@ impl Session {
                 if let Err(error) = std::fs::write(decant_api::proxy::forced_marker(uuid), "") {
                     tracing::warn!(%uuid, %error, "the guest will stay paused after its move");
                 }
-                self.pass_on(&message, &[])
+                self.forward(&message, &[])
             }
-            (Call::Begin(handle), _) => self.begin(handle, message),
-            (Call::ConfirmAndUndefine(handle), _) => self.confirm(handle, message),
-            (Call::Perform(handle, order, unserved), None) => {
+            (Call::Unserved(handle, why), _) => {
+                self.probe(&handle.clone(), (message, slot), move |this, call, _| {
+                    tracing::warn!(vm = handle.domain.name, %why, "refusing a migration");
+                    this.refuse(&call, Refusal::Failed, &format!("{why}; {STAYED}"))
+                })
+            }
+            (Call::Perform(handle, order), None) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
-                    match order {
-                        Ok(order) => {
-                            let bandwidth = order.bandwidth.or(bandwidth);
-                            this.perform(&handle, Order { bandwidth, ..*order }, unserved, &call)
-                        }
-                        Err(why) => this.decline(&handle, &why, unserved, &call),
-                    }
+                    let bandwidth = order.bandwidth.or(bandwidth);
+                    this.perform(&handle, Order { bandwidth, ..*order }, &call)
                 })
             }
             // While the agent is away, libvirt has no job that would keep these from a guest that
@@ -280,9 +270,9 @@ impl Session {
             }),
             (Call::Unsubscribe(callback), _) => {
                 self.callbacks.lock().remove(&callback);
-                self.pass_on(&message, &[]);
+                self.forward(&message, &[]);
             }
-            (_, None) | (Call::Suspend(_), _) => self.pass_on(&message, &[]),
+            (_, None) | (Call::Suspend(_), _) => self.forward(&message, &[]),
         }
     }
 
@@ -305,7 +295,7 @@ impl Session {
                         drop(slots);
                         serve(this, call, crate::order::bandwidth(mib))
                     }
-                    _ => this.pass_on(&call, &[]),
+                    _ => this.forward(&call, &[]),
                 }
             })
         });

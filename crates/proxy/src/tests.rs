@@ -2,11 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Consent, DiskProgress, Ending, Outcome, Progress, Request, Steer, Update};
+use decant_api::proxy::{DiskProgress, Outcome, Progress, Request, Steer, Update};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{Domain, JobStats, Parameter, Uuid, flags};
@@ -120,46 +120,15 @@ impl Rig {
         if reply.status == 0 { Ok(word) } else { Err(word) }
     }
 
-    /// Gives the agent's end of an adopted move. That is cancelled once or twice, before or after.
-    fn refuse_cancels(&self) -> UnixStream {
-        let (agent, (found, follow)) = (self.agent.try_clone().unwrap(), mpsc::channel());
-        std::thread::spawn(move || {
-            while let Ok((socket, _)) = agent.accept() {
-                let mut line = String::new();
-                _ = BufReader::new(&socket).read_line(&mut line);
-                match serde_json::from_str(&line) {
-                    Ok(Request::Follow(_)) => _ = found.send(socket),
-                    Ok(Request::Steer(_, Steer::Cancel)) => {
-                        tell(&socket, &Err::<(), _>("it has committed"))
-                    }
-                    _ => {}
-                }
-            }
-        });
-        follow.recv_timeout(PATIENCE).expect("the move is followed")
-    }
-
-    /// Has libvirt complete a move, during which it answers polls with each of `statuses`.
-    fn leave_to_libvirt(&self, statuses: &[u32]) {
-        tell(&self.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-        let (_, agent) = self.request();
-        tell(&agent, &Ok::<_, String>(Consent::default()));
-        let perform = Message::read(&self.libvirtd).unwrap();
+    /// Completes a move, before which libvirtd answers polls with each of `statuses`.
+    fn complete_after(&self, statuses: &[u32]) {
         for status in statuses {
             assert_eq!(self.poll(1, Some(*status)).is_ok(), *status == 0);
         }
-        Message { kind: Message::REPLY, ..perform }.write(&self.libvirtd).unwrap();
-        tell(&self.request().1, &Ending::Moved);
+        let agent = self.order(1);
+        tell(&agent, &Update::Progress(Progress::default()));
+        tell(&agent, &Update::Ended(Outcome::Completed));
         self.reply(PERFORM).unwrap();
-    }
-
-    /// Lets libvirtd have a call that is not peer to peer. Gives what it got, and the agent's end.
-    fn consent_to(&self, perform: Message) -> (Message, UnixStream) {
-        perform.write(&self.caller).unwrap();
-        self.answer(PROBE, 0, Encoder::default().u64(0));
-        let (_, agent) = self.request();
-        tell(&agent, &Ok::<_, ()>(Consent::default()));
-        (Message::read(&self.libvirtd).unwrap(), agent)
     }
 
     fn expect_hang_up(&self) {
@@ -277,6 +246,46 @@ fn an_offline_move_does_not_undefine_a_domain_with_a_tpm() {
     }
 }
 
+#[test]
+fn libvirtd_gets_no_call_that_would_start_a_guest_elsewhere() {
+    let begin = |flags| call(302, domain(1).u32(0).u32(flags));
+    let perform = |flags| {
+        call(PERFORM, domain(1).u32(1).bytes("qemu://b/system").u32(0).bytes([]).u32(flags))
+    };
+    for (sent, remedy) in [
+        (begin(flags::LIVE), "add --p2p"),
+        (begin(0), "add --p2p"),
+        (call(213, domain(1).u32(0).u64(1).u32(0).u64(0)), "add --p2p"),
+        (perform(flags::LIVE), "add --p2p"),
+        (perform(flags::PEER2PEER), "add --live"),
+        (perform(flags::LIVE | flags::PEER2PEER | 1 << 14), "--rdma-pin-all"),
+        (call(216, domain(1).u32(0).bytes([]).u32(0).u32(0).u64(1).u32(0).u64(0)), "--live --p2p"),
+        (call(62, domain(1).bytes([]).bytes("tcp://b").u64(1).u32(0).u64(0)), "--live --p2p"),
+    ] {
+        let rig = Rig::new();
+        sent.write(&rig.caller).unwrap();
+        rig.answer(PROBE, 0, Encoder::default().u64(0));
+        let reply = Message::read(&rig.caller).unwrap();
+        let text = String::from_utf8_lossy(&reply.body);
+        assert!(reply.status == 1 && text.contains(remedy), "{text}");
+        assert_eq!(rig.poll(1, Some(0)), Ok(0));
+    }
+}
+
+#[test]
+fn an_offline_move_goes_to_libvirtd() {
+    let flags = flags::OFFLINE | flags::PERSIST_DEST;
+    let perform = domain(1).u32(1).bytes("qemu://b/system").u32(0).bytes([]);
+    for sent in [
+        call(302, domain(1).u32(0).u32(flags)),
+        call(PERFORM, perform.u32(flags | flags::PEER2PEER)),
+    ] {
+        let rig = Rig::new();
+        sent.write(&rig.caller).unwrap();
+        assert_eq!(Message::read(&rig.libvirtd).unwrap(), sent);
+    }
+}
+
 /// At an error Nova stops following the move.
 #[test]
 fn an_abort_that_comes_too_late_is_no_error_for_the_caller_that_polls() {
@@ -341,7 +350,7 @@ fn x6_a_call_that_libvirtd_left_unanswered_fails_at_once() {
     assert_eq!(rig.poll(1, None), Ok(2));
 }
 
-/// A move that libvirt makes outlives the agent, and its caller can no longer abort it.
+/// QEMU's stream outlives the agent, and its caller can no longer abort it.
 #[test]
 fn x6_a_cancel_that_no_agent_heard_is_sent_to_the_next() {
     let rig = Rig::new();
@@ -351,76 +360,6 @@ fn x6_a_cancel_that_no_agent_heard_is_sent_to_the_next() {
     let (request, _followed) = rig.request();
     assert!(matches!(request, Request::Follow(_)), "{request:?}");
     rig.expect_cancel(Ok(()));
-}
-
-#[test]
-fn x6_a_caller_that_calls_finish_does_not_wait_for_libvirtd() {
-    for postcopy in [0, flags::POSTCOPY] {
-        let rig = Rig::new();
-        let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | postcopy);
-        let _open = rig.consent_to(call(PERFORM, body));
-        rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
-        rig.expect_hang_up();
-    }
-}
-
-#[test]
-fn libvirt_gets_neither_kind_of_perform_with_postcopy() {
-    let new = |flags| call(PERFORM, domain(1).u32(0).u32(0).bytes("cookie").u32(flags));
-    let old = |flags: u32| {
-        let head = domain(1).u32(0).bytes("cookie").u32(0).u32(1).bytes("tcp://b");
-        call(216, head.u64(flags.into()).u32(1).bytes("renamed").u64(u64::MAX))
-    };
-    for perform in [new, old] {
-        let (passed_on, _agent) = Rig::new().consent_to(perform(flags::LIVE | flags::POSTCOPY));
-        assert_eq!(passed_on.body, perform(flags::LIVE).body);
-    }
-}
-
-#[test]
-fn a_request_for_postcopy_lifts_the_downtime_limit_until_libvirts_own_move_ends() {
-    const SET_MAX_DOWNTIME: u32 = 166;
-    const START_POSTCOPY: u32 = 364;
-    let rig = Rig::new();
-    let body = domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE | flags::POSTCOPY);
-    let (perform, _agent) = rig.consent_to(call(PERFORM, body));
-    let limit = |ms| call(SET_MAX_DOWNTIME, domain(1).u64(ms).u32(0));
-    let expect_limit = |ms, answered| {
-        let got = Message::read(&rig.libvirtd).unwrap();
-        assert_eq!((got.procedure, &got.body), (limit(ms).procedure, &limit(ms).body));
-        Message { kind: Message::REPLY, body: vec![0; 4], ..got }.write(&rig.libvirtd).unwrap();
-        rig.reply(answered).unwrap();
-    };
-    let ask_for_50_ms = |ms| {
-        limit(50).write(&rig.caller).unwrap();
-        expect_limit(ms, SET_MAX_DOWNTIME)
-    };
-    ask_for_50_ms(50);
-    tell(&rig.order(1), &Update::Ended(Outcome::Failed("it is moving".into())));
-    rig.reply(PERFORM).unwrap_err();
-    call(START_POSTCOPY, domain(1).u32(0)).write(&rig.caller).unwrap();
-    rig.answer(PROBE, 0, Encoder::default().u64(0));
-    expect_limit(2_000_000, START_POSTCOPY);
-    ask_for_50_ms(2_000_000);
-    Message { kind: Message::REPLY, status: 1, ..perform }.write(&rig.libvirtd).unwrap();
-    tell(&rig.request().1, &Ending::AsReplied);
-    rig.reply(PERFORM).unwrap_err();
-    ask_for_50_ms(50);
-}
-
-/// At an error Nova would record the source, though the move goes on.
-#[test]
-fn a_poll_that_times_out_in_libvirts_own_move_is_told_that_it_goes_on() {
-    const TIMED_OUT: u32 = 68;
-    let rig = Rig::new();
-    let poll = || {
-        call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
-        rig.answer(JOB_STATS, 1, Encoder::default().u32(TIMED_OUT));
-        rig.reply(JOB_STATS)
-    };
-    assert_eq!(poll(), Err(TIMED_OUT));
-    let _open = rig.consent_to(call(PERFORM, domain(1).u32(0).u32(0).bytes([]).u32(flags::LIVE)));
-    assert_eq!(poll(), Ok(2));
 }
 
 /// Or the next to serve the caller would answer that call again, at which libvirt's client hangs up.
@@ -442,51 +381,11 @@ fn x6_one_who_stands_by_notes_the_calls_that_it_has_answered() {
     assert_eq!(Notes::read(&notes.into()).unwrap().split().1, []);
 }
 
-#[test]
-fn x6_a_poll_of_libvirts_own_move_is_answered_though_libvirtd_dies_over_it() {
-    let rig = Rig::new();
-    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-    let (request, agent) = rig.request();
-    assert!(matches!(request, Request::PassOn(..)), "{request:?}");
-    tell(&agent, &Ok::<_, String>(Consent::default()));
-    assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PERFORM);
-    assert_eq!(rig.poll(1, Some(0)), Ok(0));
-    call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
-    Message::read(&rig.libvirtd).unwrap();
-    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
-    // The move is followed and cancelled, in either order.
-    let requests = [rig.request(), rig.request()];
-    let cancel = requests.iter().find(|it| matches!(it.0, Request::Steer(_, Steer::Cancel)));
-    tell(&cancel.unwrap().1, &Err::<(), _>("it has committed"));
-    // The cancel may come a second time, and must not be left waiting.
-    let agent = rig.agent.try_clone().unwrap();
-    std::thread::spawn(move || while agent.accept().is_ok() {});
-    assert_eq!(rig.reply(JOB_STATS), Ok(2));
-}
-
-#[test]
-fn x6_a_caller_hears_of_libvirts_own_move_though_libvirtd_dies_after_its_reply() {
-    let rig = Rig::new();
-    tell(&rig.order(1), &Update::Ended(Outcome::Declined("it has a shared disk".into())));
-    let (_, agent) = rig.request();
-    tell(&agent, &Ok::<_, String>(Consent::default()));
-    rig.answer(PERFORM, 0, Encoder::default().bytes([]));
-    let (request, conclusion) = rig.request();
-    assert!(matches!(request, Request::Conclude(_, true)), "{request:?}");
-    rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
-    let follow = rig.refuse_cancels();
-    assert_eq!(rig.poll(1, None), Ok(2));
-    tell(&conclusion, &Ending::Moved);
-    tell(&follow, &Update::Ended(Outcome::Completed));
-    rig.reply(PERFORM).unwrap();
-    assert_eq!(rig.poll(1, None), Ok(3));
-}
-
 /// Nova goes by its poll, and at an error it records the source.
 #[test]
-fn x6_libvirtd_dies_between_its_own_moves_success_and_the_last_poll() {
+fn x6_libvirtd_dies_over_the_last_poll() {
     let rig = Rig::new();
-    rig.leave_to_libvirt(&[0]);
+    rig.complete_after(&[0]);
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
     Message::read(&rig.libvirtd).unwrap();
     rig.libvirtd.shutdown(std::net::Shutdown::Both).unwrap();
@@ -509,7 +408,7 @@ fn x6_libvirtd_dies_after_an_engines_move_that_fitted_between_two_polls() {
 #[test]
 fn x6_a_success_that_was_never_polled_does_not_answer_for_the_next_move() {
     let rig = Rig::new();
-    rig.leave_to_libvirt(&[0]);
+    rig.complete_after(&[0]);
     perform(1, &[]).write(&rig.caller).unwrap();
     assert_eq!(Message::read(&rig.libvirtd).unwrap().procedure.number, PROBE);
     call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
@@ -520,10 +419,10 @@ fn x6_a_success_that_was_never_polled_does_not_answer_for_the_next_move() {
 
 /// A later poll may be of the domain's next move, and a caller that is kept cannot connect again.
 #[test]
-fn x6_libvirts_own_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
+fn x6_a_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
     for (polls, last_poll) in [(&[][..], None), (&[0, 1], None), (&[0], Some(1)), (&[0], Some(0))] {
         let rig = Rig::new();
-        rig.leave_to_libvirt(polls);
+        rig.complete_after(polls);
         if let Some(status) = last_poll {
             assert_eq!(rig.poll(1, last_poll), if status == 0 { Ok(0) } else { Err(NO_DOMAIN) });
         }

@@ -104,13 +104,6 @@ impl Agent {
         if is_new {
             self.stop_former_moves(libvirt)?;
         }
-        // A caller that is not peer to peer has a QEMU started here before any agent hears of it.
-        if is_new
-            && libvirt.proxy_socket.is_some()
-            && let Err(error) = libvirt.install_library()
-        {
-            tracing::warn!(%error, "nothing holds a passed-on call's QEMU to its proven images");
-        }
         let baseline = Baseline::take(&self.fresh_host());
         // A move may begin meanwhile.
         let is_moving_now = |name: &str| Baseline::take(&self.host.lock()).is_moving(name);

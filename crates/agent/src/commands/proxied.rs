@@ -4,6 +4,7 @@ mod arrival;
 mod departure;
 mod obstacle;
 mod source_probe;
+mod unused_arrivals;
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -20,7 +21,6 @@ use decant_trust::Identity;
 pub use self::obstacle::{CannotCarry, StartError};
 use super::Agent;
 use crate::domains::leftover;
-use crate::domains::passthrough::arrivals;
 use crate::grant::Virsh;
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::from_engine;
@@ -39,7 +39,7 @@ impl Agent {
     pub fn arrival(&self, id: MigrationId, caller: &Caller) -> Arrival {
         let is_caller = |host: &str| caller.is_host(host);
         let is_its_own = |(unused, source): &(_, String)| *unused == id && is_caller(source);
-        if arrivals::ended_unused().iter().any(is_its_own)
+        if unused_arrivals::read().iter().any(is_its_own)
             || self.never_ran.lock().iter().any(is_its_own)
         {
             return Arrival::NeverRan;
@@ -75,7 +75,7 @@ impl Agent {
             let untidy = agent.untidy(&agent.host.lock().inventory);
             let unused = agent.unused_arrivals();
             drop(agent);
-            unused.difference(&noted).cloned().for_each(arrivals::note_unused);
+            unused.difference(&noted).cloned().for_each(unused_arrivals::note);
             noted = unused;
             unknown.retain(|id| untidy.contains(id));
             for id in untidy {
@@ -108,11 +108,11 @@ impl Agent {
     }
 
     /// How this host reaches the destinations of its proxy's callers.
-    pub fn peers(&self, identity: Option<Identity>) -> Result<(Libvirt, Peers), Problem> {
+    pub fn peers(&self, identity: Option<Identity>) -> Result<Peers, Problem> {
         let libvirt = self.proxied_libvirt()?;
         let virsh = Virsh::new(Duration::from_secs(libvirt.proxy_timeout_s.get().into()));
         let (port, runtime) = (self.config.listen.port(), tokio::runtime::Handle::current());
-        Ok((libvirt.clone(), Peers { identity, port, virsh, runtime }))
+        Ok(Peers { identity, port, virsh, runtime })
     }
 
     fn proxied_libvirt(&self) -> Result<&Libvirt, Problem> {

@@ -1,13 +1,11 @@
 //! An orderly stop. A guest that is paused for its move, or in postcopy, needs both its agents.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use decant_api::{Migration, Problem, ProblemKind};
 
 use super::Agent;
-use crate::domains::passthrough::{Passages, arrivals};
 
 const STOPPING: &str = "the host's agent is stopping";
 
@@ -21,9 +19,8 @@ const LINGER: Duration = Duration::from_millis(250);
 
 impl Agent {
     /// Takes no more moves, ends those that are not committed, and waits for the rest to end.
-    pub async fn wind_down(&self, passages: Option<Arc<Passages>>) {
+    pub async fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        passages.iter().for_each(Passages::keep_aborting);
         for held in self.engine.moves().iter().filter(|it| it.is_held_copy_needed()) {
             tracing::warn!(
                 vm = held.migration().vm,
@@ -36,8 +33,6 @@ impl Agent {
             self.engine.moves().iter().for_each(|moving| moving.abandon(STOPPING));
             if self.moves().iter().any(|it| needs_agent(&it.migration()))
                 || self.engine.moves().iter().any(|it| it.is_held_copy_needed())
-                || passages.as_ref().is_some_and(|it| it.needs_agent())
-                || arrivals::needs_agent()
             {
                 needed = Instant::now();
             }

@@ -8,7 +8,7 @@ mod domain_move;
 mod engines;
 pub mod former_moves;
 pub mod leftover;
-pub mod passthrough;
+pub mod passed_on;
 mod shut_down;
 mod start_lock;
 

@@ -1,6 +1,6 @@
 //! What a destination checks, and sets aside, before libvirt touches a file for an arriving domain.
 //!
-//! The engine, QEMU's stream and a call that the proxy passes on all come through here, so that no way
+//! The engine and QEMU's stream both come through here, so that no way
 //! to move gets round another's refusal.
 
 use decant_api::MigrationEngine;
@@ -48,7 +48,6 @@ pub(crate) fn admit(
     let xml = DomainXml::parse(xml).map_err(failed)?;
     disks.before_prepare(&xml, definition.as_deref()).map_err(failed)?;
     libvirt.bound_chains(domain, accepted.files()).map_err(failed)?;
-    crate::disks::pins::Pins::withdraw_left(domain);
     Ok(Admitted { accepted, settings })
 }
 

@@ -1,7 +1,5 @@
 //! A domain's disks on its destination, from their proof until the move has ended.
 
-mod passed_on;
-
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -26,7 +24,6 @@ use crate::disks::guest_state::{GuestState, save_old_contents};
 use crate::disks::left_behind::{Original, note_arrival};
 use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports::Export;
-use crate::disks::network::plan::check_place_is_free;
 use crate::disks::own_files::{OwnFiles, partial_name};
 use crate::disks::plan::Chooser;
 use crate::disks::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
@@ -47,7 +44,6 @@ pub struct ArrivingDisks {
     bitmaps: Vec<String>,
     /// See [`Image::broken_bitmaps`].
     broken_bitmaps: Vec<String>,
-    chooser: Chooser,
     targets: Vec<Target>,
     booking: Arc<Booking>,
     pub(crate) local: LocalFiles,
@@ -107,7 +103,6 @@ impl Libvirt {
             served,
             bitmaps,
             broken_bitmaps,
-            chooser,
             booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
             targets,
             local,
@@ -146,7 +141,6 @@ impl Libvirt {
         for image @ Image { expected, .. } in images {
             if let Expected::Served(served) = expected {
                 self.verify_served(served)?;
-                check_place_is_free(connection, domain, served)?;
                 continue;
             }
             let path = locate(connection, image)?;
@@ -422,11 +416,7 @@ impl ArrivingDisks {
         // Any other image, as one that a wrapper adds, may be written.
         let (mut read, mut written) = (Vec::new(), Vec::new());
         let disks = connection.disks(&self.domain, false)?;
-        // Another move may have been prepared for the same place meanwhile.
-        self.served.iter().try_for_each(|it| check_place_is_free(connection, &self.domain, it))?;
-        let may_copy = self.chooser == Chooser::Caller;
-        let nodes =
-            self.libvirt.account_for_network_disks((&disks, pid), &self.served, may_copy)?;
+        let nodes = self.libvirt.account_for_network_disks((&disks, pid), &self.served)?;
         let mut has_unlocked_qcow2 = false;
         for disk in disks {
             has_unlocked_qcow2 |= self.is_unlocked_qcow2(storage, connection, &disk);

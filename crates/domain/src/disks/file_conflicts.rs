@@ -109,27 +109,6 @@ pub fn check_no_mapped_file(xml: &DomainXml<'_>) -> Result<(), String> {
 }
 
 impl Libvirt {
-    /// For a caller of the proxy, who has chosen the destination and its XML: refuses a mapped file that
-    /// both hosts may share. Precopy would write old pages to it under the running guest.
-    pub fn check_mapped_files_differ(
-        &self,
-        here: &DomainXml<'_>,
-        there: &DomainXml<'_>,
-    ) -> Result<(), String> {
-        let is_hosts_own =
-            |it: &Path| it.starts_with("/dev") || is_within(it, &self.local_directories);
-        let own = here.mapped_files();
-        let shared =
-            there.mapped_files().into_iter().find(|it| own.contains(it) && !is_hosts_own(it));
-        shared.map_or(Ok(()), |path| {
-            Err(format!(
-                "it maps {} as memory, which a migration corrupts if both hosts have that very \
-                 file; give the destination another path, or list it in `local_directories`",
-                path.display()
-            ))
-        })
-    }
-
     /// On the destination: refuses `files` if a domain that `is_other` than theirs names one.
     pub fn check_unowned(
         &self,
@@ -307,15 +286,5 @@ mod tests {
         ] {
             assert!(check_no_mapped_file(&parse(&xml)).is_err(), "{xml}");
         }
-    }
-
-    #[test]
-    fn the_proxys_caller_may_move_only_a_mapped_file_that_is_not_shared() {
-        let may_move = |here, there| {
-            host().check_mapped_files_differ(&parse(&nvdimm(here)), &parse(&nvdimm(there))).is_ok()
-        };
-        assert!(!may_move("/shared/a", "/shared/a") && !may_move("/elsewhere/a", "/elsewhere/a"));
-        assert!(may_move("/shared/a", "/shared/b") && may_move("/local/a", "/local/a"));
-        assert!(may_move("/dev/dax0.0", "/dev/dax0.0"));
     }
 }

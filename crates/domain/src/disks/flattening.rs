@@ -60,7 +60,7 @@ impl DiskPlan {
         &self,
         (disk, is_top_only): (&Disk, bool),
         (sent, defined): (&[Disk], &[Disk]),
-        carrier: Option<MigrationEngine>,
+        carrier: MigrationEngine,
     ) -> Result<Option<Below>, String> {
         let is_sent = lists_chain(sent, disk);
         let Some(format) = disk.backing_formats.first().cloned() else { return Ok(None) };
@@ -81,7 +81,7 @@ impl DiskPlan {
             ));
         }
         // The engine copies all of the disk into an image that lies on nothing.
-        let is_needed = is_top_only && carrier != Some(MigrationEngine::Decant);
+        let is_needed = is_top_only && carrier != MigrationEngine::Decant;
         Ok(Some(Below { path, format, is_needed }))
     }
 
@@ -89,12 +89,12 @@ impl DiskPlan {
     pub(crate) fn mark_chains(
         &self,
         (sent, defined): (&[Disk], &[Disk]),
-        carrier: Option<MigrationEngine>,
+        carrier: MigrationEngine,
         marked: &mut [Marked],
     ) -> Result<(), String> {
         let flat = self.flat_copies(sent);
         // The engine's copy writes the zeros too.
-        let skips_zeros = carrier != Some(MigrationEngine::Decant);
+        let skips_zeros = carrier != MigrationEngine::Decant;
         if skips_zeros {
             check_nothing_shows_through(&flat, defined)?;
         }
@@ -224,7 +224,11 @@ mod tests {
     fn a_top_images_header_must_name_its_base_unless_both_xmls_do() {
         let below = |disk, sent, defined| {
             let xmls = (&disks(sent)[..], &disks(defined)[..]);
-            plan(disk, true, disk == OVERLAY).below((&disks(disk)[0], true), xmls, None)
+            plan(disk, true, disk == OVERLAY).below(
+                (&disks(disk)[0], true),
+                xmls,
+                MigrationEngine::Libvirt,
+            )
         };
         let base = |path: Option<&str>| {
             Ok(Some(Below { path: path.map(Into::into), format: "raw".into(), is_needed: true }))

@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::disks::Source;
 use decant_libvirt::files::{LOG_DIRECTORY, NamedFile, Role};
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
@@ -16,7 +16,6 @@ pub(crate) struct Inventory {
     pub files: Vec<NamedFile>,
     /// Those of them that its arrival or start overwrites, such as UEFI variables.
     pub overwritten: Vec<PathBuf>,
-    pub disks: Vec<Disk>,
     pub taps: Vec<String>,
     pub bridges: Vec<String>,
 }
@@ -67,14 +66,14 @@ impl Inventory {
             }
         }
         let taps = xml.taps().map(String::from).collect();
-        Self { is_active, disks, taps, bridges: xml.bridges().map(String::from).collect(), ..this }
+        Self { is_active, taps, bridges: xml.bridges().map(String::from).collect(), ..this }
     }
 
     /// Of a domain that libvirt does not list yet, and whose arrival will overwrite these files.
     pub fn of_files(domain: Domain, overwritten: Vec<PathBuf>) -> Self {
         let files = overwritten.iter().cloned().map(written).collect();
-        let (disks, taps, bridges) = Default::default();
-        Self { domain, is_active: true, files, overwritten, disks, taps, bridges }
+        let (taps, bridges) = Default::default();
+        Self { domain, is_active: true, files, overwritten, taps, bridges }
     }
 }
 

@@ -213,7 +213,6 @@ impl Libvirt {
             .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {
                 is_claimed(it)
-                    || crate::passthrough::record::Record::is_open(it)
                     || find(it.uuid, GONE).is_some()
                     || unwritten_variables::is_noted(it.uuid)
             }))

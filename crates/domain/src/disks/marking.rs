@@ -140,13 +140,6 @@ impl Libvirt {
         for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied)? {
             marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
         }
-        for copy in &plan.network.copies {
-            let (disk, format) = (copy.own.clone().into(), copy.theirs.format.clone());
-            let path = copy.own.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
-            let handling = Handling::Copied { disk, format, is_top_only: false };
-            let (image, path) = (self.describe_copy(copy)?, path.unwrap_or_default());
-            marked.push(Marked { image, path, handling });
-        }
         for disk in &plan.network.defined {
             let images = self.describe_defined(disk, qemu.pid());
             for image in images.map_err(|why| format!("in its definition, {why}"))? {
@@ -302,8 +295,7 @@ pub(crate) fn note_originals(
     let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
     let qemu = find_qemu(domain)?.and_then(|it| it.identity().ok());
     for Marked { path, image, .. } in marked {
-        let goes_to_network = image.expected.is_copy_to_network() && path.is_absolute();
-        if goes_to_network || matches!(image.expected, Expected::Vacant { original: Some(_), .. }) {
+        if matches!(image.expected, Expected::Vacant { original: Some(_), .. }) {
             let (file, stat) = find_image(&marks.storage, path)?;
             if marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some() {
                 originals.push(Original {

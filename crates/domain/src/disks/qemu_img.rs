@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
@@ -78,17 +77,8 @@ impl Medium {
         part
     }
 
-    /// Its first 64 KiB.
-    pub fn start(&self) -> io::Result<Vec<u8>> {
-        let copy = memfd_create("header", MemfdFlags::CLOEXEC)?;
-        let path = format!("/proc/{}/fd/{}", std::process::id(), copy.as_raw_fd());
-        let (from, to) = (format!("if={}", self.image("raw").name()), format!("of={path}"));
-        let arguments = ["dd", "bs=64k", "count=1", &from, &to];
-        let output = run(OPEN_TIMEOUT, &arguments, self.secret.as_deref())?;
-        if output.status.success() { std::fs::read(path) } else { Err(complaint(&output)) }
-    }
-
     /// The bytes at each offset and length, by one connection.
+    #[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
     pub fn read(&self, blocks: &[(u64, u32)]) -> io::Result<Vec<Vec<u8>>> {
         // With no command it would read them from its input.
         if blocks.is_empty() {

@@ -3,7 +3,6 @@
 pub(crate) mod definition_probe;
 pub mod interrupts;
 pub mod stuck_child;
-pub(crate) mod stuck_migration;
 pub(crate) mod stuck_prepare;
 pub(crate) mod taps;
 pub mod tpm_placeholder;

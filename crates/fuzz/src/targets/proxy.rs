@@ -37,14 +37,14 @@ pub fn feed(input: &[u8]) -> Option<()> {
     let mut rest = input;
     let message = Message::read(&mut rest).ok()?;
     // libvirtd must get exactly the bytes that were sent.
-    let mut passed_on = Vec::new();
-    message.write(&mut passed_on).unwrap();
-    assert_eq!([&passed_on, rest].concat(), input);
+    let mut forwarded = Vec::new();
+    message.write(&mut forwarded).unwrap();
+    assert_eq!([&forwarded, rest].concat(), input);
 
     let descriptors = descriptors_after(&message).ok()?;
     let call = Call::parse(&message)?;
     assert_eq!(descriptors, 0, "a call that is served would lose its descriptors");
-    if let Call::Perform(_, Ok(order), _) = call {
+    if let Call::Perform(_, order) = call {
         assert!(order.uri.starts_with("qemu") && !order.uri.starts_with("qemu+ext"), "{order:?}");
         assert!(order.host.bytes().all(|byte| byte.is_ascii_graphic()), "{order:?}");
         assert!(order.bandwidth != Some(0));

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{
-    Accepted, Arrival, Attempt, Consent, Delta, DomainState, FailedCheck, FencingToken,
-    GrantedArrival, GrantedDisks, IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace,
-    Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy, Watermark,
+    Accepted, Arrival, Attempt, Consent, Delta, FailedCheck, FencingToken, GrantedDisks,
+    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve,
+    SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -112,15 +112,9 @@ routes! {
     /// The same, from its source, which must first leave a grant in this host's libvirtd
     INCOMING_GRANTED = POST "/v2/incoming-granted" as PEER_COMMAND,
         fn incoming_granted(; takes IncomingDomain) gives Accepted;
-    /// Say what is at the paths of a domain that the proxy leaves to libvirt, on a grant
+    /// Say what is at the paths of a domain's images, on a grant
     GRANTED_DISKS = POST "/v2/granted-disks" as PEER_COMMAND,
         fn granted_disks(; takes GrantedDisks) lists Finding;
-    /// Give that domain what libvirt did not bring, on a grant
-    GRANTED_ARRIVAL = POST "/v2/granted-arrival" as PEER_COMMAND,
-        fn granted_arrival(; takes GrantedArrival) gives_nothing;
-    /// Show that domain's state, as `virsh domstate --reason` does, or nothing if it is unknown here
-    DOMAIN_STATE = GET "/v2/domains/{uuid}/state" as PEER_READ,
-        fn domain_state(uuid: &str) gives DomainState;
     /// Tell the other host of a move what became of it here
     ARRIVAL = GET "/v2/migrations/{id}/arrival" as PEER_READ,
         fn arrival(id: MigrationId) gives Arrival;

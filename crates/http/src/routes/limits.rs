@@ -238,7 +238,7 @@ mod tests {
 
     #[test]
     fn a_host_at_its_limit_keeps_no_other_host_out() {
-        let route = agent::DOMAIN_STATE;
+        let route = agent::ARRIVAL;
         let router = serving(&route, agent::all());
         let ask =
             |it: &str, body| Box::pin(status(&router, &route, Principal::Host(it.into()), body));

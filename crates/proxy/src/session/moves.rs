@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{Order, Outcome, Progress, Steer, Unserved};
+use decant_api::proxy::{Order, Outcome, Progress, Steer};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::Encoder;
@@ -17,13 +17,7 @@ use crate::replies::{Event, Refusal};
 const NEXT_POLL: Duration = Duration::from_secs(2);
 
 impl Session {
-    pub(super) fn perform(
-        self: &Arc<Self>,
-        handle: &Handle,
-        order: Order,
-        unserved: Option<Box<Unserved>>,
-        call: &Message,
-    ) {
+    pub(super) fn perform(self: &Arc<Self>, handle: &Handle, order: Order, call: &Message) {
         let (uuid, vm) = (handle.domain.uuid, &handle.domain.name);
         let Some(job) = self.jobs.open(uuid, order.allows_postcopy) else {
             return self.refuse(call, Refusal::Invalid, BUSY);
@@ -54,13 +48,8 @@ impl Session {
             self.await_poll(uuid, &job, NEXT_POLL);
         }
         job.retire();
-        match &outcome {
-            Outcome::Declined(why) => self.decline(handle, why, unserved, call),
-            outcome => {
-                self.answer(outcome, call);
-                tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
-            }
-        }
+        self.answer(&outcome, call);
+        tracing::info!(vm, id = %job.id, ?outcome, "a migration ended");
         spare.iter().chain([&job]).for_each(|it| it.on_answered());
         if outcome == Outcome::Completed {
             self.let_success_lapse(uuid, spare.as_ref().unwrap_or(&job));
@@ -71,13 +60,10 @@ impl Session {
         match outcome {
             // The reply is a cookie, which a caller that migrates peer to peer ignores.
             Outcome::Completed => self.reply(call, 0, Encoder::default().bytes([])),
-            Outcome::Performed(cookie) => self.reply(call, 0, Encoder::default().bytes(cookie)),
             Outcome::Cancelled => {
                 self.refuse(call, Refusal::Aborted, "migration out: canceled by client")
             }
-            Outcome::Failed(why) | Outcome::Declined(why) => {
-                self.refuse(call, Refusal::Failed, why)
-            }
+            Outcome::Failed(why) => self.refuse(call, Refusal::Failed, why),
         }
     }
 

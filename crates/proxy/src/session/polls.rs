@@ -22,8 +22,6 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// `VIR_ERR_NO_DOMAIN`.
 const NO_DOMAIN: u32 = 42;
-/// `VIR_ERR_OPERATION_TIMEOUT`.
-const TIMED_OUT: u32 = 68;
 
 impl Session {
     /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
@@ -63,8 +61,8 @@ impl Session {
         });
     }
 
-    /// Passes on a poll while decant has no move of the domain open. If libvirtd dies over a move of its
-    /// own, the adopted job answers, since at an error Nova would record the source.
+    /// Passes on a poll while decant has no move of the domain open. If libvirtd has died, the
+    /// caller's last move answers, since at an error Nova would record the source.
     pub(super) fn poll(
         self: &Arc<Self>,
         domain: Uuid,
@@ -72,13 +70,7 @@ impl Session {
         encode: fn(&Status) -> Encoder,
     ) {
         let past = self.own_job(domain).filter(|it| it.is_past());
-        let passed_on = self.jobs.find_passed_on(domain).and_then(|it| it.status());
         self.ask(call, move |this, reply| {
-            // QEMU answers nothing in its pause, and libvirt lets a call wait only 30 s behind another.
-            if let Some(status) = passed_on.filter(|_| has_timed_out(&reply)) {
-                this.polled.lock().insert(domain);
-                return this.reply(&reply, 0, encode(&status));
-            }
             let has_died = this.awaited.lock().is_none();
             let own = this.own_job(domain).filter(|it| this.jobs.is_latest(domain, it));
             if let Some(job) = own.clone().filter(|it| has_died && !has_lapsed(it)) {
@@ -165,10 +157,6 @@ fn is_empty_migration(reply: &Message) -> bool {
             .map(BTreeMap::from_iter)
             .map(JobStats)
             .is_ok_and(is_empty)
-}
-
-fn has_timed_out(reply: &Message) -> bool {
-    reply.status != 0 && Decoder::new(&reply.body).u32() == Ok(TIMED_OUT)
 }
 
 fn has_job(reply: &Message) -> bool {

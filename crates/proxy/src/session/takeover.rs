@@ -54,9 +54,6 @@ impl Session {
     /// Cancels the caller's moves. If it is too late for one, the caller keeps its connection until
     /// it has heard the end of them all, or it would record the guest on the wrong host.
     pub(super) fn outlive_libvirtd(self: &Arc<Self>) {
-        // First, so that no poll finds both libvirtd and its job missing.
-        let passed_on = std::mem::take(&mut *self.passed_on.lock());
-        passed_on.into_values().for_each(|it| self.adopt(it));
         let awaited = self.awaited.lock().take();
         let own = Vec::from_iter(self.own_jobs.lock().iter().flat_map(BTreeMap::values).cloned());
         if own.iter().filter(|job| !job.abandon()).count() == 0 {

@@ -59,9 +59,9 @@ impl Agent {
     ) -> Result<(), StartError> {
         self.check_not_stopping()?;
         if order.needs_tls && peers.identity.is_none() {
-            return Err(StartError::cannot_carry(
-                "the caller asks for TLS, and the agent has `plaintext = true`",
-            ));
+            let why = "the call asks for TLS, and this host's agent has `plaintext = true`; give \
+                       the agents certificates, or leave out --tls and --tunnelled";
+            return Err(invalid(why).into());
         }
         let entry =
             self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
@@ -86,11 +86,7 @@ impl Agent {
         };
         let file = {
             let host = self.fresh_host();
-            Self::admit_outgoing(&host, &attempt).map_err(|error| match error {
-                // libvirt's own migration leaves such a guest as it is.
-                RequestError::Paused { .. } => StartError::cannot_carry(error),
-                _ => error.into(),
-            })?;
+            Self::admit_outgoing(&host, &attempt)?;
             host.vm_dir(&name).expect("an entry has a directory").ram.clone()
         };
         let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
@@ -159,7 +155,6 @@ impl SetUp<'_> {
         let Self { libvirt, order, domain, .. } = self;
         let examine = self.examiner()?;
         let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
-        // A call that is passed on has the same proof.
         Ok(libvirt.mark_for_caller(domain, carrier, disks, examine).map_err(refusal)?)
     }
 
@@ -168,7 +163,7 @@ impl SetUp<'_> {
         let Self { order, peers, .. } = *self;
         let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
         Ok(move |images| {
-            let destination = Destination { name: &name, host: &order.host, uri: Some(&order.uri) };
+            let destination = Destination { name: &name, host: &order.host, uri: &order.uri };
             peers.examine(destination, &order.uuid, images).map_err(|it| it.to_string())
         })
     }
@@ -189,7 +184,7 @@ impl SetUp<'_> {
 
     fn definition(&self) -> Definition<'_> {
         let Order { persists, persistent_xml, .. } = self.order;
-        Definition::of_call(*persists, persistent_xml.as_deref(), Definition::Goes)
+        Definition::of_call(*persists, persistent_xml.as_deref())
     }
 
     /// Opens the job for the domain's `own` offer, has the destination prepare for what is `sent`, and
@@ -212,10 +207,8 @@ impl SetUp<'_> {
                 departure.keep_definition().map_err(internal)?;
             }
             let (_marks, images) = mark_disks(&offer)?;
-            let mirrors_all = copies_in(&images) == departure.mirrored_disks()
-                && !images.iter().any(|it| it.expected.is_copy_to_network());
-            if offer.stream.is_none() && !mirrors_all {
-                return Err(StartError::cannot_carry("it copies a disk to or from the network"));
+            if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
+                return Err(StartError::cannot_carry("it copies a disk from the network"));
             }
             let mut outgoing = self.prepare_destination(offer, images)?;
             let asked = leftover::Asked {

@@ -2,10 +2,6 @@
 
 use decant_api::{Problem, ProblemKind};
 
-/// How the last release's destination begins to say that only the engine is unfit. It has no kind for that.
-const LAST_RELEASES_INABILITIES: [&str; 3] =
-    ["`inject = true` is not set", "`memory_backing_dir` will not do", "as this host runs it, "];
-
 /// One way to move cannot carry the domain, and nothing is known against the move itself.
 ///
 /// No error converts to this. Each place that lets another way be tried says so.
@@ -14,7 +10,7 @@ pub struct CannotCarry(pub Problem);
 
 #[derive(Debug)]
 pub enum StartError {
-    /// The next way may be tried: QEMU's stream after the engine, and libvirt's own migration after that.
+    /// The next way may be tried: QEMU's stream, after the engine.
     CannotCarry(CannotCarry),
     /// No other way may be. So it is with every refusal, and every error of an unknown cause.
     Unsafe(Problem),
@@ -39,7 +35,7 @@ impl StartError {
         }
     }
 
-    /// What a destination tells its source. The last release's source takes only a conflict for final.
+    /// What a destination tells its source.
     pub fn into_answer(self) -> Problem {
         match self {
             Self::CannotCarry(CannotCarry(why)) => Problem::new(ProblemKind::NoRoom, why),
@@ -49,12 +45,8 @@ impl StartError {
 
     /// Reads [`Self::into_answer`].
     pub fn of_answer(destination: &str, Problem { kind, message }: Problem) -> Self {
-        let is_unable = LAST_RELEASES_INABILITIES.iter().any(|it| message.starts_with(it));
         let message = format!("{destination} refuses: {message}");
         match kind {
-            ProblemKind::Invalid | ProblemKind::Internal if is_unable => {
-                Self::cannot_carry(message)
-            }
             ProblemKind::NoRoom => Self::cannot_carry(message),
             _ => Self::Unsafe(Problem { kind, message }),
         }
@@ -73,7 +65,6 @@ mod tests {
     #[test]
     fn only_a_destination_that_says_it_cannot_carry_lets_another_way_be_tried() {
         assert!(may_fall_back(StartError::cannot_carry("no tmpfs").into_answer()));
-        assert!(may_fall_back(Problem::new(Invalid, "`memory_backing_dir` will not do: no tmpfs")));
         for kind in [Invalid, Forbidden, NotFound, Conflict, Unavailable, NotLeader, Internal] {
             let refusal = || Problem::new(kind, "it has an old managed save image");
             assert!(!may_fall_back(refusal()), "{kind:?}");

@@ -76,8 +76,6 @@ ssize_t sendmsg(int socket, const struct msghdr *message, int flags)
             if (await_last_page(((int *)CMSG_DATA(it))[i]) < 0)
                 return -1;
     }
-    if (message->msg_iovlen)
-        on_message(message->msg_iov->iov_base, message->msg_iov->iov_len);
     keep_pace();
     return syscall(SYS_sendmsg, (long)socket, message, (long)flags);
 }

@@ -87,11 +87,6 @@ impl Libvirt {
             drop(RamFiles::named(self, &name));
         }
     }
-
-    /// Installs the library, for the QEMUs that libvirt brings by itself.
-    pub fn install_library(&self) -> io::Result<()> {
-        install_library(self.confinement().map_err(io::Error::other)?)
-    }
 }
 
 fn install_library(confinement: Confinement) -> io::Result<()> {

@@ -56,9 +56,6 @@ void keep_pace(void);
  * that twice for each byte of a command. */
 int is_repeated_wakeup(int fd, const void *bytes, size_t length);
 
-/* Is shown the start of each message that QEMU sends, to see its monitor announce that the guest runs. */
-void on_message(const void *bytes, size_t length);
-
 /* Starts the thread that trims all regions. Returns an `errno`. */
 int start_trimmer(void);
 

@@ -1,50 +1,17 @@
-//! Reads an image on the network, to see whether a copy into it would destroy anything.
+//! Reads an image on the network.
 
 use std::io;
 
-use decant_api::disks::{CopyPlace, Location, Login, Server};
-use decant_vmm::disks::READ_TIMEOUT;
+use decant_api::disks::{Location, Login, Server};
 use serde_json::json;
 
 use super::servers::default_port;
 use crate::Libvirt;
-use crate::disks::occupant::Occupant;
-use crate::disks::qemu_img::{Contents, Medium, SECRET};
+use crate::disks::qemu_img::{Medium, SECRET};
 
 impl Libvirt {
-    /// Fails unless the place of a copy is blank. So it is neither anyone's data, nor the disk itself
-    /// under another name.
-    pub(super) fn check_blank(&self, location: &Location, place: &CopyPlace) -> Result<(), String> {
-        let CopyPlace { format, is_encrypted, login } = place;
-        let contents = self.medium(location, login).and_then(|medium| {
-            let (start, is_encrypted) = (&medium.start()?, *is_encrypted);
-            Occupant { medium, format, is_encrypted, may_be_open: true, start }.contents()
-        });
-        match contents {
-            Ok(Contents::Zeros) => Ok(()),
-            Ok(Contents::TooBigToTell) => Err(format!(
-                "{location} cannot be read in {READ_TIMEOUT} s, to see that all of it is blank; \
-                 name a new, thin image, or discard this one's blocks"
-            )),
-            Ok(Contents::Data) => Err(format!(
-                "{location} holds data, which a copy would overwrite; name a blank image, or if \
-                 that is the disk itself, name the other disks in `--migrate-disks`"
-            )),
-            Err(error) => {
-                // Each look is a client, and so is the copy.
-                let hint = if location.protocol == "nbd" {
-                    "; a `qemu-nbd` needs `--persistent`"
-                } else {
-                    ""
-                };
-                Err(format!(
-                    "{location} cannot be read here, to see that it is blank: {error}{hint}"
-                ))
-            }
-        }
-    }
-
     /// How `qemu-img` gets to an image.
+    #[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
     pub(super) fn medium(&self, location: &Location, login: &Login) -> io::Result<Medium> {
         let Location { protocol, name, servers } = location;
         let first = servers.first().ok_or_else(|| io::Error::other("it has no server"))?;

@@ -11,6 +11,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use decant_vmm::disks::peers::{Link, Probe, connections, links};
 use serde::{Deserialize, Serialize};
 
+use super::plan::copy_refused;
 use super::servers::{VOUCH, carrying, is_ceph, node_sizes, provable, reach_first, resolve};
 use crate::Libvirt;
 use crate::disks::error::DiskError;
@@ -78,8 +79,7 @@ pub(crate) fn while_probing<T>(
 }
 
 impl Libvirt {
-    /// Fails unless this host would ask the source's server for the source's image, or the place
-    /// of a copy is blank.
+    /// Fails unless this host would ask the source's server for the source's image.
     pub(crate) fn verify_served(&self, image: &ServedImage) -> Result<(), String> {
         let ServedImage { name, there, peers, .. } = image;
         // Before anything is looked up or dialled for another host.
@@ -87,8 +87,8 @@ impl Libvirt {
         if let Some(server) = unlisted.filter(|_| !self.trusts_sources()) {
             return Err(format!("its storage at `{server}` is not among `storage_servers` here"));
         }
-        if let Some(place) = &image.copy {
-            return self.check_blank(there, place);
+        if image.copy.is_some() {
+            return Err(copy_refused(&image.target));
         }
         // The operator's word is for a server, and not for every image on it.
         if there.to_string() != *name {
@@ -126,21 +126,20 @@ impl Libvirt {
     }
 
     /// After Prepare: fails unless each network image among a QEMU's `disks` is `proven`, and the process
-    /// `pid` is connected to its server. With `may_copy`, a disk's own image may be a copy's target.
+    /// `pid` is connected to its server.
     pub(crate) fn account_for_network_disks(
         &self,
         (disks, pid): (&[Disk], i32),
         proven: &[ServedImage],
-        may_copy: bool,
     ) -> Result<Vec<ProvenNode>, DiskError> {
         let mut nodes = Vec::new();
         for (disk, image) in disks.iter().flat_map(|disk| provable(disk).map(move |it| (disk, it)))
         {
             let (location, is_vouched) = (&image.location, self.vouches_for(&image.location));
-            let own =
+            let mut own =
                 proven.iter().filter(|it| it.target == disk.target && it.is_top == image.is_top);
-            let Some(served) = own.clone().find(|it| it.there.is_same_name(location)) else {
-                if is_vouched || may_copy && image.is_top && own.count() == 0 {
+            let Some(served) = own.find(|it| it.there.is_same_name(location)) else {
+                if is_vouched {
                     continue;
                 } else if proven.is_empty() {
                     return Err(DiskError::Unproven);
@@ -152,7 +151,7 @@ impl Libvirt {
                 .into());
             };
             let open = connections(pid)?;
-            let is_proven = !is_vouched && served.copy.is_none();
+            let is_proven = !is_vouched;
             let addresses = match is_proven {
                 true => served
                     .peers
@@ -210,9 +209,7 @@ pub(crate) fn check_nodes(
 
 /// Why a disk that is not copied may not have another name on the destination.
 pub(crate) fn renamed(here: &dyn Display, there: &dyn Display) -> String {
-    format!(
-        "{here} on the source would be {there} on the destination; keep its name, or have it copied"
-    )
+    format!("{here} on the source would be {there} on the destination; keep its name")
 }
 
 fn not_connected(name: &str) -> DiskError {
@@ -257,7 +254,6 @@ mod tests {
             peers: vec![describe(address).unwrap()],
             bytes: None,
             copy: None,
-            probe: None,
         }
     }
 

@@ -10,14 +10,10 @@
 //! | in the pause, before the commit | hear from the server on each of those connections |
 //! | between Finish and Resume | still be connected, have each image at the source's size, and read [the same blocks](samples) from it |
 //!
-//! In a call that is passed on, blocks are compared [before it](ahead).
-//!
-//! An image that only the definition names has the first of these. The place of a copy that the proxy's
-//! caller has ordered must be blank instead.
+//! An image that only the definition names has the first of these. No disk is copied to the network.
 //!
 //! See `journal/network-disks.md`.
 
-pub(crate) mod ahead;
 mod contents;
 pub(crate) mod destination;
 mod nbd;

@@ -1,64 +1,19 @@
 //! What a move does with network disks, besides proving those that the running domain shares.
 
-use decant_api::disks::{Location, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
-use decant_libvirt::{Connection, Domain};
 
-use super::servers::{has_proof, is_ceph, resolve};
+use super::servers::resolve;
 use crate::Libvirt;
-use crate::disks::inventory::Inventory;
-use crate::disks::text;
 
 /// The part of a move's plan that the running domain's XML does not tell.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NetworkPlan {
-    pub copies: Vec<NetworkCopy>,
     /// The disks of the definition that goes along, with the network images that only it names.
     pub defined: Vec<Disk>,
 }
 
-/// A disk that the proxy's caller has copied to the network.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct NetworkCopy {
-    pub own: Disk,
-    /// The disk in the XML for the destination.
-    pub theirs: Disk,
-    /// That one's own image.
-    pub place: NetworkImage,
-}
-
 impl NetworkPlan {
-    /// Adds the copy of a disk whose place on the destination is no file or device. Fails unless the
-    /// destination can read that place, to see that it is blank.
-    pub fn add_copy(&mut self, own: &Disk, theirs: &Disk) -> Result<(), String> {
-        if let Some(place) = top(theirs).filter(|it| has_proof(it)).cloned() {
-            self.copies.push(NetworkCopy { own: own.clone(), theirs: theirs.clone(), place });
-        } else if !is_empty_drive(theirs) {
-            return Err(format!(
-                "its disk {} would be copied to a place that decant cannot read, and that may hold \
-                 data or be the disk itself; copy it to a file, a device, RBD, iSCSI or NBD, or if \
-                 it is shared, name the other disks in `--migrate-disks`",
-                own.target
-            ));
-        }
-        Ok(())
-    }
-
-    /// Fails if another of the domain's `disks` has the place of a copy too.
-    pub fn check_no_twin(&self, disks: &[Disk]) -> Result<(), String> {
-        for NetworkCopy { own, place, .. } in &self.copies {
-            let has_it = |it: &&Disk| it.target != own.target && names(it, &place.location);
-            if let Some(Disk { target, .. }) = disks.iter().find(has_it) {
-                return Err(format!(
-                    "{} would be copied to {}, which {target} has too; give each its own image",
-                    own.target, place.location
-                ));
-            }
-        }
-        Ok(())
-    }
-
     /// Adds what the `defined` disks have on the network, and the `live` ones lack.
     pub fn add_defined(&mut self, live: &[Disk], defined: &[Disk]) {
         let images = || live.iter().flat_map(|it| &it.on_network);
@@ -72,42 +27,13 @@ impl NetworkPlan {
     }
 }
 
-/// Fails if the image is the place of a copy, and another domain of this host names it.
-pub(crate) fn check_place_is_free(
-    libvirt: &mut Connection,
-    domain: &Domain,
-    image: &ServedImage,
-) -> Result<(), String> {
-    if image.copy.is_some() { check_no_user(libvirt, domain, &image.there) } else { Ok(()) }
-}
-
-/// Fails if another domain of this host names that place. Its disk may well be blank still.
-pub(crate) fn check_no_user(
-    libvirt: &mut Connection,
-    domain: &Domain,
-    place: &Location,
-) -> Result<(), String> {
-    let others = Inventory::of_host(libvirt, |it| it.uuid != domain.uuid).map_err(text)?;
-    let user = others.iter().find(|other| other.disks.iter().any(|it| names(it, place)));
-    user.map_or(Ok(()), |Inventory { domain, .. }| {
-        Err(format!(
-            "nothing may be copied to {place}: the domain `{}` uses it; name another image",
-            domain.name
-        ))
-    })
-}
-
-/// Whether one of a disk's images may be at that place. A configuration of Ceph's may list any monitor.
-fn names(disk: &Disk, place: &Location) -> bool {
-    let is_configured = |it: &Location| is_ceph(it) && it.servers.iter().all(|it| it.is_path());
-    let same_names = disk.on_network.iter().filter(|it| it.location.is_same_name(place));
-    same_names.map(|it| &it.location).any(|image| {
-        let addresses = resolve(image);
-        is_configured(image)
-            || is_configured(place)
-            || image.servers.iter().any(|it| place.servers.contains(it))
-            || resolve(place).iter().any(|it| addresses.contains(it))
-    })
+/// Neither host can tell who else uses an image on the network, so no disk is copied to one.
+pub(crate) fn copy_refused(target: &str) -> String {
+    format!(
+        "its disk {target} would be copied to an image on the network, which another guest may \
+         use; copy it to a file or a device, or if both hosts share it, name the other disks in \
+         `--migrate-disks`; `virsh blockcopy` moves a disk to other storage"
+    )
 }
 
 /// A disk's own image, if that is on the network.
@@ -136,15 +62,12 @@ impl Libvirt {
         } else {
             return Ok(());
         };
-        Err(format!(
-            "the XML for the destination gives {} {change}; keep its source, or have it copied",
-            own.target
-        ))
+        Err(format!("the XML for the destination gives {} {change}; keep its source", own.target))
     }
 
     /// Whether the XML for the destination means the very image on the network that the disk has here.
     ///
-    /// Neither answer is taken on trust. Such a disk must pass the proof, and any other place be blank.
+    /// Neither answer is taken on trust. Such a disk must pass the proof, and any other place is refused.
     pub(crate) fn means_same_image(&self, own: &Disk, theirs: &Disk) -> bool {
         let Some((here, there)) = top(own).zip(top(theirs)) else { return false };
         let (here, there) = (&here.location, &there.location);
@@ -171,7 +94,7 @@ mod tests {
     }
 
     #[test]
-    fn another_name_or_another_server_is_a_place_to_copy_to() {
+    fn another_name_or_another_server_is_another_image() {
         let vouched_servers = vec!["192.0.2.*".into(), "/run/both".into()];
         let host = Libvirt { vouched_servers, ..Libvirt::default() };
         let (san, other) = ("name='192.0.2.1'", "name='192.0.2.2'");
@@ -188,15 +111,6 @@ mod tests {
                 let (own, theirs) = (disk(protocol, "a", here), disk(protocol, name, there));
                 assert_eq!(host.means_same_image(&own, &theirs), is_same, "{theirs:?}");
             }
-        }
-    }
-
-    #[test]
-    fn a_copy_to_the_network_is_planned_or_refused() {
-        for (protocol, copies) in [("nbd", 1), ("rbd", 1), ("iscsi", 1), ("gluster", 0)] {
-            let (mut plan, disk) = (NetworkPlan::default(), disk(protocol, "a", "name='san'"));
-            assert_eq!(plan.add_copy(&disk, &disk).is_ok(), copies == 1);
-            assert_eq!(plan.copies.len(), copies);
         }
     }
 

@@ -161,6 +161,7 @@ impl Sampler {
 
 /// The hash of each of the `blocks` of a running guest's image, which it chooses if there are none. Once it
 /// returns, the storage has what it has read, or newer data.
+#[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
 pub(super) fn hash_running(
     libvirt: &mut Connection,
     (domain, qemu): (&Domain, &Process),

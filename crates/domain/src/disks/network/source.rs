@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use decant_api::disks::{CopyPlace, Expected, Image, Location, Peer, ServedImage};
+use decant_api::disks::{Expected, Image, Location, Peer, ServedImage};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain};
@@ -14,7 +14,6 @@ use decant_vmm::disks::peers::{
 };
 use decant_vmm::qemu::await_completions;
 
-use super::plan::{NetworkCopy, top};
 use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
@@ -227,25 +226,6 @@ impl Libvirt {
         provable(disk).map(describe_one).collect()
     }
 
-    /// Says which place on the network the destination must find blank.
-    pub(crate) fn describe_copy(&self, copy: &NetworkCopy) -> Result<Image, String> {
-        let NetworkCopy { own, theirs, place } = copy;
-        // Two servers may have one store behind them. Only the contents can tell.
-        if let Some(NetworkImage { location, login, .. }) = top(own)
-            && location.is_same_name(&place.location)
-            && !self.medium(location, login).is_ok_and(|it| it.image(&own.format).shows_data())
-        {
-            return Err(format!(
-                "nothing tells {location} from the place of its copy, which has the same name, since \
-                 no data is seen on it; give that place another name, or if the disk is shared, \
-                 name the other disks in `--migrate-disks`"
-            ));
-        }
-        let (format, login) = (theirs.format.clone(), place.login.clone());
-        let copy = Some(CopyPlace { format, is_encrypted: theirs.is_encrypted, login }.into());
-        Ok(image_of(ServedImage { copy, ..by_name(theirs, place) }))
-    }
-
     /// Where nothing shows that another host reaches the same image, only the operator's word will do.
     fn check_unprovable(
         &self,
@@ -278,7 +258,6 @@ fn by_name(disk: &Disk, image: &NetworkImage) -> ServedImage {
         peers: Vec::new(),
         bytes: None,
         copy: None,
-        probe: None,
     }
 }
 

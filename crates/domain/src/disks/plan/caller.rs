@@ -13,7 +13,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use super::{Chooser, Defined, DiskPlan, Handling, Located, check_copy_is_confined};
 use crate::Libvirt;
 use crate::disks::network::destination::renamed;
-use crate::disks::network::plan::{NetworkPlan, check_no_user, is_empty_drive, top};
+use crate::disks::network::plan::{NetworkPlan, copy_refused, is_empty_drive, top};
 use crate::disks::text;
 
 /// What the caller has asked for: the disks to copy, its XML for the destination, and the definition's fate.
@@ -37,18 +37,16 @@ pub enum Definition<'a> {
     Replaced(&'a str),
     /// The destination gets it.
     Goes,
-    /// The destination gets it, but answers only for the images of the domain that it has prepared.
-    GoesUnproven,
 }
 
 impl<'a> Definition<'a> {
-    /// By the caller's `--persistent` and `--persistent-xml`. `goes` is for the source's own.
-    pub fn of_call(persists: bool, written: Option<&'a str>, goes: Self) -> Self {
-        if persists { written.map_or(goes, Self::Replaced) } else { Self::Stays }
+    /// By the caller's `--persistent` and `--persistent-xml`.
+    pub fn of_call(persists: bool, written: Option<&'a str>) -> Self {
+        if persists { written.map_or(Self::Goes, Self::Replaced) } else { Self::Stays }
     }
 
     fn goes(self) -> bool {
-        matches!(self, Self::Goes | Self::GoesUnproven)
+        self == Self::Goes
     }
 
     /// The disks in the definition that the destination gets.
@@ -60,7 +58,7 @@ impl<'a> Definition<'a> {
         match self {
             Self::Stays => Ok(Vec::new()),
             Self::Replaced(xml) => Disk::all_in(xml),
-            Self::Goes | Self::GoesUnproven => libvirt.disks(domain, true),
+            Self::Goes => libvirt.disks(domain, true),
         }
     }
 }
@@ -87,7 +85,6 @@ impl Libvirt {
         let copies = &without(copies, &own, &self.shared_among(&own, &sent, copies));
         let mut kept = own.iter().filter(|it| !is_copied(it, copies));
         kept.try_for_each(|it| self.check_same_place(it, &sent))?;
-        let all_sent = sent.clone();
         sent.retain(|it| destination_xml.is_some() || is_copied(it, copies));
         local_servers(&own, Some(&sent), &defined, copies)
             .try_for_each(|it| self.check_server(it))?;
@@ -103,8 +100,10 @@ impl Libvirt {
             let theirs = sent.iter().find(|it| it.target == disk.target).unwrap_or(disk);
             check_copy_is_confined(theirs)?;
             let Some(there) = theirs.image.clone() else {
-                network.add_copy(disk, theirs)?;
-                continue;
+                if is_empty_drive(theirs) {
+                    continue;
+                }
+                return Err(copy_refused(&disk.target));
             };
             // A disk on the network has no path here.
             let path = disk.image.as_ref().and_then(|it| libvirt.path_of(it).ok()?);
@@ -112,10 +111,6 @@ impl Libvirt {
             let handling = Handling::Copied { disk: disk.clone().into(), format, is_top_only };
             let (target, path) = (disk.target.clone(), path.unwrap_or_default());
             images.push(Located { target, path, there, handling });
-        }
-        network.check_no_twin(&all_sent)?;
-        for copy in network.copies.iter().filter(|it| it.theirs.local_servers.is_empty()) {
-            check_no_user(libvirt, domain, &copy.place.location)?;
         }
         let mut defined = only_defined(libvirt, &images, &defined).map_err(text)?;
         if definition.goes()

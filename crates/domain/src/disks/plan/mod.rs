@@ -92,8 +92,7 @@ impl DiskPlan {
 
     /// The disks that libvirt's own migration must copy, such as `vda`.
     pub fn copied(&self) -> impl Iterator<Item = &str> {
-        let to_files = self.images.iter().filter(|it| it.is_copied()).map(|it| it.target.as_str());
-        to_files.chain(self.network.copies.iter().map(|it| it.own.target.as_str()))
+        self.images.iter().filter(|it| it.is_copied()).map(|it| it.target.as_str())
     }
 
     /// Fails if one of the domain's `disks` is used in a way that rules out its handling, whoever chose that.

@@ -36,12 +36,6 @@ impl Link {
         poll(&mut socket, Some(&Timespec::default())) != Ok(1)
     }
 
-    /// Has TCP end the connection once its far end has taken no data for so long. Zero is the default.
-    pub fn give_up_after(&self, silence: Duration) -> io::Result<()> {
-        let ms = silence.as_millis().try_into().unwrap_or(u32::MAX);
-        Ok(sockopt::set_tcp_user_timeout(&self.socket, ms)?)
-    }
-
     /// Has the kernel send keepalives, the first at once. Nothing else shows that a firewall or a
     /// rebooted server has forgotten an idle connection, and neither of its two programs notices.
     pub fn probe(self) -> io::Result<Probe> {
