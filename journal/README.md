@@ -248,6 +248,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DK1](bug-dk1-unmounted-disk-passes-for-gone.md). A guest could start on a stale disk that was mounted late.
 - [DK2](bug-dk2-spare-lacks-writes.md). After `resolve --resume`, an incremental backup was short, or refused.
 - [DK3](bug-dk3-starts-on-the-templates-variables.md). A guest that was destroyed as it arrived could start on the template's UEFI variables.
+- [DS1](bug-ds1-frozen-destination.md). A libvirtd that froze on the destination killed the guest on both hosts.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event.
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.

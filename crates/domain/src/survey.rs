@@ -208,7 +208,12 @@ impl Survey {
                 "libvirt has paused it; see `virsh domstate --reason`, and `virsh resume`",
             ),
             State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
-            State::Halted => Activity::Stopped("it has crashed or shut down; see `virsh destroy`"),
+            State::Crashed | State::ShuttingDown => {
+                Activity::Stopped("it has crashed or shut down; see `virsh destroy`")
+            }
+            State::Unknown(_) => {
+                Activity::Stopped("decant does not know its state; see `virsh domstate --reason`")
+            }
         };
         if self.libvirt.proxy_socket.is_some()
             && crate::awaits_finish(domain)

@@ -106,6 +106,18 @@ impl Connection {
         Ok(State::decode(&mut Decoder::new(&self.call(GET_STATE, domain.encode().u32(0))?))?)
     }
 
+    /// Does `work`, and meanwhile finds out whether libvirtd answers for the domain. The connection is
+    /// closed if it has not within `timeout` after that.
+    pub fn ping_during<T>(
+        &mut self,
+        domain: &Domain,
+        timeout: std::time::Duration,
+        work: impl FnOnce() -> T,
+    ) -> (Result<(), Error>, T) {
+        let (reply, done) = self.call_during((GET_STATE, domain.encode().u32(0)), timeout, work);
+        (reply.map(drop), done)
+    }
+
     /// Whether a domain is shut off, and was neither destroyed nor migrated, and has not crashed.
     pub fn was_shut_down(&mut self, domain: &Domain) -> Result<bool, Error> {
         const SHUT_OFF_BY_SHUTDOWN: (u32, u32) = (5, 1);

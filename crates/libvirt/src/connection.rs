@@ -46,6 +46,13 @@ pub struct Connection {
     history: Vec<Lifecycle>,
 }
 
+/// A call whose reply has yet to be read.
+struct Sent {
+    procedure: Procedure,
+    serial: u32,
+    began: Instant,
+}
+
 impl AsFd for Connection {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.needs_close.store(false, Relaxed);
@@ -154,6 +161,33 @@ impl Connection {
         arguments: Encoder,
         descriptors: &[OwnedFd],
     ) -> Result<Vec<u8>, Error> {
+        let sent = self.send(procedure, arguments, descriptors)?;
+        self.await_reply(sent)
+    }
+
+    /// Makes a call, and does `work` while libvirtd answers. The answer may take `timeout` more.
+    pub(crate) fn call_during<T>(
+        &mut self,
+        (procedure, arguments): (Procedure, Encoder),
+        timeout: Duration,
+        work: impl FnOnce() -> T,
+    ) -> (Result<Vec<u8>, Error>, T) {
+        let (sent, done) = (self.send(procedure, arguments, &[]), work());
+        let reply = sent.and_then(|sent| {
+            let usual = self.socket.read_timeout().map_err(Error::Disconnected)?;
+            self.set_timeout(Some(timeout))?;
+            let reply = self.await_reply(sent);
+            self.set_timeout(usual).and(reply)
+        });
+        (reply, done)
+    }
+
+    fn send(
+        &mut self,
+        procedure: Procedure,
+        arguments: Encoder,
+        descriptors: &[OwnedFd],
+    ) -> Result<Sent, Error> {
         self.serial = self.serial.wrapping_add(1);
         let (serial, mut kind, mut body) = (self.serial, Message::CALL, arguments.finish());
         if !descriptors.is_empty() {
@@ -164,6 +198,10 @@ impl Connection {
         let sent = Message { procedure, kind, serial, status: 0, body }.write(&self.socket);
         sent.and_then(|()| descriptors.iter().try_for_each(|it| self.send_descriptor(it)))
             .map_err(|error| self.close(error))?;
+        Ok(Sent { procedure, serial, began })
+    }
+
+    fn await_reply(&mut self, Sent { procedure, serial, began }: Sent) -> Result<Vec<u8>, Error> {
         loop {
             let reply = self.receive()?;
             if (reply.kind, reply.serial) == (Message::REPLY, serial) {

@@ -111,14 +111,17 @@ impl Lifecycle {
 }
 
 /// What a domain is doing (`virDomainState`).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum State {
     /// The domain's vCPUs run.
     Running,
     /// The domain's vCPUs are paused.
     Paused(PauseReason),
-    /// The guest has powered itself off or crashed, and QEMU is still there.
-    Halted,
+    /// QEMU is about to exit: its guest has powered off, or it has had a signal. libvirt says this of a
+    /// QEMU whose guest has never run, too.
+    ShuttingDown,
+    /// The guest has panicked, and QEMU is still there.
+    Crashed,
     /// The guest has suspended itself to RAM.
     Asleep,
     /// The domain has no QEMU process.
@@ -126,10 +129,12 @@ pub enum State {
         /// Whether a migration took it elsewhere.
         has_migrated: bool,
     },
+    /// "No state", or one of a later libvirt, by its number. Nothing follows from it.
+    Unknown(i32),
 }
 
 /// Why a domain is paused (`virDomainPausedReason`).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum PauseReason {
     /// Someone asked, or a migration left it paused as it was asked to.
     User,
@@ -155,9 +160,11 @@ impl State {
             (3, 11) => Self::Paused(PauseReason::StartingUp),
             (3, 14) => Self::Paused(PauseReason::ApiError),
             (3, reason) => Self::Paused(PauseReason::Other(reason)),
+            (4, _) => Self::ShuttingDown,
             (5, reason) => Self::ShutOff { has_migrated: reason == 4 },
+            (6, _) => Self::Crashed,
             (7, _) => Self::Asleep,
-            _ => Self::Halted,
+            (state, _) => Self::Unknown(state),
         })
     }
 }

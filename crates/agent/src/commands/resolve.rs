@@ -123,8 +123,14 @@ impl Agent {
             Some(guest) if guest.is_only_copy(entry.epoch) => true,
             _ if entry.kind == Kind::Libvirt => {
                 let mut connection = self.libvirt()?.connect().map_err(internal)?;
-                let state = connection.state(&handle_of(&entry.spec)?).map_err(internal)?;
-                !matches!(state, State::Paused(_))
+                match connection.state(&handle_of(&entry.spec)?).map_err(internal)? {
+                    State::Paused(_) => false,
+                    // A held copy that has ended is past resuming, and only needs its files back.
+                    State::Running | State::Asleep | State::Crashed | State::ShutOff { .. } => true,
+                    state @ (State::ShuttingDown | State::Unknown(_)) => {
+                        return Err(internal(format!("libvirt's state for it is {state:?}")));
+                    }
+                }
             }
             Some(guest) => guest.vmm.settle_resume().map_err(internal)?,
             None => false,

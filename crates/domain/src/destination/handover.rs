@@ -64,7 +64,7 @@ impl Arrival {
             self.copy.change(|record| Record { is_sealed: false, ..record })?;
         }
         match connection.state(domain) {
-            Ok(State::Running | State::Asleep | State::Halted) => self.on_running(&mut connection),
+            Ok(State::Running | State::Asleep | State::Crashed) => self.on_running(&mut connection),
             // A disk is locked, most likely, and perhaps by a source that someone has resumed.
             Ok(State::Paused(PauseReason::User))
                 if !was_asked && self.is_alive() && !error.is_timeout() =>
@@ -91,13 +91,15 @@ impl Arrival {
             .map_or_else(|| self.rejoin(), |it| self.finish(it))
             .and_then(|mut it| {
                 let state = it.state(&self.copy.domain)?;
-                let has_run = matches!(
-                    state,
-                    State::Running
-                        | State::Asleep
-                        | State::Halted
-                        | State::Paused(PauseReason::IoError)
-                );
+                // Before Finish the guest cannot have run, whatever libvirt calls the domain.
+                let has_run = self.copy.record().log_at_finish.is_some()
+                    && matches!(
+                        state,
+                        State::Running
+                            | State::Asleep
+                            | State::Crashed
+                            | State::Paused(PauseReason::IoError)
+                    );
                 if has_run || self.evidence().verdict() == Use::Seen {
                     self.set_may_have_run(true)?;
                     if state == State::Running {
@@ -152,7 +154,10 @@ impl Arrival {
             }
         }
         // If this agent dies, libvirt must not end the QEMU as `virsh destroy` would.
-        _ = job.keep_open(domain, &[]);
+        if let Err(error @ Disconnected(_)) = job.keep_open(domain, &[]) {
+            // Finish cannot be sent, so the record must not say that it may have been.
+            return Err(error.into());
+        }
         let log_at_finish = Some(ending::log_offset(domain));
         self.copy.change(|record| Record { log_at_finish, ..record })?;
         let finished = job.finish_with(domain, flags | flags::PAUSED, cookie.as_bytes());

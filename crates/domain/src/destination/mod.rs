@@ -22,7 +22,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
@@ -46,6 +46,9 @@ use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
 use crate::{End, Libvirt, Mover, start_blocker, suspension};
+
+/// How long a paused guest waits for a sign of life from libvirtd, before it stays on its source.
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A domain that is coming to this host.
 pub struct Arrival {
@@ -217,7 +220,8 @@ impl Vmm for Arrival {
             for tap in &waiting.taps {
                 taps::raise(tap).map_err(|error| io::Error::other(format!("`{tap}`: {error}")))?;
             }
-            match &mut waiting.carrier {
+            let Waiting { job, carrier, .. } = waiting;
+            let load = || match carrier {
                 Carrier::Engine(loader) => {
                     load_with_fresh_sizes(self.copy.attachment().pid, || loader.load(state))
                 }
@@ -228,7 +232,10 @@ impl Vmm for Arrival {
                     let chips = self.flash().map_err(io::Error::other)?;
                     flash::load(self.copy.attachment().pid, &chips, sent)
                 }
-            }
+            };
+            // The source commits on "loaded", and then waits for as long as libvirtd does not answer.
+            let (pinged, loaded) = job.ping_during(&self.copy.domain, PING_TIMEOUT, load);
+            loaded.and(pinged.map_err(io::Error::other))
         };
         self.is_loading.store(true, Ordering::Relaxed);
         let nodes = self.copy.record().proven.map(|it| it.nodes).unwrap_or_default();
