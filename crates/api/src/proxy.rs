@@ -54,6 +54,12 @@ pub struct Order {
     pub host: String,
     /// What the destination is to run, if that differs from what runs here.
     pub destination_xml: Option<String>,
+    /// What the destination is to call the domain. Any name but its own is refused.
+    #[serde(default)]
+    pub destination_name: Option<String>,
+    /// Whether the guest is to stay paused on the destination.
+    #[serde(default)]
+    pub arrives_paused: bool,
     /// Whether the destination gets a definition.
     pub persists: bool,
     /// That definition, if it differs from the source's.

@@ -10,6 +10,7 @@ mod stream;
 mod unaided;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -71,6 +72,8 @@ pub struct Departure {
     sampler: Sampler,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
+    /// See [`Self::arrive_paused`]. Only the agent that saves the state needs it.
+    arrives_paused: AtomicBool,
     /// Is told the stamp of that definition at the pause.
     on_stamp: OnceLock<Box<dyn Fn(Stamp) + Send + Sync>>,
 }
@@ -80,6 +83,11 @@ impl Departure {
     /// It can differ from the one at Begin, since libvirt writes the same text again when it copies a disk.
     pub fn on_stamp(&self, note: impl Fn(Stamp) + Send + Sync + 'static) {
         _ = self.on_stamp.set(Box::new(note));
+    }
+
+    /// Has the guest stay paused on its destination. If the move fails, the guest runs on here.
+    pub fn arrive_paused(&self) {
+        self.arrives_paused.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn recover(
@@ -140,6 +148,7 @@ impl Departure {
             servers,
             sampler,
             offered_definition,
+            arrives_paused: false.into(),
             on_stamp,
         };
         let this = Arc::new(this);
@@ -474,7 +483,8 @@ impl Vmm for Departure {
             self.set_pause(Pause::Asked)?;
             return Err(self.copy.blame(ACTION, "its job in libvirt has ended"));
         }
-        let is_suspended = self.copy.record().is_suspended;
+        let is_suspended =
+            self.copy.record().is_suspended || self.arrives_paused.load(Ordering::Relaxed);
         let is_streamed = self.copy.is_streamed();
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
         Ok(note.map(|it| samples::with_note(&state, &it, is_streamed)).unwrap_or(state))

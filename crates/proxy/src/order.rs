@@ -9,6 +9,7 @@ const OWN_FLAGS: u32 = flags::LIVE
     | flags::PEER2PEER
     | flags::PERSIST_DEST
     | flags::UNDEFINE_SOURCE
+    | flags::PAUSED
     | flags::CHANGE_PROTECTION;
 
 /// The flags that go to QEMU's stream as they are. The engine heeds TLS, auto-converge and the
@@ -93,6 +94,7 @@ pub fn order(
         uuid: uuid.to_string(),
         host: host_of(&uri, &SCHEMES).ok_or(Unserved::Transport)?,
         uri,
+        arrives_paused: has(flags::PAUSED),
         persists: has(flags::PERSIST_DEST),
         undefines_source: has(flags::UNDEFINE_SOURCE),
         allows_postcopy: has(flags::POSTCOPY),
@@ -108,6 +110,10 @@ pub fn order(
         let value = match (&*name, value) {
             ("destination_xml", Parameter::Text(xml)) => {
                 order.destination_xml = Some(xml);
+                continue;
+            }
+            ("destination_name", Parameter::Text(name)) => {
+                order.destination_name = Some(name);
                 continue;
             }
             ("persistent_xml", Parameter::Text(xml)) => {
@@ -198,20 +204,31 @@ mod tests {
     #[test]
     fn what_neither_carrier_would_honour_is_refused() {
         let uri = "qemu+tcp://b/system";
-        for refused in [
-            ask(uri, &[("migrate_disks", "vda".into())], NOVA),
-            ask(uri, &[("listen_address", "::".into())], NOVA),
-            ask(uri, &[], NOVA | flags::PAUSED),
-            ask(uri, &[], NOVA | 1 << 31),
-            ask(uri, &[], NOVA & !flags::LIVE),
-            ask(uri, &[("destination_name", "other".into())], NOVA),
-            ask(uri, &[("bandwidth.postcopy", Parameter::Number(5))], NOVA),
-            ask(uri, &[("migrate_uri", "rdma://b".into())], NOVA),
-            ask("qemu+ext://b/system?command=/bin/sh", &[], NOVA),
-            ask("qemu:///system", &[], NOVA),
+        let parameter = |name: &str| Unserved::Parameter(name.into());
+        for (asked, why) in [
+            (ask(uri, &[("migrate_disks", "vda".into())], NOVA), parameter("migrate_disks")),
+            (ask(uri, &[("listen_address", "::".into())], NOVA), parameter("listen_address")),
+            (
+                ask(uri, &[("bandwidth.postcopy", Parameter::Number(5))], NOVA),
+                parameter("bandwidth.postcopy"),
+            ),
+            (ask(uri, &[], NOVA | 1 << 31), Unserved::Flags(1 << 31)),
+            (ask(uri, &[], NOVA & !flags::LIVE), Unserved::NotLive),
+            (ask(uri, &[], NOVA & !flags::PEER2PEER), Unserved::NotPeerToPeer),
+            (ask(uri, &[("migrate_uri", "rdma://b".into())], NOVA), Unserved::MigrateUri),
+            (ask("qemu+ext://b/system?command=/bin/sh", &[], NOVA), Unserved::Transport),
+            (ask("qemu:///system", &[], NOVA), Unserved::Transport),
         ] {
-            assert!(refused.is_err(), "{refused:?}");
+            assert_eq!(asked, Err(why));
         }
+    }
+
+    #[test]
+    fn a_pause_and_a_name_are_for_the_agent_and_not_for_the_stream() {
+        let name = [("destination_name", "web".into())];
+        let order = ask("qemu://b/system", &name, NOVA | flags::PAUSED).unwrap();
+        assert_eq!((order.arrives_paused, order.destination_name), (true, Some("web".into())));
+        assert_eq!(order.stream, Some(Stream::default()));
     }
 
     #[test]

@@ -68,6 +68,11 @@ impl Agent {
         let Entry { spec, epoch, .. } = entry.ok_or(RequestError::Unknown(order.uuid.clone()))?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
         let name = spec.name.clone();
+        if order.destination_name.as_ref().is_some_and(|wanted| *wanted != name) {
+            let why = "decant renames no domain; leave out --dname, and use `virsh domrename` \
+                       while the domain is shut off";
+            return Err(invalid(why).into());
+        }
         let _vm_lock = self.vm_locks.lock(&name);
         let mut connection = libvirt.connect().map_err(internal)?;
         let xml = connection.xml(&domain, XmlView::Live).map_err(internal)?;
@@ -203,6 +208,9 @@ impl SetUp<'_> {
         let departure = Departure::begin(libvirt, own, Some(&order.copies), file)
             .map_err(StartError::of_carrier)?;
         let start = || {
+            if order.arrives_paused {
+                departure.arrive_paused();
+            }
             if !order.undefines_source {
                 departure.keep_definition().map_err(internal)?;
             }
