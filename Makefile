@@ -138,12 +138,12 @@ libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions::
 
-# 504 moves under faults, on eight fresh seeds side by side, of domains that write to their disks, UEFI variables and TPM. About 10 minutes.
+# 640 moves under faults and tenants' events, on eight fresh seeds side by side, of domains that write to their disks, UEFI variables and TPM. About 15 minutes.
 files-soak: build installed-packages trixie+devices
 	$(MAKE) -C guests
 	mkdir -p target/files-soak
 	shuf -i 1-999999 -n 8 | xargs -P 8 -I {} $(SUDO) env KEEP=target/files-soak sh -c \
-		'log=$$KEEP/{}.log; checks/findings/files/soak.py {} 63 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
+		'log=$$KEEP/{}.log; checks/findings/files/soak.py {} 80 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
 
 # Installs Debian's OpenStack in a directory (1.7 GB), has it move a server 20 times, and drains its hosts. See docs/openstack-lab.md.
 openstack: build corpus-packages

@@ -37,12 +37,19 @@ def make_places(domain, host):
         domain.create_image(host, disk, False)
 
 
+def choose_way(domain):
+    """For a domain whose first move was the engine's."""
+    if WAY == "proxy-stream":
+        domain.host.virsh("metadata web urn:decant:engine --key decant --set '<engine>libvirt</engine>' --live --config")
+
+
 def back(a, b):
     domain = start_with_zeros_over_data(a)
     make_places(domain, b)
-    assert not migrate(domain, b, way="proxy-engine")
+    assert not migrate(domain, b)
     if WAY == "proxy-engine":
         a.sh(f"rm {IMAGES}/base.qcow2")
+    choose_way(domain)
     assert not migrate(domain, a)
     return restart(domain)
 
@@ -72,7 +79,8 @@ def header(a, b):
     domain, top = Domain("web", a, pick, has_state=False), WHOLE.replace("-all", "-inc")
     for disk in "vda", "vdc":
         domain.create_image(b, disk)
-    assert not migrate(domain, b, top, way="proxy-engine")
+    assert not migrate(domain, b, top)
+    choose_way(domain)
     assert "base.qcow2" in b.virsh("dumpxml --migratable web")
     if "flat" in sys.argv:
         domain.create_image(a, "vdc", False)

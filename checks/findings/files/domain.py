@@ -3,7 +3,9 @@
 import hashlib
 import json
 import random
+import re
 import uuid
+from collections.abc import Sequence
 from pathlib import Path
 
 from hosts import Host
@@ -29,11 +31,19 @@ def digests(paths: list[Path]) -> dict[str, str]:
 
 
 class Domain:
-    def __init__(self, name: str, host: Host, rng: random.Random, by_stream: bool = False, has_state: bool = True) -> None:
-        """Makes it on that host, and starts it. `has_state` gives it the TPM and the variables."""
+    def __init__(self, name: str, host: Host, rng: random.Random, by_stream: bool = False, has_state: bool = True, own_base_on: Sequence[Host] = ()) -> None:
+        """Makes it on that host, and starts it. `has_state` gives it the TPM and the variables.
+
+        With `own_base_on`, all its disks are qcow2, and those hosts get a base that no other domain has, so that a commit may change it.
+        """
         self.name, self.host, self.has_state, self.uuid = name, host, has_state, uuid.uuid4()
         self.base = rng.choice(list(BASES))
         self.formats = {"vda": rng.choice(["qcow2", "qcow2", "raw"]), "vdb": "qcow2", "vdc": "qcow2"}
+        self.base_path = BASES[self.base]
+        if own_base_on:
+            self.base, self.base_path, self.formats["vda"] = "a base of its own", f"{IMAGES}/{name}-base.qcow2", "qcow2"
+        for holder in own_base_on:
+            holder.sh(f"cp {SHARED}/base.qcow2 {self.base_path}")
         self.disks = {disk: f"{SHARED if disk == 'vdb' else IMAGES}/{name}-{disk}.{kind}" for disk, kind in self.formats.items()}
         self.variables = rng.choice([f"{QEMU}/nvram", f"{QEMU}/nvram", SHARED]) + f"/{name}_VARS.fd"
         self.tpm = f"/var/lib/libvirt/swtpm/{self.uuid}/tpm2/tpm2-00.permall"
@@ -64,18 +74,24 @@ class Domain:
         tpm = "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>"
         return f"""<domain type='qemu'><name>{self.name}</name><uuid>{self.uuid}</uuid><memory unit='MiB'>64</memory>{BY_STREAM * by_stream}
             <os><type arch='x86_64' machine='{MACHINE}'>hvm</type><kernel>{SHARED}/guest</kernel>{flash * self.has_state}</os><features><acpi/></features>
-            <devices>{disks}{tpm * self.has_state}<controller type='usb' model='none'/><memballoon model='none'/>
+            <on_crash>restart</on_crash><devices><panic model='isa'/>{disks}{tpm * self.has_state}<controller type='usb' model='none'/><memballoon model='none'/>
             <serial type='file'><source path='{self.console}' append='on'/><log file='/var/log/libvirt/qemu/{self.name}.console' append='on'/></serial>
             </devices></domain>"""
 
     def create_image(self, host: Host, disk: str, is_layered: bool = True) -> None:
-        backing = f"-F qcow2 -b {BASES[self.base]}" if disk == "vdc" and is_layered else ""
+        backing = f"-F qcow2 -b {self.base_path}" if disk == "vdc" and is_layered else ""
         host.sh(f"qemu-img create -f {self.formats[disk]} {backing} {self.disks[disk]} {SIZE}")
 
     def files(self) -> list[Path]:
         """All that it has on its host."""
         paths = [*self.disks.values(), *BASES.values(), self.variables, self.tpm, f"/etc/libvirt/qemu/{self.name}.xml"]
         return [self.host.path(it) for it in paths + [f"{QEMU}/checkpoint/{self.name}/{it}.xml" for it in self.checkpoints]]
+
+    def state_files(self, host: Host) -> list[str]:
+        """The files on that host's disk that have its variables or its TPM's keys, in their place or saved."""
+        found = host.sh(f"find /var/lib/libvirt -xdev -type f -size +0 -not -path '{QEMU}/ram/*' 2>/dev/null", check=False).splitlines()
+        is_own = re.compile(rf"{self.name}_VARS|{self.uuid}.*permall|/decant/.*permall")
+        return [path for path in found if is_own.search(path)]
 
     def printed_on(self, host: Host) -> int:
         """Grows while the guest runs on that host."""
@@ -127,9 +143,6 @@ class Domain:
         self.host.virsh(self.checkpoint_command(name))
         self.note_checkpoint(name)
 
-    def has_checkpoints(self) -> bool:
-        return set(self.checkpoints) <= set(self.host.virsh(f"checkpoint-list {self.name} --name", check=False).split())
-
     def check_backups(self, has_died: bool) -> None:
         for name, mark in self.checkpoints.items():
             written = {disk: self.read_console().written_since(mark, disk) for disk in self.tracked_disks()}
@@ -155,5 +168,5 @@ class Domain:
 
     def remove(self, hosts: list[Host]) -> None:
         for host in hosts:
-            host.virsh(f"'destroy {self.name}; undefine {self.name} --nvram --tpm --checkpoints-metadata --managed-save'", check=False)
+            host.virsh(f"'destroy {self.name}; undefine {self.name} --nvram --tpm --checkpoints-metadata --snapshots-metadata --managed-save'", check=False)
             host.sh(f"rm -f {IMAGES}/{self.name}-* {SHARED}/{self.name}-*")

@@ -3,6 +3,7 @@
  *     boot
  *     has STORE VALUE...                      every cell, as it is found at boot
  *     COUNT STORE CELL OLD NEW ok|failed      a write. The last word follows once the device has answered, and a disk has flushed.
+ *     stopping, panic, reset or off           the power button was pressed, or the guest does as it was told (see `obey`)
  * Numbers are hexadecimal. */
 typedef unsigned u32;
 typedef unsigned short u16;
@@ -19,6 +20,8 @@ enum { UNREADABLE = 1, TORN = 2 };
 static void out(u16 port, u8 n) { __asm__ volatile("outb %0, %1" ::"a"(n), "Nd"(port) : "memory"); }
 static void out16(u16 port, u16 n) { __asm__ volatile("outw %0, %1" ::"a"(n), "Nd"(port) : "memory"); }
 static void out32(u16 port, u32 n) { __asm__ volatile("outl %0, %1" ::"a"(n), "Nd"(port) : "memory"); }
+static u8 in(u16 port) { u8 n; __asm__ volatile("inb %1, %0" : "=a"(n) : "Nd"(port)); return n; }
+static u16 in16(u16 port) { u16 n; __asm__ volatile("inw %1, %0" : "=a"(n) : "Nd"(port)); return n; }
 static u32 in32(u16 port) { u32 n; __asm__ volatile("inl %1, %0" : "=a"(n) : "Nd"(port)); return n; }
 static void await_tick(void) { __asm__ volatile("sti; hlt; cli" ::: "memory"); }
 /* Most answers come long before the next tick. */
@@ -125,12 +128,26 @@ static void start_timer(void) {
     out(0x43, 0x34), out(0x40, 1193 & 255), out(0x40, 1193 >> 8);
 }
 
+/* An order comes in the serial port's scratch register. After the power button the guest works on until it is told to power off. */
+enum { ORDER = 0x3ff, PM_STATUS = 0x600, PM_ENABLE = 0x602, PM_CONTROL = 0x604, BUTTON = 0x100 };
+
+static void obey(void) {
+    if (in16(PM_STATUS) & BUTTON) out16(PM_STATUS, BUTTON), say("stopping\n");
+    u8 order = in(ORDER);
+    if (order == 'p') say("panic\n"), out(0x505, 1);
+    else if (order == 'r') say("reset\n"), out(0xcf9, 6);
+    else if (order == 'o') say("off\n"), out16(PM_CONTROL, 0x2000);
+    else return;
+    for (;;) __asm__ volatile("cli; hlt");
+}
+
 void main(void) {
     static struct store stores[5];
     static const char *const disks[] = { "vda", "vdb", "vdc" };
     u32 count = 0;
     __asm__ volatile("rdtsc" : "=a"(seed)::"edx");
     seed |= 1, start_timer();
+    out(ORDER, 0), out16(PM_STATUS, BUTTON), out16(PM_ENABLE, BUTTON);
     /* RAM that does not compress, so that precopy and postcopy last. */
     for (volatile u32 *word = (u32 *)(8 << 20); word < (u32 *)(24 << 20); word++) *word = draw();
 
@@ -156,5 +173,6 @@ void main(void) {
         digits(writes), say(" "), say(it->name), number(cell), number(old), number(value), say(" ");
         say(it->write(it, cell, value) ? "ok\n" : "failed\n");
         for (int i = 0; i < 6; i++) await_tick();
+        obey();
     }
 }

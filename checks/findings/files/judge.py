@@ -6,7 +6,10 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 UNREADABLE = 1
+# An option of `virsh migrate` that the proxy does not serve.
+REFUSED = "--dname another"
 WRITE = re.compile(r"([0-9a-f]+) (\w+) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([a-z]*)")
+ANNOUNCEMENTS = {"stopping", "panic", "reset", "off"}
 CONTENTS = re.compile(r"has (\w+)((?: [0-9a-f]+)+)")
 
 
@@ -41,7 +44,7 @@ class Ledger:
             self.next_write += 1
             self.found(write[2], cell, old, "as it ran")
             self.wrote(write[2], cell, new, write[6])
-        elif may_be_cut:
+        elif may_be_cut or line in ANNOUNCEMENTS:
             return
         elif contents := CONTENTS.fullmatch(line):
             for cell, value in enumerate(contents[2].split()):
@@ -106,6 +109,60 @@ def judge_outcome(outcome: Outcome) -> str:
     if not outcome.was_disturbed:
         raise Violation("a move with no fault has failed")
     return "stayed"
+
+
+@dataclass
+class Effect:
+    """What a tenant's event came to, once the move had ended."""
+
+    # What the guest would have done with no move, going by the commands that were accepted: its further boots, and whether it then runs.
+    due_boots: int
+    is_due_to_run: bool
+    boots: int
+    # The hosts that have a QEMU of the guest, from whichever boot.
+    alive_on: list[str]
+    said_success: bool
+    # A `virsh destroy` of the source's copy after the guest's pause may be too late for a guest that has left.
+    may_have_left: bool = False
+
+
+def judge_effect(event: str, effect: Effect) -> str:
+    """Gives "moved", "stayed" or "died"."""
+    if len(effect.alive_on) > 1:
+        raise Violation("both hosts have a QEMU of the guest")
+    if effect.boots != effect.due_boots:
+        raise Violation(f"after {event} the guest has booted {effect.boots} times, and with no move it would have {effect.due_boots}")
+    if not effect.alive_on:
+        if effect.is_due_to_run:
+            raise Violation(f"after {event} the guest is off, and with no move it would run")
+        return "died"
+    if not effect.is_due_to_run and not (effect.may_have_left and effect.alive_on == ["destination"]):
+        raise Violation(f"after {event} the guest runs, and with no move it would be off")
+    if effect.said_success and effect.alive_on == ["source"]:
+        raise Violation("the caller heard of success, and the guest is on its source")
+    return "moved" if effect.alive_on == ["destination"] else "stayed"
+
+
+def judge_kept(event: str, made: set[str], found: set[str]) -> None:
+    """`made` is what an accepted snapshot or commit gave the domain, and `found` what the domain has after its next start."""
+    if lost := made - found:
+        raise Violation(f"{event} was accepted, and the domain now lacks {', '.join(sorted(lost))}")
+
+
+def judge_state_files(at_home: list[str], elsewhere: list[str], in_use: set[str]) -> None:
+    """A guest that lives has its variables and its TPM's keys once, and only on its own host."""
+    if elsewhere:
+        raise Violation(f"the guest's variables or TPM keys stay behind on the other host: {', '.join(elsewhere)}")
+    if spare := set(at_home) - in_use:
+        raise Violation(f"copies of the guest's variables or TPM keys pile up on its host: {', '.join(sorted(spare))}")
+
+
+def judge_call(option: str, said_success: bool, has_run_there: bool, was_prepared: bool) -> None:
+    """Judges what the proxy made of one of its caller's options."""
+    if option == "--suspend" and has_run_there:
+        raise Violation("the guest was to arrive paused, and has run on its destination")
+    if option == REFUSED and (said_success or was_prepared):
+        raise Violation("a call that decant does not serve was not refused at its start")
 
 
 def judge_requests(failed: set[str], was_disk_full: bool) -> None:

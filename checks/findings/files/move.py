@@ -6,14 +6,25 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from domain import IMAGES, SHARED, Domain, digests
 from hosts import DECANT, Host, spawn
-from judge import Outcome, Violation, judge_bystanders, judge_outcome, judge_requests
-from rig import CONFIRM, FINISH, PASSED_ON, RESUME, W, say, sh, wait
+from judge import (
+    REFUSED,
+    Outcome,
+    Violation,
+    judge_bystanders,
+    judge_call,
+    judge_outcome,
+    judge_requests,
+    judge_state_files,
+)
+from rig import CONFIRM, FINISH, RESUME, W, say, sh, wait
 
 PREPARE = 303
 # A fault strikes some calls after one of these calls to libvirt, or when the hosts show one of the other moments.
@@ -31,7 +42,6 @@ COMMANDS = {
     "checkpoint": "{checkpoint}",
     "domstats": "'domstats {name}; dumpxml {name}; domblkinfo {name} --all'",
 }
-HELD = "so it is kept paused here"
 LINK_MBIT, POSTCOPY_MBIT = 800, 60
 
 
@@ -43,6 +53,10 @@ class Plan:
     moment: str
     # Each is a kind, and "source" or "destination".
     faults: list[tuple[str, str]]
+    # What the proxy's caller adds to its call.
+    option: str = ""
+    # One of tenant.py's, in place of faults.
+    event: str = ""
 
 
 class Move:
@@ -59,7 +73,6 @@ class Move:
         self.commands: list[tuple[str, subprocess.Popen[str]]] = []
         self.dark: list[Host] = []
         self.namesakes_files: list[Path] = []
-        self.holds = self.source.log("agent").count(HELD)
         self.was_on_time = False
         self.said = ""
 
@@ -73,19 +86,42 @@ class Move:
             host.on_call = self.on_call
         caller = self.source.spawn(order) if self.source.has_proxy else spawn(order)
         self.await_moment(caller)
-        self.outcome.was_disturbed = self.was_on_time or bool(self.namesakes_files)
-        for kind, side in self.plan.faults:
-            if self.hosts[side] not in self.dark:
-                self.strike(kind, side)
+        self.disturb()
         self.struck.set()
         self.mend()
-        self.settle(caller)
-        ending = judge_outcome(self.outcome)
+        self.await_end(caller)
+        ending = self.judge_ending()
         judge_bystanders(bystanders, digests([Path(it) for it in bystanders]))
         self.restart(ending)
         judge_bystanders(bystanders, digests([Path(it) for it in bystanders]))
+        # A guest that has died may have its only variables or keys in a saved file.
+        if ending != "died" and not self.outcome.was_held:
+            self.check_state_files()
         self.clear_up()
         return ending
+
+    def disturb(self) -> None:
+        self.outcome.was_disturbed = self.was_on_time or bool(self.namesakes_files) or self.plan.option == REFUSED
+        for kind, side in self.plan.faults:
+            if self.hosts[side] not in self.dark:
+                self.strike(kind, side)
+
+    def judge_ending(self) -> str:
+        was_resumed = bool(self.kinds & {"virsh resume", "virsh managedsave", "virsh start"}) or self.domain.read_console().boots > self.boots
+        judge_call(self.plan.option, self.outcome.said_success, self.has_run_there() and not was_resumed, PREPARE in self.calls_seen)
+        self.find_guest()
+        return judge_outcome(self.outcome)
+
+    def check_state_files(self) -> None:
+        domain = self.domain
+        other = self.source if domain.host is self.destination else self.destination
+
+        def elsewhere() -> list[str]:
+            return [path for path in domain.state_files(other) if other.path(path) not in self.namesakes_files]
+
+        # An agent that has restarted may first have to ask how the move ended.
+        wait(lambda: not elsewhere() or time.sleep(0.5), 30 if self.plan.faults else 12)
+        judge_state_files(domain.state_files(domain.host), elsewhere(), {domain.variables, domain.tpm})
 
     def prepare(self) -> str:
         """Gives the command that orders the move."""
@@ -103,10 +139,8 @@ class Move:
         for disk in "vda", "vdc":
             if self.destination.path(self.domain.disks[disk]) not in self.namesakes_files:
                 self.domain.create_image(self.destination, disk, is_layered)
-        options = f"--copy-storage-{'inc' if is_layered else 'all'} --migrate-disks vda,vdc"
-        if self.plan.way == "the proxy, passed on":
-            options += f" {PASSED_ON}"
-        elif self.plan.wants_postcopy:
+        options = f"--copy-storage-{'inc' if is_layered else 'all'} --migrate-disks vda,vdc {self.plan.option.format(name=self.name)}"
+        if self.plan.wants_postcopy:
             options += " --postcopy --postcopy-after-precopy"
         proxy = "qemu+unix:///system?socket=/run/decant/libvirt-sock"
         return f"virsh -q -c {proxy} migrate --live --p2p --persistent --undefinesource {options} {self.name} qemu+tcp://{self.destination.name}/system"
@@ -138,15 +172,16 @@ class Move:
             return "<domstatus state='paused'" in host.path(f"/run/libvirt/qemu/{self.name}.xml").read_text()
         return False
 
+    def sees(self, caller: subprocess.Popen[str], holds: Callable[[], bool]) -> bool:
+        while not holds():
+            if caller.poll() is not None:
+                return False
+            time.sleep(0.002)
+        return True
+
     def await_moment(self, caller: subprocess.Popen[str]) -> None:
         """Returns at the end of the call if the moment never comes."""
-        def sees(holds) -> bool:
-            while not holds():
-                if caller.poll() is not None:
-                    return False
-                time.sleep(0.002)
-            return True
-
+        sees = partial(self.sees, caller)
         match self.plan.moment:
             case "the copy":
                 sees(lambda: self.is_paused_on(self.destination))
@@ -196,7 +231,7 @@ class Move:
     def note_killed(self, side: str) -> None:
         self.outcome.killed.add(side)
         if side == "destination":
-            # decant calls Finish only after the commit. In a call that is passed on libvirt does, unseen, once it has sent the guest.
+            # decant calls Finish only after the commit.
             is_sent = not self.source.qemu(self.name)
             self.outcome.was_committed = FINISH in self.calls_seen or self.has_run_there() or is_sent
 
@@ -229,14 +264,8 @@ class Move:
     def states(self, host: Host) -> list[str]:
         return [it["state"] for it in host.report()["vms"] if it["spec"]["name"] == self.name and it["state"] != "failed"]
 
-    def is_held(self) -> bool:
-        if self.plan.way != "the proxy, passed on":
-            return "held" in self.states(self.source)
-        # The report shows the held copy of such a call as paused.
-        return self.source.log("agent").count(HELD) > self.holds and self.is_paused_on(self.source) and not self.outcome.was_held
-
     def is_calm(self) -> bool:
-        if self.is_held():
+        if "held" in self.states(self.source):
             self.outcome.was_held = True
             how = f"vm resolve {self.name} --{'discard' if self.has_run_there() else 'resume'}"
             local = f"{W}/decant {how} --local={self.source.root}/agent.toml"
@@ -248,33 +277,35 @@ class Move:
             self.states(host) in ([["running"], ["paused"]] if host.qemu(self.name) else [[]]) for host in self.hosts.values()
         ) and not any(host.qemu(self.name) and "None" not in host.virsh(f"domjobinfo {self.name}", check=False) for host in self.hosts.values())
 
-    def settle(self, caller: subprocess.Popen[str]) -> None:
+    def alive_on(self) -> list[str]:
+        return [side for side, host in self.hosts.items() if host.qemu(self.name)]
+
+    def await_end(self, caller: subprocess.Popen[str]) -> None:
         """Waits for the move's end, and does what docs/promises.md asks of an operator."""
         processes = [caller] + [it for _, it in self.commands]
-        alive_on = lambda: [side for side, host in self.hosts.items() if host.qemu(self.name)]
-        if not wait(lambda: time.sleep(0.1) or (self.is_calm() and all(it.poll() is not None for it in processes) and len(alive_on()) < 2), 150):
+        if not wait(lambda: time.sleep(0.1) or (self.is_calm() and all(it.poll() is not None for it in processes) and len(self.alive_on()) < 2), 150):
             raise Violation(f"the move does not settle: the agents say {[self.states(it) for it in self.hosts.values()]}")
         self.said, self.outcome.said_success = caller.communicate()[0].strip(), caller.returncode == 0
         for kind, command in self.commands:
             say(f"    {kind} -> {command.returncode} {command.communicate()[0].strip()[-150:]!r}")
             if kind == "virsh checkpoint" and command.returncode == 0:
                 self.domain.note_checkpoint("meanwhile")
+
+    def find_guest(self) -> None:
         for host in self.hosts.values():
             if "virsh managedsave" in self.kinds and self.name in host.virsh("list --all --with-managed-save --name").split():
                 # libvirt restores a guest as it was saved, which in the move's pause is paused.
                 host.virsh(f"'start {self.name}; resume {self.name}'", check=False)
-        for side in alive_on():
+        for side in self.alive_on():
             self.domain.host = self.hosts[side]
             self.await_running()
-        self.outcome.alive_on = alive_on() if self.domain.read_console().boots == self.boots else []
-        # No report shows when a source's agent that has restarted hands over the checkpoints of such a call.
-        if self.plan.way == "the proxy, passed on" and self.outcome.alive_on:
-            wait(self.domain.has_checkpoints, 60)
+        self.outcome.alive_on = self.alive_on() if self.domain.read_console().boots == self.boots else []
 
     def await_running(self) -> None:
         """A guest that someone has paused is left so: it must not have to run for its files to be right."""
         host = self.domain.host
-        if (self.plan.is_paused or "virsh suspend" in self.kinds) and host.state(self.name).startswith("paused"):
+        arrives_paused = self.plan.option == "--suspend" and host is self.destination
+        if (self.plan.is_paused or arrives_paused or "virsh suspend" in self.kinds) and host.state(self.name).startswith("paused"):
             return
         if "full disk" in self.kinds and "I/O error" in host.state(self.name):
             host.virsh(f"resume {self.name}", check=False)

@@ -1,4 +1,4 @@
-"""Moves of the soak's domain with no fault, and its next start. A way is `proxy-engine`, `proxy-stream` or `proxy-passed`."""
+"""Moves of the soak's domain with no fault, and its next start. A way is `proxy-engine` or `proxy-stream`."""
 
 import random
 import sys
@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from domain import SHARED, Domain, prepare_storage
 from hosts import Host
 from judge import Violation
-from rig import PASSED_ON, say, sh, wait
+from rig import say, sh, wait
 
 WAY = next((it for it in sys.argv if it.startswith("proxy-")), "proxy-engine")
 WHOLE = "--copy-storage-all --migrate-disks vda,vdc"
@@ -37,11 +37,11 @@ def await_agent(domain: Domain) -> None:
     wait(lambda: any(it["spec"]["name"] == domain.name and it["state"] == "running" for it in domain.host.report()["vms"]), 60, "the agent")
 
 
-def migrate(domain: Domain, to: Host, options: str = WHOLE, way: str = WAY, defines: bool = True) -> str:
+def migrate(domain: Domain, to: Host, options: str = WHOLE, defines: bool = True) -> str:
     """Gives virsh's complaint, if any."""
     source = domain.host
     await_agent(domain)
-    options += f" {PASSED_ON}" * (way == "proxy-passed") + " --persistent --undefinesource" * defines
+    options += " --persistent --undefinesource" * defines
     said = source.virsh(f"migrate --live --p2p {options} {domain.name} qemu+tcp://{to.name}/system", proxied=True, check=False)
     say(f"{source.name} to {to.name}: {said or 'moved'}")
     if to.state(domain.name).startswith("running"):

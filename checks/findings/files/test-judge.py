@@ -5,14 +5,20 @@ import unittest
 from collections import Counter
 
 from judge import (
+    REFUSED,
+    Effect,
     Ledger,
     Outcome,
     Violation,
     gaps,
     judge_backup,
     judge_bystanders,
+    judge_call,
+    judge_effect,
+    judge_kept,
     judge_outcome,
     judge_requests,
+    judge_state_files,
 )
 
 BOOT = "\nboot\nhas vda 0 0\nhas tpm 0\n"
@@ -86,7 +92,52 @@ class Outcomes(unittest.TestCase):
                 judge_outcome(outcome)
 
 
+class Events(unittest.TestCase):
+    def test_an_announcement_is_no_second_copy(self):
+        self.assertEqual(ledger(BOOT + "0 vda 1 0 a4 ok\nstopping\n1 vda 0 0 b4 ok\noff\n").written_since(0, "vda"), {0, 1})
+
+    def test_right_effects_are_named(self):
+        for ending, effect in [
+            ("moved", Effect(1, True, 1, ["destination"], True)),
+            ("stayed", Effect(1, True, 1, ["source"], False)),
+            ("died", Effect(0, False, 0, [], True)),
+            ("moved", Effect(0, False, 0, ["destination"], True, may_have_left=True)),
+        ]:
+            self.assertEqual(judge_effect("it", effect), ending)
+
+    def test_wrong_effects_are_violations(self):
+        for words, effect in [
+            ("both hosts", Effect(1, True, 1, ["source", "destination"], True)),
+            ("booted 0 times", Effect(1, True, 0, ["destination"], True)),
+            ("booted 2 times", Effect(1, True, 2, ["source"], False)),
+            ("is off", Effect(1, True, 1, [], False)),
+            ("would be off", Effect(0, False, 0, ["destination"], True)),
+            ("would be off", Effect(0, False, 0, ["source"], False, may_have_left=True)),
+            ("heard of success", Effect(1, True, 1, ["source"], True)),
+        ]:
+            with self.assertRaisesRegex(Violation, words):
+                judge_effect("it", effect)
+
+    def test_an_accepted_snapshot_must_be_kept(self):
+        judge_kept("it", {"vda"}, {"vda", "vdb"})
+        with self.assertRaisesRegex(Violation, "lacks vda"):
+            judge_kept("it", {"vda", "vdb"}, {"vdb"})
+
+    def test_a_callers_options_are_binding(self):
+        judge_call("--suspend", said_success=True, has_run_there=False, was_prepared=True)
+        judge_call(REFUSED, said_success=False, has_run_there=False, was_prepared=False)
+        for wrong in ("--suspend", True, True, True), (REFUSED, True, False, False), (REFUSED, False, False, True):
+            with self.assertRaises(Violation):
+                judge_call(*wrong)
+
+
 class Files(unittest.TestCase):
+    def test_variables_and_keys_exist_once(self):
+        judge_state_files(["keys"], [], {"keys", "variables"})
+        for words, at_home, elsewhere in ("stay behind", ["keys"], ["keys"]), ("pile up", ["keys", "keys.old"], []):
+            with self.assertRaisesRegex(Violation, words):
+                judge_state_files(at_home, elsewhere, {"keys"})
+
     def test_a_backup_must_have_every_written_cell_even_after_a_death(self):
         judge_backup("monday", {"vda": {1}}, {"vda": {1, 2}}, has_died=False)
         with self.assertRaisesRegex(Violation, "leaves out 1 of the 2"):
