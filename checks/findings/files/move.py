@@ -60,6 +60,9 @@ class Plan:
 
 
 class Move:
+    # Seconds for which state files may linger. A run that has failed for them need not wait again.
+    patience = 30
+
     def __init__(self, domain: Domain, destination: Host, plan: Plan, rng: random.Random) -> None:
         self.domain, self.plan, self.rng, self.name = domain, plan, rng, domain.name
         self.source, self.destination = domain.host, destination
@@ -120,7 +123,8 @@ class Move:
             return [path for path in domain.state_files(other) if other.path(path) not in self.namesakes_files]
 
         # An agent that has restarted may first have to ask how the move ended.
-        wait(lambda: not elsewhere() or time.sleep(0.5), 30 if self.plan.faults else 12)
+        if not wait(lambda: not elsewhere() or time.sleep(0.5), Move.patience):
+            Move.patience = 0
         judge_state_files(domain.state_files(domain.host), elsewhere(), {domain.variables, domain.tpm})
 
     def prepare(self) -> str:
