@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Moving under AppArmor](apparmor.md), with no rule added.
 - [Moving under SELinux](selinux.md): which labels decant's files get, and why Debian's policy needs a module.
 - [Vetting asks two questions](two-questions-of-vetting.md), of one list.
+- [One release back, and no further](one-release-back.md): what served 0.1.0 and 0.2.0, a store that older controllers refuse, and `trust_peers`.
 
 ## Speed
 

@@ -12,3 +12,5 @@
 `TCP_INFO` of QEMU's own sockets could give the count there.
 
 **Tests.** `proxy/long-forced-stream.py`, and `a_stream_that_gives_no_figures_is_idle_only_while_its_relay_delivers_nothing`. `libvirt/long-pause-unrelayed.sh` is expected to fail.
+
+**Ended** with [`fallback_migrate_uri`](one-release-back.md), and its test with it.

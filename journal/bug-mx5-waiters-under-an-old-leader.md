@@ -6,8 +6,6 @@
 
 **Cause.** A leader of 0.2.0 drops a removed host from its rollout, and does not record which consolidation has emptied a host.
 
-**Fix.** `rollout start` demands that every host that it began with is still listed.
+**Ended** with [the support for 0.2.0](one-release-back.md). No older controller leads after a newer one.
 
-**Test.** `fleet/waiter-under-an-old-leader.sh rollout`.
-
-**Still open, with no attempt.** `host consolidate` still exits with 1. An empty host is no proof, since a VM may have been lost on its way. `fleet/waiter-under-an-old-leader.sh consolidate` is expected to fail.
+**Test.** `fleet/older-controller.sh`.

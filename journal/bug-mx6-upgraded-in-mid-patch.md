@@ -10,4 +10,4 @@
 
 **Test.** `a_host_that_is_upgraded_in_mid_patch_…` in `fleet/src/state/reboot_tests.rs`.
 
-**Left.** By reading, the host stays open if the store is put back before any controller has heard the new agent. Neither then knows of the patch.
+**Ended** with [the support for 0.2.0](one-release-back.md).

@@ -61,7 +61,7 @@ sys.exit((t["directories"], t["local_directories"]) != (["/srv/vms", "/srv/my \"
     enroll --storage '/srv/my "vms"' || bug "the same flags are refused the second time" ;;
 bad-flag)
     enroll && cp $config before && : >~/systemctl || setup_failed "enroll failed"
-    ! enroll --fallback-uri yes 2>said && grep -q 'must name the destination' said || bug "a URI that the agent refuses is taken"
+    ! enroll --fallback-uri yes 2>said && grep -q 'is now --trust-peers' said || bug "a flag that is gone is taken"
     ! enroll --local-storage /srv/vms/mine 2>said && grep -q 'must not overlap' said || bug "directories that the agent refuses are taken"
     cmp before $config && ! grep restart ~/systemctl || bug "a working agent was disturbed"
     enroll --trust-peers || bug "the mended flag is refused" ;;

@@ -74,23 +74,12 @@ fn disks_that_are_on_their_way_take_up_a_hosts_space() {
     reports[0].needs.get_or_insert_default().disks = ["a0", "a1", "a2"].map(disk).into();
     for report in &mut reports {
         report.traits.get_or_insert_default();
-        report.features.push(decant_api::stream::STREAM_FEATURE.into());
         report.free_disk = vec![FreeDisk { directories: vec!["/images".into()], free_mib: 100 }];
     }
     let mut simulator = at_rest((intent, reports));
     let reason = simulator.drain_a().unwrap_err();
     assert!(reason.contains("40 MiB of disk to spare in `/images`, not 60 MiB"), "{reason}");
     assert_eq!(simulator.hosts_of_vms("a"), "abc");
-}
-
-#[test]
-fn a_local_disk_is_not_sent_to_the_last_release() {
-    let (intent, mut reports) = fleet(&[(4, &[1]), (4, &[])]);
-    let disk = NeededDisk { vm: "a0".into(), directory: "/images".into(), mib: 60 };
-    reports[0].needs.get_or_insert_default().disks = vec![disk];
-    reports[1].features.clear();
-    let reason = at_rest((intent, reports)).drain_a().unwrap_err();
-    assert!(reason.contains("local disks until you upgrade"), "{reason}");
 }
 
 #[test]

@@ -497,19 +497,31 @@ mod tests {
         assert!(fleet.vms().iter().map(place).eq(intent.vms.values().map(place)));
         assert_eq!(fleet.migrations().len(), intent.outcomes.len() + intent.orders.len());
 
-        let Intent { hosts, vms, rollout, rebalance, outcomes, orders, rules, told_ends, .. } =
-            intent;
+        let Intent {
+            hosts,
+            vms,
+            rollout,
+            rebalance,
+            outcomes,
+            orders,
+            rules,
+            told_ends,
+            silences,
+            ..
+        } = intent;
         let changes = (hosts.into_iter().map(|(name, it)| Change::Host(name, Some(it))))
             .chain(vms.into_iter().map(|(name, it)| Change::Vm(name, Some(it.into()))))
             .chain(rules.into_iter().map(|(key, it)| Change::Rules(key, Some(it.into()))))
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))
             .chain(orders.into_iter().map(|(id, it)| Change::Order(id, Some(it))))
             .chain(told_ends.into_iter().map(|(cursor, it)| Change::ToldEnd(cursor, Some(it))))
+            .chain(silences.into_iter().map(|(name, it)| Change::Silence(name, Some(it))))
             .chain(rollout.map(Change::Rollout))
             .chain(rebalance.map(Change::Rebalance));
         let parse = |(key, value): Record| (key, serde_json::from_slice(&value.unwrap()).unwrap());
         let mut written: BTreeMap<_, Value> = changes.map(record).map(parse).collect();
-        written.extend([TERM, STORE_REVISION, GAPS].map(|key| (key.into(), old[key].clone())));
+        let counters = [TERM, STORE_REVISION, GAPS, LAST_WORDS_TERM].into_iter();
+        written.extend(counters.filter_map(|key| Some((key.into(), old.get(key)?.clone()))));
         [old, written]
     }
 
@@ -529,6 +541,13 @@ mod tests {
     #[tokio::test]
     async fn a_store_of_f0f1ece6_opens_whole() {
         let [old, written] = reopen(include_str!("../../tests/data/store-f0f1ece6.json")).await;
+        assert_eq!(written, old);
+    }
+
+    /// It had rules, a failed patch, a drained host that was silent, and a move under way.
+    #[tokio::test]
+    async fn a_store_of_4f8810de_opens_whole() {
+        let [old, written] = reopen(include_str!("../../tests/data/store-4f8810de.json")).await;
         assert_eq!(written, old);
     }
 
