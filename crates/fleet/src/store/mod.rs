@@ -515,7 +515,7 @@ mod tests {
             .chain(outcomes.into_iter().map(|(id, it)| Change::Outcome(id, Some(it))))
             .chain(orders.into_iter().map(|(id, it)| Change::Order(id, Some(it))))
             .chain(told_ends.into_iter().map(|(cursor, it)| Change::ToldEnd(cursor, Some(it))))
-            .chain(silences.into_iter().map(|(name, it)| Change::Silence(name, Some(it))))
+            .chain(silences.into_iter().map(|(name, it)| Change::Silence(name, Some(it.into()))))
             .chain(rollout.map(Change::Rollout))
             .chain(rebalance.map(Change::Rebalance));
         let parse = |(key, value): Record| (key, serde_json::from_slice(&value.unwrap()).unwrap());
