@@ -58,10 +58,11 @@ pub use crate::disks::file_conflicts::{Reservation, check_no_mapped_file, overwr
 pub use crate::disks::left_behind::files_in_doubt;
 pub use crate::disks::local_files::LocalFiles;
 pub use crate::disks::marking::Purpose;
-pub use crate::disks::open_images::{ImageWatch, check_not_swapped};
+pub use crate::disks::open_images::ImageWatch;
 pub use crate::disks::own_files::{SetAside, set_aside_files};
 pub use crate::disks::owners::DiskOwner;
 pub use crate::disks::plan::{Chooser, Definition, DiskPlan};
+pub use crate::disks::premises::Premises;
 pub use crate::disks::proven_files::ProvenFiles;
 pub use crate::disks::reserve::with_room;
 pub use crate::disks::unfinished;

@@ -43,6 +43,7 @@ use crate::suspension::is_paused_for;
 use crate::workarounds::interrupts;
 use crate::{End, Libvirt, Mover, read_status};
 use crate::{resume_blocker, start_blocker, suspension};
+use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
 
@@ -70,6 +71,8 @@ pub struct Departure {
     servers: ServerWatch,
     /// Empty in a later agent too.
     sampler: Sampler,
+    /// The files of which the destination has a copy, from their examination until the move ends.
+    hashed: Mutex<Option<Vec<Hashed>>>,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
     /// See [`Self::arrive_paused`]. Only the agent that saves the state needs it.
@@ -147,6 +150,7 @@ impl Departure {
             disks,
             servers,
             sampler,
+            hashed: None.into(),
             offered_definition,
             arrives_paused: false.into(),
             on_stamp,
@@ -476,6 +480,7 @@ impl Vmm for Departure {
         let qemu = (&self.copy.domain, self.copy.process()?);
         let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, qemu)).transpose();
         let note = note.map_err(|error| self.copy.blame("hand its disks over", error))?;
+        self.check_hashed()?;
         self.set_pause(Pause::Saved)?;
         // The move's guard ends the job before it reads the record. If it has, the guest may be running
         // here, and this state goes nowhere.
@@ -646,6 +651,7 @@ impl Vmm for Departure {
 impl Mover for Departure {
     fn conclude(&self, end: End) -> Result<(), Error> {
         self.saver.lock().take();
+        self.hashed.lock().take();
         if end == End::Runs {
             self.resume()
                 .and_then(|()| self.stop_sampling())

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDisks};
 use decant_api::disks::Image;
-use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
-use decant_domain::{ArrivingDisks, Chooser, DiskError, DiskPlan, Purpose, check_not_swapped};
+use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec, prepare_timeout};
+use decant_domain::{ArrivingDisks, Chooser, DiskError, Premises, Purpose};
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
 use parking_lot::Mutex;
 
@@ -50,7 +50,9 @@ struct Marked {
     /// Until the destination has looked.
     marks: Option<Marks>,
     /// Of a domain, whose disks can change.
-    plan: Option<DiskPlan>,
+    premises: Option<Premises>,
+    /// When the destination has had all the time that it may take to prepare.
+    deadline: Instant,
 }
 
 impl Agent {
@@ -59,11 +61,10 @@ impl Agent {
         let _vm_lock = self.vm_locks.lock(name);
         self.check_host_name(&attempt.source)?;
         Self::admit_outgoing(&self.fresh_host(), attempt)?;
-        let (plan, marks, images) = self.mark(vm, Purpose::Move)?;
-        let entries = self.host.lock().inventory.entries.clone();
-        let mut marked = self.disks.marked.lock();
-        marked.retain(|name, _| entries.contains_key(name));
-        marked.insert(name.clone(), Marked { attempt: attempt.id, marks: Some(marks), plan });
+        let (premises, marks, images) = self.mark(vm, Purpose::Move)?;
+        let deadline = Instant::now() + 2 * ANNOUNCEMENT_TIMEOUT + prepare_timeout(vm.memory_mib);
+        let marked = Marked { attempt: attempt.id, marks: Some(marks), premises, deadline };
+        self.disks.marked.lock().insert(name.clone(), marked);
         Ok(images)
     }
 
@@ -71,14 +72,14 @@ impl Agent {
         &self,
         vm: &VmSpec,
         purpose: Purpose,
-    ) -> Result<(Option<DiskPlan>, Marks, Vec<Image>), Problem> {
+    ) -> Result<(Option<Premises>, Marks, Vec<Image>), Problem> {
         let name = &vm.name;
         Ok(if vm.vmm == LIBVIRT {
-            let (plan, marks, images) = self
+            let (premises, marks, images) = self
                 .libvirt()?
                 .mark_disks(&handle_of(vm)?, vm.engine(), purpose)
                 .map_err(refusal)?;
-            (Some(plan), marks, images)
+            (Some(premises), marks, images)
         } else {
             let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));
             let vmm = host.guest(name).ok_or_else(gone)?.vmm;
@@ -179,23 +180,20 @@ impl Agent {
             decant_threads::BACKGROUND.run("release-disks", move || drop(old));
         }
         self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
+        // Their helpers would keep the files of a VM that has ended, and so their mounts busy.
+        let names = Vec::from_iter(self.disks.marked.lock().keys().cloned());
+        let has_ended = |name: &String| !self.host.lock().inventory.entries.contains_key(name);
+        let (ended, now) = (Vec::from_iter(names.into_iter().filter(has_ended)), Instant::now());
+        let is_wanted =
+            |name: &String, marked: &mut Marked| now < marked.deadline && !ended.contains(name);
+        self.disks.marked.lock().retain(is_wanted);
     }
 
-    /// Fails if a domain has other disks or sizes by now than those that its destination has seen.
-    pub(super) fn check_disks_unchanged(&self, attempt: &Attempt) -> Result<(), Problem> {
+    /// What was found of a domain's disks when they were marked for that attempt.
+    pub(super) fn take_premises(&self, attempt: &Attempt) -> Result<Premises, Problem> {
         let marked = self.disks.marked.lock().remove(&attempt.vm.name);
-        let marked = marked.filter(|it| it.attempt == attempt.id).and_then(|it| it.plan);
-        let marked = marked.ok_or_else(|| conflict(DiskError::Unproven))?;
-        let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let now = libvirt.plan_disks(&mut connection, &domain);
-        match now.and_then(|it| it.measured(&mut connection, &domain)).map_err(internal)? {
-            DiskPlan { refusal: Some(reason), .. } => Err(refusal(reason)),
-            now if now != marked => {
-                Err(refusal("they were changed while the destination was being prepared".into()))
-            }
-            _ => check_not_swapped(&mut connection, &domain).map_err(refusal),
-        }
+        let marked = marked.filter(|marked| marked.attempt == attempt.id);
+        marked.and_then(|marked| marked.premises).ok_or_else(|| conflict(DiskError::Unproven))
     }
 }
 

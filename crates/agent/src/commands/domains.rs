@@ -298,8 +298,6 @@ impl Agent {
     /// Sends a domain away as it was offered. The caller has the VM's lock.
     pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
         let (mover, guest) = self.begin_departure(&outgoing.attempt)?;
-        // Begin's job keeps the disks from changing after this.
-        self.check_disks_unchanged(&outgoing.attempt)?;
         self.send_domain(&outgoing.attempt, mover, || self.engine.send(outgoing.clone(), guest))
     }
 
@@ -336,7 +334,9 @@ impl Agent {
         // Before Begin compares the definition with the one that was offered.
         let domain = handle_of(&attempt.vm)?;
         let stamp = Stamp::of(&domain).map_err(internal)?;
-        let departure = Departure::begin(self.libvirt()?, &offer, None, &file).map_err(internal)?;
+        let departure =
+            Departure::begin(self.libvirt()?, &offer, self.take_premises(attempt)?, &file);
+        let departure = departure.map_err(|error| Problem::new(ProblemKind::Conflict, error))?;
         leftover::save(attempt.id, &domain, stamp, offer.autostart).map_err(internal)?;
         leftover::follow_stamp(attempt.id, &departure, stamp);
         Ok((departure.clone(), Guest { vmm: departure, ram: file }))

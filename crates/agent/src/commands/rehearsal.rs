@@ -5,7 +5,7 @@ use std::time::Instant;
 use decant_api::agent::{Consent, Needs, Offer, Rehearsal};
 use decant_api::{LIBVIRT, MigrationEngine, Problem};
 use decant_domain::{
-    Arrival, Departure, Purpose, check_for_bitmaps, definition, overwritten_files,
+    Arrival, Departure, Premises, Purpose, check_for_bitmaps, definition, overwritten_files,
 };
 
 use super::Agent;
@@ -26,9 +26,9 @@ impl Agent {
         if !vm.may_have_disks() {
             return Ok(needs);
         }
-        let (plan, marks, images) = self.mark(vm, Purpose::DryRun)?;
+        let (premises, marks, images) = self.mark(vm, Purpose::DryRun)?;
         needs.images = images;
-        if let Some(plan) = plan {
+        if let Some(plan) = premises.as_ref().map(Premises::plan) {
             let (libvirt, domain) = (self.libvirt()?, handle_of(vm)?);
             let bitmaps = libvirt.connect().and_then(|mut it| plan.with_bitmaps(&mut it, &domain));
             let files = libvirt.connect().and_then(|mut it| overwritten_files(&mut it, &domain));

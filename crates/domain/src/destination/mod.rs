@@ -249,7 +249,9 @@ impl Vmm for Arrival {
             return Err(Error::failed("load the state", why));
         }
         self.is_loading.store(false, Ordering::Relaxed);
-        Ok(())
+        drop(waiting);
+        let checked = self.disks.lock().iter().try_for_each(ArrivingDisks::before_commit);
+        checked.map_err(|why| Error::failed("take the guest", why))
     }
 
     fn resume(&self) -> Result<(), Error> {

@@ -10,7 +10,8 @@ use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::Process;
 use decant_vmm::disks::{
-    Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id, verify,
+    Hashed, Proven, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
+    verify, verify_copy,
 };
 use decant_vmm::storage::{Stat, Storage};
 
@@ -23,6 +24,7 @@ use crate::disks::flattening::check_own_definition;
 use crate::disks::guest_state::{GuestState, save_old_contents};
 use crate::disks::left_behind::{Original, note_arrival};
 use crate::disks::local_files::LocalFiles;
+use crate::disks::marking::Purpose;
 use crate::disks::mirror::exports::Export;
 use crate::disks::own_files::{OwnFiles, partial_name};
 use crate::disks::plan::Chooser;
@@ -38,6 +40,8 @@ pub struct ArrivingDisks {
     proven: Proven,
     /// What the source said of each of the proven images.
     expected: Vec<Expected>,
+    /// Those of them that are this host's own copies.
+    hashed: Vec<Hashed>,
     /// The proven images that are on the network.
     served: Vec<ServedImage>,
     /// See [`Image::bitmaps`].
@@ -58,8 +62,15 @@ struct Checked {
     local: LocalFiles,
 }
 
-/// An image's path, the file that was proven there, and what the source said of it.
-type CheckedImage = ((PathBuf, Stat), Expected);
+/// An image that has passed its proof.
+struct CheckedImage {
+    path: PathBuf,
+    file: Stat,
+    /// What the source said of it.
+    expected: Expected,
+    /// Set if it is this host's own copy, and a move follows.
+    hashed: Option<Hashed>,
+}
 
 impl Libvirt {
     /// Proves the shared images, and then books and claims a place for each of the others.
@@ -92,14 +103,20 @@ impl Libvirt {
         let served = served.collect();
         let bitmaps = images.iter().flat_map(|it| it.bitmaps.clone()).collect();
         let broken_bitmaps = images.iter().flat_map(|it| it.broken_bitmaps.clone()).collect();
-        let Checked { images, targets, local } =
-            self.check_images(&storage, (&mut connection, domain), images, chooser)?;
-        let (images, expected) = images.into_iter().unzip();
+        let Checked { images, targets, local } = self.check_images(
+            &storage,
+            (&mut connection, domain),
+            images,
+            (chooser, Purpose::Move),
+        )?;
+        let expected = images.iter().map(|image| image.expected.clone()).collect();
+        let files = images.iter().map(|image| (image.path.clone(), image.file)).collect();
         Ok(ArrivingDisks {
             libvirt: self.clone(),
             domain: domain.clone(),
-            proven: Proven::hold(images)?,
+            proven: Proven::hold(files)?,
             expected,
+            hashed: images.into_iter().filter_map(|image| image.hashed).collect(),
             served,
             bitmaps,
             broken_bitmaps,
@@ -118,8 +135,12 @@ impl Libvirt {
         planned: &[Image],
     ) -> Result<LocalFiles, DiskError> {
         let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
-        let checked =
-            self.check_images(&storage, (&mut connection, domain), images, Chooser::Decant)?;
+        let checked = self.check_images(
+            &storage,
+            (&mut connection, domain),
+            images,
+            (Chooser::Decant, Purpose::DryRun),
+        )?;
         let planned = planned.iter().filter_map(|image| {
             let Wanted { path, space, .. } = wanted(image, locate(&mut connection, image).ok()?)?;
             let directory = path.parent().filter(|it| is_within(it, &self.local_directories))?;
@@ -135,7 +156,7 @@ impl Libvirt {
         storage: &Storage,
         (connection, domain): (&mut Connection, &Domain),
         images: &[Image],
-        chooser: Chooser,
+        (chooser, purpose): (Chooser, Purpose),
     ) -> Result<Checked, DiskError> {
         let (mut proven, mut copied) = (Vec::new(), Vec::new());
         for image @ Image { expected, .. } in images {
@@ -154,8 +175,12 @@ impl Libvirt {
                 let proof = verify(storage, &path, expected, &self.vouched_directories);
                 proof.map_err(|why| format!("in its definition, {why}"))?;
             } else {
-                let file = self.prove(storage, (connection, domain), &path, expected)?;
-                proven.push(((path, file), expected.clone()));
+                proven.push(self.prove(
+                    storage,
+                    (connection, domain),
+                    (&path, expected),
+                    purpose,
+                )?);
             }
         }
         if !copied.is_empty() {
@@ -171,10 +196,10 @@ impl Libvirt {
             if let (Place::Missing, Expected::Vacant { base: Some(base), .. }) =
                 (target.place, expected)
             {
-                match self.prove_base(storage, (connection, domain), base) {
+                match self.prove_base(storage, (connection, domain), base, purpose) {
                     Ok(below) => {
                         target.wanted.backing =
-                            below.first().map(|it| (it.0.0.clone(), base.format.clone()));
+                            below.first().map(|it| (it.path.clone(), base.format.clone()));
                         target.wanted.space = base.top_bytes;
                         proven.extend(below);
                     }
@@ -188,7 +213,7 @@ impl Libvirt {
             let lies_on = target.lies_on.as_ref().map(|it| &it.0).filter(|_| counts);
             let is_proven = |base| {
                 find_image(storage, base)
-                    .is_ok_and(|(_, file)| proven.iter().any(|it| it.0.1.is_same(&file)))
+                    .is_ok_and(|(_, file)| proven.iter().any(|it| it.file.is_same(&file)))
             };
             if let Some(base) = lies_on.filter(|it| !is_proven(it)) {
                 return Err(unproven_base(&path, base));
@@ -202,7 +227,7 @@ impl Libvirt {
         let is_compared = |it: &&Image| matches!(it.expected, Expected::Identical { .. });
         let defined =
             images.iter().filter(|it| it.only_defined && it.volume.is_none()).filter(is_compared);
-        let files = proven.iter().filter(|it| !it.0.1.is_device()).map(|it| it.0.0.clone());
+        let files = proven.iter().filter(|it| !it.file.is_device()).map(|it| it.path.clone());
         let local = LocalFiles {
             chooser,
             copied: targets
@@ -219,11 +244,11 @@ impl Libvirt {
         storage: &Storage,
         (connection, domain): (&mut Connection, &Domain),
         base: &Base,
+        purpose: Purpose,
     ) -> Result<Vec<CheckedImage>, String> {
         let prove = |Image { path, expected, .. }: &Image| {
             self.check_listed(path, expected)?;
-            let file = self.prove(storage, (connection, domain), path, expected)?;
-            Ok(((path.clone(), file), expected.clone()))
+            self.prove(storage, (connection, domain), (path, expected), purpose)
         };
         base.images.iter().map(prove).collect()
     }
@@ -242,13 +267,19 @@ impl Libvirt {
         &self,
         storage: &Storage,
         (connection, domain): (&mut Connection, &Domain),
-        path: &Path,
-        expected: &Expected,
-    ) -> Result<Stat, String> {
-        let file = verify(storage, path, expected, &self.vouched_directories)?;
+        (path, expected): (&Path, &Expected),
+        purpose: Purpose,
+    ) -> Result<CheckedImage, String> {
+        let (file, hashed) = match expected {
+            Expected::Identical { sha256, .. } if purpose != Purpose::DryRun => {
+                verify_copy(path, sha256).map(|copy| (*copy.stat(), Some(copy)))?
+            }
+            _ => (verify(storage, path, expected, &self.vouched_directories)?, None),
+        };
         check_no_writer(storage, connection, Some(domain), path, expected)?;
         // For its refusal of lazy refcounts, which binds the engine too.
-        is_unlocked(storage, path, expected).map(|_| file)
+        is_unlocked(storage, path, expected)?;
+        Ok(CheckedImage { path: path.into(), file, expected: expected.clone(), hashed })
     }
 }
 
@@ -285,6 +316,7 @@ impl ArrivingDisks {
         definition: Option<&str>,
     ) -> Result<(), DiskError> {
         let (libvirt, domain) = (&self.libvirt, &self.domain);
+        libvirt.finish_last_departure(domain)?;
         let has_images = xml.disks().iter().any(|it| it.sources().next().is_some());
         if has_images && self.proven.images.is_empty() && self.targets.is_empty() {
             return Err(DiskError::Unproven);
@@ -336,6 +368,10 @@ impl ArrivingDisks {
     ) -> Result<ProvenFiles, DiskError> {
         let storage = Storage::spawn()?;
         let mut proven = self.account_for_open_files(&storage, connection, pid)?;
+        for copy in &self.hashed {
+            copy.confirm()?;
+            copy.hold_for(pid)?;
+        }
         let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
             Some(Original {
                 path: it.real.clone(),
@@ -362,6 +398,12 @@ impl ArrivingDisks {
             self.booking.watch(qemu)?;
         }
         Ok(proven)
+    }
+
+    /// Fails if one of this host's own copies has been written to since its proof, by someone who ignores
+    /// its locks. Call it in the pause, before the commit.
+    pub fn before_commit(&self) -> Result<(), DiskError> {
+        Ok(self.hashed.iter().try_for_each(Hashed::check)?)
     }
 
     /// Set if the QEMU was killed because its copies were about to fill a file system.
@@ -402,11 +444,18 @@ impl ArrivingDisks {
                 continue;
             }
             // A hook may have given an image another path, to another mount of the same storage.
-            let is_it = |(image, expected): (&(PathBuf, Stat), _)| {
-                !is_open(&image.1) && self.is_image(connection, file, expected)
-            };
-            match images.iter().zip(&self.expected).position(is_it) {
-                Some(index) => images[index] = (file.path.clone(), file.stat),
+            let mut all = images.iter().zip(&self.expected).enumerate();
+            let found = all.find_map(|(index, (image, expected))| {
+                let proof =
+                    (!is_open(&image.1)).then(|| self.prove_open(connection, file, expected));
+                Some((index, proof??))
+            });
+            match found {
+                Some((index, CheckedImage { path, file, hashed, .. })) => {
+                    self.hashed.retain(|copy| !copy.stat().is_same(&images[index].1));
+                    self.hashed.extend(hashed);
+                    images[index] = (path, file);
+                }
                 None if images.iter().any(|it| it.0 == file.path) => {
                     return Err(changed(&file.path).into());
                 }
@@ -474,12 +523,16 @@ impl ArrivingDisks {
         })
     }
 
-    /// Whether an open file passes the proof of an image, by its own path.
-    fn is_image(&self, connection: &mut Connection, file: &OpenFile, expected: &Expected) -> bool {
-        let prove = |storage| {
-            self.libvirt.prove(&storage, (connection, &self.domain), &file.path, expected).ok()
-        };
-        Storage::spawn().ok().and_then(prove).is_some_and(|it| it.is_same(&file.stat))
+    /// Set if an open file passes the proof of an image, by its own path.
+    fn prove_open(
+        &self,
+        connection: &mut Connection,
+        file: &OpenFile,
+        expected: &Expected,
+    ) -> Option<CheckedImage> {
+        let (storage, image) = (Storage::spawn().ok()?, (&*file.path, expected));
+        let proof = self.libvirt.prove(&storage, (connection, &self.domain), image, Purpose::Move);
+        proof.ok().filter(|image| image.file.is_same(&file.stat))
     }
 }
 

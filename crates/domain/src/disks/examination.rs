@@ -11,10 +11,11 @@ use crate::Libvirt;
 use crate::disks::arriving::locate;
 use crate::disks::flattening::flatten;
 use crate::disks::marking::{
-    Marked, Purpose, check_fit_to_leave, check_no_snapshot, list_bitmaps, note_originals,
+    Marked, Purpose, check_fit_to_leave, check_no_snapshot, find_originals, list_bitmaps,
 };
 use crate::disks::network::source::redirect;
 use crate::disks::plan::{DiskPlan, Handling, Order};
+use crate::disks::premises::{Premises, Subject};
 use crate::disks::users::check_no_writer;
 use crate::disks::{config_drive, text};
 
@@ -31,22 +32,24 @@ pub struct Examined {
 impl Libvirt {
     /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
     /// which of the images that are only read are shared, and which are each host's own.
-    pub fn mark_for_caller(
+    pub(crate) fn mark_for_caller(
         &self,
         domain: &Domain,
         carrier: MigrationEngine,
         order: Order<'_>,
         mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<Examined, String> {
+    ) -> Result<(Premises, Examined), String> {
         let mut libvirt = self.connect().map_err(text)?;
+        let subject = Subject::find(&mut libvirt, domain)?;
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         let (libvirt, plan, (_, destination_xml, definition)) = (&mut libvirt, &plan, order);
         let defined = definition.disks(libvirt, domain).map_err(text)?;
-        let (marks, mut marked) = self.mark(libvirt, domain, (plan, Some(carrier)))?;
+        let (marks, mut marked) = self.mark(libvirt, domain, (plan, Some(carrier)), None)?;
         let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
-        note_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
+        let originals =
+            find_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
         let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
         redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
         let (mut settled, mut asked): (Vec<_>, Vec<_>) =
@@ -84,7 +87,9 @@ impl Libvirt {
         list_bitmaps(libvirt, domain, &mut settled, Purpose::Move).map_err(text)?;
         plan.mark_chains((&sent, &defined), carrier, &mut settled)?;
         examined.images = settled.into_iter().map(|it| it.image).collect();
-        Ok(examined)
+        let (images, hashed) = (examined.images.clone(), examined.marks.take_hashed());
+        let (carrier, plan) = (Some(carrier), plan.clone());
+        Ok((Premises { carrier, subject, plan, images, hashed, originals }, examined))
     }
 
     /// On the destination: compares each image with its source's.

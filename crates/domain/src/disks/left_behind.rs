@@ -223,6 +223,18 @@ impl Libvirt {
         _ = reserve::refill();
     }
 
+    /// Call it before a domain comes back. What it has left here would otherwise be set aside once its
+    /// new QEMU has ended, and its definition with that.
+    pub(crate) fn finish_last_departure(&self, domain: &Domain) -> io::Result<()> {
+        let _tidying = TIDYING.lock();
+        let Some(record) = find(domain.uuid, GONE) else { return Ok(()) };
+        self.finish_departure(&OwnFiles::of_host(), domain.uuid, &record)?;
+        match record.exists() {
+            true => Err(io::Error::other("the copy that last left this host has yet to end")),
+            false => Ok(()),
+        }
+    }
+
     fn finish_departures(&self, own: &OwnFiles) -> io::Result<()> {
         let mut outcome = Ok(());
         for (uuid, record) in all_records(GONE) {
@@ -234,13 +246,20 @@ impl Libvirt {
     fn finish_departure(&self, own: &OwnFiles, uuid: Uuid, record: &Path) -> io::Result<()> {
         let mut libvirt = self.connect().map_err(io::Error::other)?;
         let active = libvirt.active_domains().map_err(io::Error::other)?;
-        if let Some(domain) = active.iter().find(|it| it.uuid == uuid) {
-            let then = read::<Original>(record)?.into_iter().find_map(|it| it.qemu);
-            let now = find_qemu(domain)?.and_then(|it| it.identity().ok());
-            // The files are a running guest's again.
-            if then.zip(now).is_some_and(|(then, now)| then != now) {
-                tracing::error!(vm = domain.name, "it was started on disks that it may have left");
-                note_handover(domain, false)?;
+        if let Some(domain) = active.iter().find(|domain| domain.uuid == uuid) {
+            // Another QEMU proves nothing, since the guest may run elsewhere too. But an operator who
+            // has removed the blocker in order to start one has chosen these files, as the hook offers.
+            if start_blocker::managed_save_of(domain).try_exists().is_ok_and(|is_up| !is_up) {
+                let then = read::<Original>(record)?.into_iter().find_map(|original| original.qemu);
+                let now = find_qemu(domain)?.and_then(|qemu| qemu.identity().ok());
+                if then.zip(now).is_some_and(|(then, now)| then != now) {
+                    tracing::error!(
+                        vm = domain.name,
+                        "it was started on disks that it may have left"
+                    );
+                    with_room(|| fs::rename(record, record.with_extension(LEAVING)))?;
+                    sync_directory(record)?;
+                }
             }
             return Ok(());
         }

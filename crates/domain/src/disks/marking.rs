@@ -10,16 +10,17 @@ use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
-use decant_vmm::disks::{Marks, find_image, place_id};
+use decant_vmm::disks::{Hashed, Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
 use crate::disks::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::disks::descriptors::{Named, OpenFile, readable_files};
-use crate::disks::left_behind::{Original, note_departure};
+use crate::disks::left_behind::Original;
 use crate::disks::network::source::check_not_own;
 use crate::disks::open_images::check_not_swapped;
 use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
+use crate::disks::premises::{Premises, Subject};
 use crate::disks::qcow2::Header;
 use crate::disks::qemu_img::Alone;
 use crate::disks::real_paths::read_header;
@@ -35,6 +36,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Purpose {
     /// A move follows.
     Move,
+    /// The destination has prepared, and has the images open. The move's job is held.
+    Recheck,
     /// Nothing follows, so nothing is recorded or locked for good.
     DryRun,
 }
@@ -60,30 +63,47 @@ impl Marked {
 }
 
 impl Libvirt {
-    /// On the source: marks the shared images, and says what the destination must find.
+    /// On the source: marks the shared images, and says what the destination must find. No job is held,
+    /// so [`Departure::begin`](crate::Departure::begin) looks at all of it again.
     pub fn mark_disks(
         &self,
         domain: &Domain,
         carrier: Option<MigrationEngine>,
         purpose: Purpose,
-    ) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
+    ) -> Result<(Premises, Marks, Vec<Image>), String> {
+        self.examine(domain, carrier, purpose, None)
+    }
+
+    /// Every check of a move's disks belongs here, so that it is made under the job too. `hashed` is what an
+    /// earlier examination has read.
+    pub(crate) fn examine(
+        &self,
+        domain: &Domain,
+        carrier: Option<MigrationEngine>,
+        purpose: Purpose,
+        hashed: Option<Vec<Hashed>>,
+    ) -> Result<(Premises, Marks, Vec<Image>), String> {
         let mut libvirt = self.connect().map_err(text)?;
+        let subject = Subject::find(&mut libvirt, domain)?;
         let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
         plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
-        let (marks, mut marked) = self.mark(&mut libvirt, domain, (&plan, carrier))?;
+        let (marks, mut marked) = self.mark(&mut libvirt, domain, (&plan, carrier), hashed)?;
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
-        if purpose == Purpose::Move {
-            note_originals(self, domain, (&marks, &marked), Chooser::Decant).map_err(text)?;
-        }
+        let originals = find_originals(self, domain, (&marks, &marked), Chooser::Decant);
+        let originals = originals.map_err(text)?;
         if carrier == Some(MigrationEngine::Decant) {
             self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
         }
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         list_bitmaps(&mut libvirt, domain, &mut marked, purpose).map_err(text)?;
-        let images = marked.into_iter().map(|it| it.image).collect();
-        Ok((plan.measured(&mut libvirt, domain).map_err(text)?, marks, images))
+        let images = Vec::from_iter(marked.into_iter().map(|marked| marked.image));
+        let (plan, hashed) =
+            (plan.measured(&mut libvirt, domain).map_err(text)?, marks.take_hashed());
+        let premises =
+            Premises { carrier, subject, plan, images: images.clone(), hashed, originals };
+        Ok((premises, marks, images))
     }
 
     /// Marks the images of a plan, and whatever other storage the domain's QEMU has open.
@@ -92,11 +112,16 @@ impl Libvirt {
         libvirt: &mut Connection,
         domain: &Domain,
         (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
+        hashed: Option<Vec<Hashed>>,
     ) -> Result<(Marks, Vec<Marked>), String> {
         check_not_swapped(libvirt, domain)?;
         self.check_leaving_labels(libvirt, domain, plan)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
-        let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
+        let marks = match hashed {
+            Some(hashed) => Marks::again(qemu.pid(), hashed),
+            None => Marks::new(qemu.pid()),
+        };
+        let (marks, mut marked) = (marks.map_err(text)?, Vec::new());
         self.mark_tpms(&marks.storage, libvirt, domain)?;
         let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
@@ -253,7 +278,7 @@ pub(crate) fn list_bitmaps(
 pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
     await_sleeping_requests(pid, REQUEST_TIMEOUT)?;
     match purpose {
-        Purpose::Move => keep_claims(pid).and_then(|()| check_locks(pid)),
+        Purpose::Move | Purpose::Recheck => keep_claims(pid).and_then(|()| check_locks(pid)),
         Purpose::DryRun => check_locks_unclaimed(pid),
     }
 }
@@ -284,14 +309,14 @@ pub(crate) fn check_no_snapshot(
     }
 }
 
-/// Records the files and devices that the copied disks will leave: those that QEMU has open. The
+/// The files and devices that the copied disks will leave: those that QEMU has open. The
 /// guest's UEFI variables and TPM state are left too, unless they are shared.
-pub(crate) fn note_originals(
+pub(crate) fn find_originals(
     host: &Libvirt,
     domain: &Domain,
     (marks, marked): (&Marks, &[Marked]),
     chooser: Chooser,
-) -> io::Result<()> {
+) -> io::Result<Vec<Original>> {
     let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
     let qemu = find_qemu(domain)?.and_then(|it| it.identity().ok());
     for Marked { path, image, .. } in marked {
@@ -317,7 +342,7 @@ pub(crate) fn note_originals(
             is_state: true,
         });
     }
-    note_departure(domain, &originals)
+    Ok(originals)
 }
 
 /// The space that a copy of the disk will take, if it stays thin.

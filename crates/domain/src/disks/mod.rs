@@ -35,6 +35,7 @@ pub(crate) mod owners;
 mod peer_writes;
 pub(crate) mod pins;
 pub(crate) mod plan;
+pub(crate) mod premises;
 pub(crate) mod proven_files;
 pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
@@ -48,6 +49,6 @@ pub(crate) mod unlocked;
 pub(crate) mod unwritten_variables;
 pub(crate) mod users;
 
-fn text(error: impl ToString) -> String {
+pub(crate) fn text(error: impl ToString) -> String {
     error.to_string()
 }

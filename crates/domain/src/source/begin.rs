@@ -1,16 +1,22 @@
-//! How a domain's move begins at its source: the offer, and libvirt's job.
+//! How a domain's move begins at its source: the offer, libvirt's job, and the examination of its disks.
+//!
+//! A departure hands its guest over only on [premises](crate::disks::premises) that were found under its
+//! own job, for its own QEMU. The functions here are the only way to give it any.
 
 use std::path::Path;
 use std::sync::Arc;
 
+use decant_api::MigrationEngine;
 use decant_api::agent::Offer;
+use decant_api::disks::{Finding, Image};
 use decant_api::proxy::Copies;
 use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::User;
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Domain, DomainXml, Parameter, State, flags};
-use decant_vmm::Error;
+use decant_libvirt::{Domain, DomainXml, Parameter, State, XmlView, flags};
+use decant_vmm::disks::{Hashed, Marks};
 use decant_vmm::qemu::vcpu_threads;
+use decant_vmm::{Error, Process};
 use serde_json::json;
 
 use super::{Departure, Disks, is_migrating_out};
@@ -19,13 +25,20 @@ use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::disks::activation;
+use crate::disks::error::DiskError;
+use crate::disks::examination::Examined;
+use crate::disks::left_behind::note_departure;
+use crate::disks::marking::Purpose;
 use crate::disks::mirror::Mirror;
 use crate::disks::network::samples::Sampler;
 use crate::disks::owners::DiskOwner;
+use crate::disks::plan::{DiskPlan, Order};
+use crate::disks::premises::Premises;
+use crate::disks::text;
 use crate::job::Job;
 use crate::record::{Pause, Record, Side};
 use crate::survey::has_long_job;
-use crate::{Libvirt, check_no_mapped_file, find_qemu, read_status, suspension};
+use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status, suspension, veto};
 
 impl Departure {
     /// What a destination needs in order to prepare for the domain. Nothing here changes.
@@ -89,14 +102,83 @@ impl Departure {
         })
     }
 
-    /// Opens the job for the domain that was offered, unless it has changed since. `copies` is what the
-    /// proxy's caller wants copied, if it has ordered the move.
+    /// Opens the job for a domain whose destination has prepared for the `offer`, on the `premises` of
+    /// [`Libvirt::mark_disks`]. Fails if either has changed since.
     pub fn begin(
+        libvirt: &Libvirt,
+        offer: &Offer,
+        premises: Premises,
+        file: &Path,
+    ) -> Result<Arc<Self>, Error> {
+        let (departure, premises) = Self::open(libvirt, offer, None, file, |domain, qemu| {
+            premises.check_qemu(qemu)?;
+            premises.confirm(libvirt, domain)
+        })?;
+        let relied = departure.rely_on(premises).map_err(unproven);
+        // Another thread may drop the departure last, and the job must be over before the caller hears.
+        relied.inspect_err(|_| _ = departure.conclude(End::Runs)).map(|()| departure)
+    }
+
+    /// Opens the job for the proxy's caller, who wants these `copies`. Its disks are examined next, by
+    /// [`Self::mark_disks`] or [`Self::mark_for_caller`], and only then does the destination prepare.
+    pub fn begin_for_caller(
+        libvirt: &Libvirt,
+        offer: &Offer,
+        copies: &Copies,
+        file: &Path,
+    ) -> Result<Arc<Self>, Error> {
+        Self::open(libvirt, offer, Some(copies), file, |_, _| Ok(()))
+            .map(|(departure, ())| departure)
+    }
+
+    /// [`Libvirt::mark_disks`] under the job, for a call that copies no disk.
+    pub fn mark_disks(&self) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
+        let (libvirt, domain) = (&self.copy.libvirt, &self.copy.domain);
+        let (premises, marks, images) = libvirt.mark_disks(domain, None, Purpose::Move)?;
+        let plan = premises.plan.clone();
+        self.rely_on(premises).map(|()| (plan, marks, images))
+    }
+
+    /// Proves the disks where the caller has put them. `examine` asks the destination about some.
+    pub fn mark_for_caller(
+        &self,
+        order: Order<'_>,
+        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
+    ) -> Result<Examined, String> {
+        let (libvirt, domain) = (&self.copy.libvirt, &self.copy.domain);
+        let carrier = match self.copy.is_streamed() {
+            true => MigrationEngine::Libvirt,
+            false => MigrationEngine::Decant,
+        };
+        let (premises, examined) = libvirt.mark_for_caller(domain, carrier, order, examine)?;
+        self.rely_on(premises).map(|()| examined)
+    }
+
+    fn rely_on(&self, premises: Premises) -> Result<(), String> {
+        premises.check_qemu(self.copy.process().map_err(text)?)?;
+        note_departure(&self.copy.domain, &premises.originals).map_err(text)?;
+        *self.hashed.lock() = Some(premises.hashed);
+        Ok(())
+    }
+
+    /// In the pause: fails if a file of which the destination has a copy has been written to, which the
+    /// job cannot prevent.
+    pub(super) fn check_hashed(&self) -> Result<(), Error> {
+        let failed = |why| Error::failed("hand its disks over", why);
+        let hashed = self.hashed.lock();
+        let hashed = hashed.as_ref().ok_or_else(|| failed(text(DiskError::Unproven)))?;
+        hashed.iter().try_for_each(Hashed::check).map_err(failed)
+    }
+
+    /// Opens the job for the domain that was offered, unless it has changed since. `examine` runs under
+    /// that job, before anything is done to QEMU.
+    fn open<T>(
         libvirt: &Libvirt,
         offer: &Offer,
         copies: Option<&Copies>,
         file: &Path,
-    ) -> Result<Arc<Self>, Error> {
+        examine: impl FnOnce(&Domain, &Process) -> Result<T, String>,
+    ) -> Result<(Arc<Self>, T), Error> {
         let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
         let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
         let domain = xml.domain().map_err(|error| failed(&error))?;
@@ -125,6 +207,9 @@ impl Departure {
         };
         let (mut job, mirrored, layout) = open().map_err(|error| failed(&error))?;
         let mirrored = mirrored?;
+        let refusal = why_not(libvirt, &mut job, &domain).map_err(|error| failed(&error))?;
+        refusal.map_or(Ok(()), |why| Err(failed(&why)))?;
+        let examined = examine(&domain, &process).map_err(unproven)?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
         if offer.is_paused() {
             activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
@@ -178,8 +263,23 @@ impl Departure {
         };
         let sampler =
             Sampler::start(&mut job, &copy.domain, is_copied).map_err(|it| failed(&it))?;
-        Self::start(copy, Some(job), saver, (disks, Mirror::new(mirrored), sampler), Some(offer))
+        let parts = (disks, Mirror::new(mirrored), sampler);
+        Ok((Self::start(copy, Some(job), saver, parts, Some(offer))?, examined))
     }
+}
+
+/// What the survey and the offer would have refused, had they seen this QEMU as it is now.
+fn why_not(
+    libvirt: &Libvirt,
+    job: &mut Job,
+    domain: &Domain,
+) -> Result<Option<String>, decant_libvirt::Error> {
+    let xml = job.xml(domain, XmlView::Live)?;
+    Ok(veto::of_domain(job, domain, &xml)?.or(libvirt.check_no_lazy_refcounts(job, domain)?.err()))
+}
+
+fn unproven(why: String) -> Error {
+    Error::failed("begin its migration", DiskError::from(why))
 }
 
 fn cannot_carry(reason: impl ToString) -> Error {

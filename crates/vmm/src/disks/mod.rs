@@ -2,12 +2,14 @@
 
 mod device;
 pub mod handover;
+mod hashed;
 pub mod peers;
 mod proof;
 pub mod thin_volume;
 
+pub use self::hashed::{Hashed, READ_TIMEOUT};
 pub use self::proof::{Marks, Proven, Relation, check_descriptors};
 pub use self::proof::{
-    READ_TIMEOUT, SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
-    relate_to_original, verify,
+    SWAPPED, can_grow_on_fuse, changed, find_image, is_unlocked, is_within, place_id,
+    relate_to_original, verify, verify_copy,
 };

@@ -7,13 +7,14 @@
 
 use std::os::fd::RawFd;
 use std::path::{Component, Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::{fs, io};
 
 use decant_api::disks::{Expected, marker_path};
+use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags};
 
 use super::device;
+use super::hashed::{Hashed, sha256};
 use crate::storage::{Handle, Locked, Stat, Storage, open_files};
 
 /// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
@@ -29,20 +30,36 @@ const VOUCH: &str = "if both hosts do mount it from one server, list its directo
 pub const SWAPPED: &str = "has been replaced, and is no longer the file that the VM opened by \
                                   that name; put that back, or restart the VM";
 
-/// Seconds for reading an image to its end. The controller waits for 120.
-pub const READ_TIMEOUT: &str = "90";
+const OTHER_CONTENTS: &str = "has other contents here than on the source; give both the same file";
 
 /// The source's markers and locks for one attempt. Dropping it removes them.
 pub struct Marks {
     /// The helper that keeps the marks in place.
     pub storage: Storage,
     pid: i32,
+    hashed: Mutex<Vec<Hashed>>,
+    /// Unset for a second look, which must find the files that the first has hashed.
+    may_hash: bool,
 }
 
 impl Marks {
     /// For the images that the process `pid` has open.
     pub fn new(pid: i32) -> io::Result<Self> {
-        Ok(Self { storage: Storage::spawn()?, pid })
+        Ok(Self::with(Storage::spawn()?, pid))
+    }
+
+    fn with(storage: Storage, pid: i32) -> Self {
+        Self { storage, pid, hashed: Mutex::default(), may_hash: true }
+    }
+
+    /// For a second look at the same images. It takes each hash from the first, and makes none.
+    pub fn again(pid: i32, hashed: Vec<Hashed>) -> io::Result<Self> {
+        Ok(Self { hashed: hashed.into(), may_hash: false, ..Self::new(pid)? })
+    }
+
+    /// The files that were hashed so far. Keep them until the guest has been handed over.
+    pub fn take_hashed(&self) -> Vec<Hashed> {
+        std::mem::take(&mut self.hashed.lock())
     }
 
     /// The process whose images these are.
@@ -62,8 +79,7 @@ impl Marks {
         let expected = match find_image(&self.storage, path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => Err(error),
-            Ok((file, _)) if is_compared => sha256(&self.storage, file)
-                .map(|sha256| Expected::Identical { sha256, contents: None }),
+            Ok((_, stat)) if is_compared => self.identical(path, &stat),
             Ok(_) => self.mark(path, |_, _| Ok(false)),
         };
         expected.map(Some).map_err(|it| format!("in its definition, `{}`: {it}", path.display()))
@@ -109,12 +125,20 @@ impl Marks {
         let hash = || {
             let (file, stat) = find_image(&self.storage, path)?;
             self.check_open(&self.storage.real_path(file)?, &stat)?;
-            io::Result::Ok(Expected::Identical {
-                sha256: sha256(&self.storage, file)?,
-                contents: None,
-            })
+            self.identical(path, &stat)
         };
         hash().map_err(|error| format!("`{}`: {error}", path.display()))
+    }
+
+    fn identical(&self, path: &Path, image: &Stat) -> io::Result<Expected> {
+        let mut all = self.hashed.lock();
+        let is_image = |hashed: &&Hashed| hashed.stat().is_same(image);
+        if self.may_hash && !all.iter().any(|hashed| is_image(&hashed)) {
+            all.push(Hashed::read(path)?);
+        }
+        let replaced = || io::Error::other("it was replaced while the move was being set up");
+        let sha256 = all.iter().find(is_image).ok_or_else(replaced)?.sha256().into();
+        Ok(Expected::Identical { sha256, contents: None })
     }
 
     fn put_marker(&self, file: Handle, real: &Path, image: &Stat) -> Option<u32> {
@@ -178,7 +202,7 @@ impl Proven {
 
     /// Fails unless the process `pid` has opened these very files: a mount may have changed since.
     pub fn check_opened_by(self, pid: i32) -> Result<(), String> {
-        let marks = Marks { storage: self.storage, pid };
+        let marks = Marks::with(self.storage, pid);
         self.images.iter().try_for_each(|(path, image)| {
             let open = marks.find_open(path, image).map_err(|it| unusable(path, &it))?;
             open.map(drop).ok_or_else(|| changed(path))
@@ -222,6 +246,14 @@ pub fn verify(
     let mut image = find_image(storage, path).map_err(|error| unusable(path, &error))?;
     let difference = compare(storage, path, &mut image, expected, is_within(path, vouched));
     explain(path, difference).map(|()| image.1)
+}
+
+/// As [`verify`], for a host's own copy that a guest is to get. Fails unless that has the hash `sha256`,
+/// and keeps writers out of it for as long as the result is kept.
+pub fn verify_copy(path: &Path, sha256: &str) -> Result<Hashed, String> {
+    let copy = Hashed::read_locked(path).map_err(|error| unusable(path, &error))?;
+    let is_same = copy.sha256() == sha256 && !copy.stat().is_device();
+    explain(path, Ok((!is_same).then(|| OTHER_CONTENTS.into()))).map(|()| copy)
 }
 
 /// How the place of a copy stands to the source's own file or device.
@@ -342,8 +374,7 @@ fn compare(
         Expected::Device { .. } | Expected::Vacant { .. } | Expected::Served(_) => false,
         _ if stat.is_device() => false,
         Expected::Identical { sha256: theirs, .. } => {
-            let other = "has other contents here than on the source; give both the same file";
-            return Ok((sha256(storage, file)? != *theirs).then(|| other.into()));
+            return Ok((sha256(storage, file)? != *theirs).then(|| OTHER_CONTENTS.into()));
         }
         Expected::Marked { name, marker, .. } => {
             let real = storage.real_path(file)?;
@@ -482,17 +513,6 @@ pub fn is_within(path: &Path, directories: &[PathBuf]) -> bool {
         }
     }
     directories.iter().any(|directory| plain.starts_with(directory))
-}
-
-fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
-    let mut command = Command::new("timeout");
-    command.args([READ_TIMEOUT, "sha256sum", &storage.link_to(file)]).stdin(Stdio::null());
-    let output = command.output()?;
-    match (output.status.code(), output.stdout.get(..64)) {
-        (Some(0), Some(hash)) => Ok(String::from_utf8_lossy(hash).into()),
-        (Some(124), _) => Err(io::Error::other("it is too big to compare; use a shared one")),
-        _ => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
-    }
 }
 
 /// Finds a file or a block device, and has this kernel learn its present size.

@@ -13,6 +13,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/fsuid.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/socket.h>
@@ -21,7 +22,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -213,6 +214,22 @@ static long keep(int fd, pid_t pid)
     _exit(0);
 }
 
+static long watch(const char *link)
+{
+    int fd = inotify_init1(IN_NONBLOCK);
+    return fd < 0 || inotify_add_watch(fd, link, IN_MODIFY | IN_ATTRIB) < 0 ? -1 : fd;
+}
+
+/* The events of a file have no name, so each is just its header. One read takes a full queue. */
+static long events(int fd)
+{
+    static char queue[(16384 + 1) * sizeof(struct inotify_event)] __attribute__((aligned));
+    long length = read(fd, queue, sizeof queue), kinds = length == sizeof queue ? IN_Q_OVERFLOW : 0;
+    for (long at = 0; at < length; at += sizeof(struct inotify_event))
+        kinds |= ((struct inotify_event *)(queue + at))->mask;
+    return length < 0 && errno != EAGAIN ? -1 : kinds;
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
@@ -233,6 +250,8 @@ static long serve(int fd, int64_t number, char *path)
     case SEND: return send_descriptor(fd, number);
     case COPY: return copy(fd, number);
     case KEEP: return keep(fd, number);
+    case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
+    case EVENTS: return events(fd);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

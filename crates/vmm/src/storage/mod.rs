@@ -19,6 +19,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::fs::inotify::ReadFlags;
 use rustix::fs::{AtFlags, FileType, MemfdFlags, OFlags, memfd_create};
 
 pub use self::mount::Mount;
@@ -55,6 +56,8 @@ enum Operation {
     Chown,
     CachesWrites,
     Keep,
+    Watch,
+    Events,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -231,6 +234,16 @@ impl Storage {
     /// `pid` has exited, has closed the file of that path, or has made it a backing file.
     pub fn keep(&self, file: Handle, pid: i32) -> io::Result<()> {
         self.on(Operation::Keep, file, pid.into()).map(drop)
+    }
+
+    /// Has the kernel note each write to a file, and each change of its attributes.
+    pub fn watch(&self, file: Handle) -> io::Result<Handle> {
+        self.on(Operation::Watch, file, 0).map(Handle)
+    }
+
+    /// The kinds of event that a [watch](Self::watch) has noted since it was last asked.
+    pub fn events(&self, watch: Handle) -> io::Result<ReadFlags> {
+        self.on(Operation::Events, watch, 0).map(|kinds| ReadFlags::from_bits_retain(kinds as u32))
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.

@@ -8,10 +8,10 @@ use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
 use decant_api::disks::{Expected, Finding, Image};
 use decant_api::proxy::{Copies, Order};
 use decant_api::stream::{Stream, StreamValue};
-use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
+use decant_api::{MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::definition::Stamp;
 use decant_domain::workarounds::interrupts;
-use decant_domain::{Definition, Departure, End, Examined, LIBRARIES, Libvirt, Mover, Purpose};
+use decant_domain::{Definition, Departure, End, Examined, LIBRARIES, Libvirt, Mover};
 use decant_engine::Guest;
 use decant_http::AgentClient;
 use decant_libvirt::{Domain, DomainXml, XmlView, flags};
@@ -121,15 +121,13 @@ impl SetUp<'_> {
                 fits.map_err(refusal)?;
             }
         }
-        self.start(&own, sent, |sent| {
+        self.start(&own, sent, |departure, sent| {
             if order.copies != Copies::None {
-                return self
-                    .mark_callers_disks(MigrationEngine::Decant)
-                    .map(|it| (it.marks, it.images));
+                let Examined { marks, images, .. } = self.mark_callers_disks(departure)?;
+                return Ok((marks, images));
             }
             libvirt.check_same_places(domain, &sent.xml).map_err(refusal)?;
-            let marked = libvirt.mark_disks(domain, None, Purpose::Move);
-            let (disks, marks, mut images) = marked.map_err(refusal)?;
+            let (disks, marks, mut images) = departure.mark_disks().map_err(refusal)?;
             images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
             disks.redirect(&mut images, &sent.xml).map_err(internal)?;
             for image in disks.small_disks(&marks.storage, &images).map_err(internal)? {
@@ -142,25 +140,42 @@ impl SetUp<'_> {
         })
     }
 
-    fn by_stream(&self, stream: &Stream) -> Result<(), StartError> {
-        let Self { libvirt, domain, .. } = self;
-        let Examined { marks, images, is_flattened, .. } =
-            self.mark_callers_disks(MigrationEngine::Libvirt)?;
-        let mut stream = self.complete(stream.clone())?;
-        if is_flattened {
-            stream.flags = stream.flags & !flags::NON_SHARED_INC | flags::NON_SHARED_DISK;
-        }
-        let own = Departure::offer_stream(libvirt, domain, stream);
+    /// The job needs the stream's options, and only the examination under that job settles them. If it
+    /// finds that an overlay must be copied whole, the set-up starts once more.
+    fn by_stream(&self, wanted: &Stream) -> Result<(), StartError> {
+        let mut settled = None;
+        let outcome = self.try_stream(wanted, self.complete(wanted.clone())?, &mut settled);
+        settled.map_or(outcome, |stream| self.try_stream(wanted, stream, &mut None))
+    }
+
+    /// Fails, and leaves in `settled` what the caller's `wanted` stream comes to, unless that is `stream`.
+    fn try_stream(
+        &self,
+        wanted: &Stream,
+        stream: Stream,
+        settled: &mut Option<Stream>,
+    ) -> Result<(), StartError> {
+        let own = Departure::offer_stream(self.libvirt, &self.domain, stream.clone());
         let own = own.map_err(StartError::of_carrier)?;
-        self.start(&own, own.clone(), |_| Ok((marks, images)))
+        self.start(&own, own.clone(), |departure, _| {
+            let Examined { marks, images, is_flattened } = self.mark_callers_disks(departure)?;
+            let mut now = self.complete(wanted.clone())?;
+            if is_flattened {
+                now.flags = now.flags & !flags::NON_SHARED_INC | flags::NON_SHARED_DISK;
+            }
+            if now == stream {
+                return Ok((marks, images));
+            }
+            *settled = Some(now);
+            Err(refusal("they were changed while the move was being set up".into()).into())
+        })
     }
 
     /// Proves the disks where the caller has put them, whatever this host's lists say.
-    fn mark_callers_disks(&self, carrier: MigrationEngine) -> Result<Examined, StartError> {
-        let Self { libvirt, order, domain, .. } = self;
-        let examine = self.examiner()?;
-        let disks = (&order.copies, order.destination_xml.as_deref(), self.definition());
-        Ok(libvirt.mark_for_caller(domain, carrier, disks, examine).map_err(refusal)?)
+    fn mark_callers_disks(&self, departure: &Departure) -> Result<Examined, StartError> {
+        let Order { copies, destination_xml, .. } = self.order;
+        let disks = (copies, destination_xml.as_deref(), self.definition());
+        Ok(departure.mark_for_caller(disks, self.examiner()?).map_err(refusal)?)
     }
 
     /// What has the destination examine images.
@@ -199,13 +214,13 @@ impl SetUp<'_> {
         &self,
         own: &Offer,
         sent: Offer,
-        mark_disks: impl FnOnce(&Offer) -> Result<(Marks, Vec<Image>), StartError>,
+        mark_disks: impl FnOnce(&Departure, &Offer) -> Result<(Marks, Vec<Image>), StartError>,
     ) -> Result<(), StartError> {
         let Self { agent, libvirt, order, domain, file, .. } = self;
         let offer = self.with_callers_definition(sent).map_err(internal)?;
         // Before Begin compares the definition with the one that was offered.
         let stamp = Stamp::of(domain).map_err(internal)?;
-        let departure = Departure::begin(libvirt, own, Some(&order.copies), file)
+        let departure = Departure::begin_for_caller(libvirt, own, &order.copies, file)
             .map_err(StartError::of_carrier)?;
         let start = || {
             if order.arrives_paused {
@@ -214,7 +229,7 @@ impl SetUp<'_> {
             if !order.undefines_source {
                 departure.keep_definition().map_err(internal)?;
             }
-            let (_marks, images) = mark_disks(&offer)?;
+            let (_marks, images) = mark_disks(&departure, &offer)?;
             if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
                 return Err(StartError::cannot_carry("it copies a disk from the network"));
             }

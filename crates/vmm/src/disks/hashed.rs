@@ -1,0 +1,281 @@
+//! A file whose hash a move relies on: a local base, an ISO or a config drive.
+//!
+//! A hash says nothing once someone has written to the file. QEMU's image locks keep out the writers
+//! that honor them. The others are noticed by inotify, or by the file's size and modification time.
+//! That time alone would not do: `cp -p` can leave it as it was, and Nova touches a base whenever it
+//! uses that. The change time would not do either, since libvirt labels each image as QEMU starts.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use rustix::fs::inotify::ReadFlags;
+
+use super::find_image;
+use super::handover::{FORBIDS, READS, RESIZES, WRITES};
+use crate::storage::{Handle, Locked, Stat, Storage};
+
+/// Seconds for reading an image to its end. The controller waits for 120.
+pub const READ_TIMEOUT: &str = "90";
+
+/// A file that has been hashed, and is watched from before that until this is dropped.
+pub struct Hashed {
+    path: PathBuf,
+    /// A helper of its own, which outlasts the proof's markers.
+    storage: Storage,
+    file: Handle,
+    stat: Stat,
+    /// The open file that has the image's locks, if any were taken.
+    locks: Option<Handle>,
+    /// `None` on a host that has run out of inotify's instances.
+    watch: Option<Handle>,
+    sha256: String,
+    history: Mutex<History>,
+}
+
+/// What is known of a file since its contents were last known to have their hash.
+#[derive(Clone, Copy, Debug)]
+struct History {
+    then: Stamp,
+    events: ReadFlags,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Stamp {
+    bytes: u64,
+    modified: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Change {
+    None,
+    /// Someone has set the file's attributes, which accounts for its new time.
+    Touched,
+    Written,
+}
+
+impl History {
+    fn change(self, now: Stamp) -> Change {
+        if self.events.intersects(ReadFlags::MODIFY | ReadFlags::QUEUE_OVERFLOW) {
+            Change::Written
+        } else if now == self.then {
+            Change::None
+        } else if now.bytes == self.then.bytes && self.events.contains(ReadFlags::ATTRIB) {
+            Change::Touched
+        } else {
+            // inotify tells of no write through a mapping or by Linux's AIO.
+            Change::Written
+        }
+    }
+}
+
+impl Stamp {
+    fn of(storage: &Storage, file: Handle) -> io::Result<Self> {
+        let Stat { bytes, modified, .. } = storage.cached_stat(file)?;
+        Ok(Self { bytes, modified })
+    }
+}
+
+impl Hashed {
+    /// Hashes a file with no lock. On a source, the guest's own QEMU has those.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        Self::new(path, |_, _| Ok(None))
+    }
+
+    /// Hashes a file under the locks that QEMU takes on a backing file. Fails if a writer has it.
+    pub fn read_locked(path: &Path) -> io::Result<Self> {
+        Self::new(path, forbid_writes)
+    }
+
+    fn new(
+        path: &Path,
+        lock: impl FnOnce(&Storage, Handle) -> io::Result<Option<Handle>>,
+    ) -> io::Result<Self> {
+        let storage = Storage::spawn()?;
+        let (file, stat) = find_image(&storage, path)?;
+        let locks = lock(&storage, file)?;
+        let watch = if_supported(storage.watch(file))?;
+        let history = History { then: Stamp::of(&storage, file)?, events: ReadFlags::empty() };
+        let (sha256, history) = (sha256(&storage, file)?, history.into());
+        Ok(Self { path: path.into(), storage, file, stat, locks, watch, sha256, history })
+    }
+
+    /// The SHA-256 of the whole file, in hexadecimal.
+    pub fn sha256(&self) -> &str {
+        &self.sha256
+    }
+
+    /// The file that was hashed.
+    pub fn stat(&self) -> &Stat {
+        &self.stat
+    }
+
+    /// Leaves the locks with a process that outlives the agent, until the QEMU with that `pid` has
+    /// taken its own or has ended. A QEMU that waits for a guest forbids nothing yet.
+    pub fn hold_for(&self, pid: i32) -> io::Result<()> {
+        self.locks.map_or(Ok(()), |locks| self.storage.keep(locks, pid))
+    }
+
+    /// Fails unless the file still has its hash. It reads the file again if anything is in doubt.
+    pub fn confirm(&self) -> Result<(), String> {
+        let has_its_hash = || {
+            let mut history = self.history.lock();
+            let (change, now) = self.look(&mut history)?;
+            let is_sure = change == Change::None && self.watch.is_some();
+            if !is_sure && sha256(&self.storage, self.file)? != self.sha256 {
+                return Ok(false);
+            }
+            *history = History { then: now, events: ReadFlags::empty() };
+            Ok(true)
+        };
+        self.explain(has_its_hash())
+    }
+
+    /// Fails if the file has been written to. It reads nothing, so a paused guest can wait for it.
+    pub fn check(&self) -> Result<(), String> {
+        self.explain(
+            self.look(&mut self.history.lock()).map(|(change, _)| change != Change::Written),
+        )
+    }
+
+    /// The kernel sets a file's time before it tells of that, so the time is read first.
+    fn look(&self, history: &mut History) -> io::Result<(Change, Stamp)> {
+        let now = Stamp::of(&self.storage, self.file)?;
+        if let Some(watch) = self.watch {
+            history.events |= self.storage.events(watch)?;
+        }
+        Ok((history.change(now), now))
+    }
+
+    fn explain(&self, is_unchanged: io::Result<bool>) -> Result<(), String> {
+        let path = self.path.display();
+        match is_unchanged {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(format!(
+                "`{path}` was written to after it had been compared; give both hosts the same \
+                 file, and try again"
+            )),
+            Err(error) => Err(format!("cannot use `{path}`: {error}")),
+        }
+    }
+}
+
+/// As QEMU does, it takes its own locks before it looks for another's, so one of the two gives way.
+fn forbid_writes(storage: &Storage, file: Handle) -> io::Result<Option<Handle>> {
+    let open = storage.open(file, OFlags::RDONLY)?;
+    let bytes = [READS, FORBIDS + WRITES, FORBIDS + RESIZES];
+    if if_supported(bytes.into_iter().try_for_each(|byte| storage.lock(open, byte)))?.is_none() {
+        return Ok(None);
+    }
+    for byte in [WRITES, RESIZES] {
+        if storage.test_lock(open, byte)? != Locked::No {
+            return Err(io::Error::other("another process has it open for writing"));
+        }
+    }
+    Ok(Some(open))
+}
+
+/// Locks and inotify each stand in for the other, but storage that hangs ends the proof.
+fn if_supported<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
+}
+
+pub(super) fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
+    let mut command = Command::new("timeout");
+    command.args([READ_TIMEOUT, "sha256sum", &storage.link_to(file)]).stdin(Stdio::null());
+    let output = command.output()?;
+    match (output.status.code(), output.stdout.get(..64)) {
+        (Some(0), Some(hash)) => Ok(String::from_utf8_lossy(hash).into()),
+        (Some(124), _) => Err(io::Error::other("it is too big to compare; use a shared one")),
+        _ => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{File, FileTimes};
+    use std::io::{BufRead, BufReader, Write};
+    use std::os::unix::fs::FileExt;
+    use std::time::{Duration, SystemTime};
+
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    fn base() -> NamedTempFile {
+        let base = NamedTempFile::new().unwrap();
+        base.as_file().set_len(4096).unwrap();
+        set_times(base.as_file(), 1);
+        base
+    }
+
+    fn set_times(file: &File, seconds: u64) {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        file.set_times(FileTimes::new().set_accessed(time).set_modified(time)).unwrap();
+    }
+
+    fn qemu_io(image: &Path) -> Command {
+        let mut command = Command::new("qemu-io");
+        command.args(["-f", "raw"]).arg(image).stdout(Stdio::piped()).stderr(Stdio::null());
+        command
+    }
+
+    #[test]
+    fn locks_refuse_a_later_writer() {
+        let base = base();
+        let can_write = || qemu_io(base.path()).args(["-c", "write 0 1"]).status().unwrap();
+        let _unlocked = Hashed::read(base.path()).unwrap();
+        assert!(can_write().success());
+        let locked = Hashed::read_locked(base.path()).unwrap();
+        assert!(!can_write().success());
+        locked.check().unwrap();
+    }
+
+    #[test]
+    fn an_earlier_writer_is_found() {
+        let base = base();
+        let mut writer = qemu_io(base.path()).stdin(Stdio::piped()).spawn().unwrap();
+        writer.stdin.as_ref().unwrap().write_all(b"length\n").unwrap();
+        BufReader::new(writer.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        let refusal = Hashed::read_locked(base.path()).err();
+        writer.wait().unwrap();
+        assert!(refusal.unwrap().to_string().contains("open for writing"));
+    }
+
+    #[test]
+    fn a_write_that_restores_the_time_is_noticed() {
+        let base = base();
+        let hashed = Hashed::read_locked(base.path()).unwrap();
+        base.as_file().write_all_at(b"new", 0).unwrap();
+        set_times(base.as_file(), 1);
+        for _ in 0..2 {
+            assert!(hashed.check().is_err() && hashed.confirm().is_err());
+        }
+    }
+
+    #[test]
+    fn a_touch_or_the_same_bytes_change_nothing() {
+        let base = base();
+        let hashed = Hashed::read(base.path()).unwrap();
+        set_times(base.as_file(), 2);
+        hashed.check().unwrap();
+        base.as_file().write_all_at(&[0], 0).unwrap();
+        hashed.confirm().and_then(|()| hashed.check()).unwrap();
+    }
+
+    #[test]
+    fn a_new_time_with_no_event_is_a_write() {
+        let then = Stamp { bytes: 1, modified: 1 };
+        let change = |events, now| History { then, events }.change(now);
+        let (later, longer) = (Stamp { modified: 2, ..then }, Stamp { bytes: 2, ..then });
+        assert_eq!(change(ReadFlags::empty(), later), Change::Written);
+        assert_eq!(change(ReadFlags::ATTRIB, later), Change::Touched);
+        assert_eq!(change(ReadFlags::ATTRIB, longer), Change::Written);
+        assert_eq!(change(ReadFlags::ATTRIB, then), Change::None);
+    }
+}
