@@ -65,7 +65,10 @@ for round in $(seq "$2"); do
     for vm in $vms; do decant vm destroy $vm >/dev/null; done; sleep 1
     [[ $vms != *linux* ]] || qemu-img check -q "$W/vms/disk" || [ $? = 3 ] || bug "the image is corrupt"
     left=$(find "$W"/?/memory "$W"/?/state/vms -mindepth 1 -maxdepth 1 ! -name '*.lock'); [ -z "$left" ] || echo "left behind: $left"
-    for daemon in a b c; do stop $daemon; done; agent a "$OLD"; agent b "$OLD"; controller
+    for daemon in a b c; do stop $daemon; done
+    # The old controller cannot open the new one's store, so the agents must forget its term too.
+    rm -f "$W/store" "$W"/[ab].term "$W"/[ab]/state/term; agent a "$OLD"; agent b "$OLD"; controller "$OLD"
+    for h in a:2 b:3; do within 20 decant host add ${h%:*} 127.0.0.${h#*:}:7401 &>/dev/null; done
     within 20 hosts_answer || bug "the old release does not start again: $(tail -qn1 "$W"/?.log)"
 done
 echo "moves, by exit status: $(cut -d" " -f3 "$W/moves" | sort | uniq -c | xargs)"; echo "replaced at: $(cut -d' ' -f2 "$W/steps" | sort | uniq -c | xargs)"
