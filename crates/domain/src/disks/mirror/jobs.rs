@@ -47,6 +47,12 @@ impl Manner {
     }
 }
 
+/// Whether the guest's writes may be made to wait for their copies. In that mode the QEMUs listed here
+/// abort at a zero write inside one chunk. See `journal/bug-dk1-zero-write-aborts-qemu.md`.
+pub fn may_block_writes(version: Version) -> bool {
+    !matches!(version, (10, 1, ..5) | (10, 2, ..2))
+}
+
 /// A domain's monitor.
 pub struct Jobs<'a>(pub &'a mut Connection, pub &'a Domain);
 
@@ -200,5 +206,15 @@ mod tests {
             assert_eq!((choose(older, "qcow2"), choose(older, "raw").1), ((false, false), true));
         }
         assert_eq!(choose((10, 1, 4), "qcow2"), (false, true));
+    }
+
+    #[test]
+    fn dk1_no_blocked_writes_where_qemu_would_abort() {
+        for aborts in [(10, 1, 0), (10, 1, 4), (10, 2, 0), (10, 2, 1)] {
+            assert!(!may_block_writes(aborts), "{aborts:?}");
+        }
+        for sound in [(8, 2, 2), (10, 0, 13), (10, 1, 5), (10, 2, 2), (11, 0, 0)] {
+            assert!(may_block_writes(sound), "{sound:?}");
+        }
     }
 }

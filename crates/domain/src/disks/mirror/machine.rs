@@ -75,7 +75,8 @@ pub enum Failure {
     Stalled(Duration),
     #[error(
         "the guest writes to them faster than they are copied; allow throttling, which needs \
-         QEMU 8.2 for disks, or more bandwidth, or say `virsh suspend` during the move, and `resume` after it"
+         QEMU 8.2 for disks (in 10.1 and 10.2, at least 10.1.5 and 10.2.2), or more bandwidth, or say \
+         `virsh suspend` during the move, and `resume` after it"
     )]
     Outpaced,
 }
@@ -144,7 +145,7 @@ impl Machine {
         self.decide(jobs, gap, limits).inspect_err(|it| self.failure = Some(it.clone()))
     }
 
-    /// QEMU has refused [`Command::BlockWrites`].
+    /// QEMU has refused [`Command::BlockWrites`], or must not be given it.
     pub fn on_unblockable(&mut self) {
         self.writes = Writes::Unblockable;
     }

@@ -146,10 +146,14 @@ impl Mirror {
             for (index, (node, manner)) in sources.iter().enumerate() {
                 jobs.start((index, node), *manner, rate.map(|it| it / sources.len() as u64))?;
             }
-            Ok::<_, decant_libvirt::Error>(())
+            Ok::<_, decant_libvirt::Error>(version)
         };
-        start().map_err(|it| failed(&explain(&it)))?;
-        let running = Running { monitor, machine: Machine::default(), asked_at: Instant::now() };
+        let version = start().map_err(|it| failed(&explain(&it)))?;
+        let mut machine = Machine::default();
+        if !jobs::may_block_writes(version) {
+            machine.on_unblockable();
+        }
+        let running = Running { monitor, machine, asked_at: Instant::now() };
         *state = State::Running(running.into());
         Ok(())
     }
