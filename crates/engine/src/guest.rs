@@ -95,7 +95,18 @@ impl Guest {
 
     /// The cause to report for an error. If the guest is dead, that is the cause.
     pub(crate) fn cause_of(&self, error: Error) -> Cause {
-        if self.vmm.is_alive() { error.into() } else { self.cause_of_exit() }
+        match self.vmm.is_alive() {
+            true => self.interruption().unwrap_or_else(|| error.into()),
+            false => self.cause_of_exit(),
+        }
+    }
+
+    /// The cause of [`Vmm::interruption`].
+    pub(crate) fn interruption(&self) -> Option<Cause> {
+        self.vmm.interruption().map(|interruption| match interruption {
+            decant_vmm::Interruption::Abort => Cause::Cancelled,
+            decant_vmm::Interruption::Guest(how) => Cause::Host(how),
+        })
     }
 
     /// The cause to report once the VMM has exited.

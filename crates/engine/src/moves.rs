@@ -417,11 +417,14 @@ impl Move {
         }
     }
 
-    /// Notes that the guest has shut itself down, and gives that as a cause.
-    pub(crate) fn note_shutdown(&self) -> Cause {
-        const WORDS: &str = "the guest shut down during the move";
-        self.warn(WarningKind::GuestShutDown, WORDS);
-        Cause::GuestEnded(WORDS.into())
+    /// Notes that the guest has shut down, or that its owner has ended it, and gives that as a cause.
+    pub(crate) fn note_shutdown(&self, guest: &Guest) -> Cause {
+        let words = match guest.vmm.was_destroyed() {
+            true => "someone destroyed the domain during the move",
+            false => "the guest shut down during the move",
+        };
+        self.warn(WarningKind::GuestShutDown, words);
+        Cause::GuestEnded(words.into())
     }
 
     pub(crate) fn warn(&self, kind: WarningKind, message: &str) {

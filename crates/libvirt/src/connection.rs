@@ -14,6 +14,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use crate::message::{Message, Procedure};
+use crate::qemu_events::{QEMU_EVENT, QemuEvent};
 use crate::xdr::{Decoder, Encoder};
 use crate::{Domain, Error, Lifecycle, Uuid};
 
@@ -23,6 +24,8 @@ const AUTH_LIST: Procedure = Procedure::remote(66);
 const AUTH_POLKIT: Procedure = Procedure::remote(70);
 const LIFECYCLE_EVENT: Procedure = Procedure::remote(318);
 const POLKIT: u32 = 2;
+/// `VIR_DOMAIN_EVENT_STOPPED`, with the detail `DESTROYED`.
+const DESTROYED: (u32, u32) = (5, 1);
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -44,6 +47,8 @@ pub struct Connection {
     named: BTreeSet<String>,
     followed: Option<Uuid>,
     history: Vec<Lifecycle>,
+    was_destroyed: bool,
+    qemu_events: Vec<QemuEvent>,
 }
 
 /// A call whose reply has yet to be read.
@@ -86,6 +91,8 @@ impl Connection {
             named: BTreeSet::new(),
             followed: None,
             history: Vec::new(),
+            was_destroyed: false,
+            qemu_events: Vec::new(),
         };
         this.set_timeout(Some(timeout))?;
         Ok(this)
@@ -139,6 +146,16 @@ impl Connection {
     /// Gives the [history](Self::history), and begins it anew.
     pub fn take_history(&mut self) -> Vec<Lifecycle> {
         std::mem::take(&mut self.history)
+    }
+
+    /// Whether the first [end](Lifecycle::Ended) in that history was a Destroy call's.
+    pub fn was_destroyed(&self) -> bool {
+        self.was_destroyed
+    }
+
+    /// The [subscribed](Self::subscribe_to_qemu) events that have been read since the last call.
+    pub fn take_qemu_events(&mut self) -> Vec<QemuEvent> {
+        std::mem::take(&mut self.qemu_events)
     }
 
     /// Makes a call, and returns the body of its reply.
@@ -233,8 +250,14 @@ impl Connection {
             let mut body = Decoder::new(&message.body);
             let (_callback, domain) = (body.u32()?, Domain::decode(&mut body)?);
             if self.followed == Some(domain.uuid) {
-                self.history.push(Lifecycle::of(body.u32()?, body.u32()?));
+                let (event, detail) = (body.u32()?, body.u32()?);
+                self.was_destroyed |=
+                    (event, detail) == DESTROYED && !self.history.contains(&Lifecycle::Ended);
+                self.history.push(Lifecycle::of(event, detail));
             }
+        }
+        if (message.kind, message.procedure) == (Message::EVENT, QEMU_EVENT) {
+            self.qemu_events.push(QemuEvent::decode(&message)?);
         }
         Ok(message)
     }

@@ -136,6 +136,14 @@ impl<'a> DomainXml<'a> {
         self.text("on_reboot").is_ok_and(|it| it == "destroy")
     }
 
+    /// The model and the action of each watchdog.
+    pub fn watchdogs(&self) -> impl Iterator<Item = (String, String)> {
+        self.all("devices/watchdog").map(|watchdog| {
+            let model = watchdog.attribute("model").unwrap_or_default();
+            (model.into(), watchdog.attribute("action").unwrap_or("reset").into())
+        })
+    }
+
     /// The program that runs it.
     pub fn emulator(&self) -> Result<String, Error> {
         self.text("devices/emulator")

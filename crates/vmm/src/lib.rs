@@ -77,6 +77,15 @@ impl Error {
     }
 }
 
+/// Why a source must give its move up, though its guest lives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    /// Someone has aborted the move through the VMM's own manager.
+    Abort,
+    /// The guest has stopped itself, for that manager to act. The text says how.
+    Guest(String),
+}
+
 /// Where a VMM keeps its guest's RAM.
 #[derive(Clone, Copy, Debug)]
 pub struct Attachment<'a> {
@@ -170,9 +179,20 @@ pub trait Vmm: Send + Sync {
         Ok(())
     }
 
-    /// Whether the guest has powered itself off, and the process has ended or is ending for that.
+    /// Whether the process has ended, or is ending, by no fault: the guest has powered itself off, say,
+    /// or [was destroyed](Self::was_destroyed).
     fn has_shut_down(&self) -> bool {
         false
+    }
+
+    /// Once it [has shut down](Self::has_shut_down): whether its owner has pulled the plug.
+    fn was_destroyed(&self) -> bool {
+        false
+    }
+
+    /// On a source, before the commit: why the move must end. It is final, and never blocks.
+    fn interruption(&self) -> Option<Interruption> {
+        None
     }
 
     /// Why the adapter has ended the process, if it has. It never blocks.

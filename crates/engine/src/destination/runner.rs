@@ -208,7 +208,7 @@ impl Runner {
                     if !guest.vmm.never_ran() && guest.vmm.has_shut_down() {
                         match guest.vmm.why_ended() {
                             Some(why) => this.warn(decant_api::WarningKind::GuestShutDown, &why),
-                            None => drop(this.note_shutdown()),
+                            None => drop(this.note_shutdown(guest)),
                         }
                         return this.define(guest, || true).map(Input::ShutDown);
                     }

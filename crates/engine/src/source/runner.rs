@@ -201,6 +201,7 @@ impl Runner {
     /// stood still.
     fn commit(&mut self) -> Result<(), Cause> {
         if std::mem::take(&mut self.is_before_commit) {
+            self.guest.as_ref().and_then(Guest::interruption).map_or(Ok(()), Err)?;
             self.check_memory()?;
         }
         let (Some(_), Some(guest)) = (&self.guard, &self.guest) else { return Ok(()) };
@@ -251,7 +252,7 @@ impl Runner {
                     && let (Some(failure), Some(guest)) = (&mut status.failure, &self.guest)
                     && guest.vmm.has_shut_down()
                 {
-                    *failure = (VmOutcome::Stayed, this.note_shutdown());
+                    *failure = (VmOutcome::Stayed, this.note_shutdown(guest));
                 }
                 self.publisher.publish(status, self.outbox.as_deref());
             }
@@ -521,6 +522,11 @@ impl Runner {
         ];
         let (mut locked, now) = (self.machine.lock(), Instant::now());
         inputs.into_iter().flatten().for_each(|input| locked.source.handle(input, now));
+        if !locked.source.status().is_committed
+            && let Some(cause) = self.guest.as_ref().and_then(Guest::interruption)
+        {
+            locked.source.handle(Input::Failed(cause), now);
+        }
         locked.read_traffic(now);
         locked.source.on_readings(&readings, now);
         let doubts_answers = locked.source.pool().is_some_and(|pool| pool.doubts_answers(now));
