@@ -3,12 +3,10 @@
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and would store it as it ends.
 # So the guest must not run on b. It must go on at a, with its data and its bitmap.
 #   late       the bitmap is made after the proof
-#   passed-on  the proxy would leave the move to libvirt, and must refuse it
 export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
-[ ${#PASSED_ON[@]} = 0 ] || COMMON+=$'\n'$PROXY
 host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 mkdir "$W/server" "$W/shared/unlocked"; image=$W/server/disk
@@ -20,11 +18,6 @@ done
 guest() { v $1 qemu-monitor-command --hmp web "qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend \"$2\"" >/dev/null || fail "$2"; }
 boot a web "<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 guest a 'write 8M 64k'
-if [ ${#PASSED_ON[@]} != 0 ]; then
-    by_proxy web --unsafe
-    { grep -q 'no lock that both hosts see' "$W/outcome" && runs a web; } || bug "libvirt may move it, and a's copy then write its image"
-    fine "the call is refused"
-fi
 fleet a b; await 60 listed web || fail "web is not listed"
 # The job, which keeps the resume from QEMU, is lost only with libvirtd.
 add='{"execute":"block-dirty-bitmap-add","arguments":{"node":"libvirt-1-format","name":"one","persistent":true}}'

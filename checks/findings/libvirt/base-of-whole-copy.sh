@@ -1,5 +1,5 @@
 #!/bin/bash
-# base-of-whole-copy.sh header|server [passed-on]: a move through the proxy copies web's disk whole. On b, the copy must not get
+# base-of-whole-copy.sh header|server: a move through the proxy copies web's disk whole. On b, the copy must not get
 # another disk for its backing file, which a later commit would overwrite.
 #   header  b has a file at the copy's place already, whose header names db's disk
 #   server  web's XML lists a base that a daemon on its own host serves. b's daemon at that address serves db's disk

@@ -1,6 +1,6 @@
 #!/bin/bash
-# network-double.sh raw|qcow2|idle|old-source [passed-on]: b's connections are sent to a clone of the guest's disk, which the guest has written to since.
-# It must not move. In a call that is passed on, it must once they are not.
+# network-double.sh raw|qcow2|idle|old-source: b's connections are sent to a clone of the guest's disk, which the guest has written to since.
+# It must not move.
 #   idle        the guest has written only before the move, and once more higher up
 #   old-source  a has 0.2.0
 export TRUST=1
@@ -8,7 +8,6 @@ export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # shellcheck source=checks/findings/libvirt/lib/nbd.sh
 . "$LIB/nbd.sh"
-[ ${#PASSED_ON[@]} = 0 ] || COMMON=$PROXY
 host a; host b; format=raw; [ "$1" != qcow2 ] || format=qcow2; [ "$1" != old-source ] || use_last_release a
 qemu-img create -qf $format "$W/web" 16M; truncate -s 64M "$W/web"; exports 10.9.0.1 web
 ip addr add 10.9.0.9/24 dev lan; mkdir "$W/clones"; cp "$W/web" "$W/clones"; W=$W/clones exports 10.9.0.9 web
@@ -22,12 +21,7 @@ else
     FILL="D 16" boot a web "$(nbd_disk vda web | sed s/raw/$format/)"; has_its_disk a web
 fi
 await 60 eval "! cmp $W/web $W/clones/web" || fail "the guest has written nothing"
-if [ ${#PASSED_ON[@]} = 0 ]; then fleet a b; migrate web b; else by_proxy web; fi
+fleet a b; migrate web b
 ! runs b web || bug "the clone has passed for the guest's disk"
 grep -q 'holds other data' "$W/outcome" || fail "it has stayed for another reason"
-[ ${#PASSED_ON[@]} != 0 ] || fine "the move is refused"
-has_its_disk a web; on b nft flush ruleset
-on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p "${PASSED_ON[@]}" web qemu+tcp://b/system
-runs b web || bug "the guest does not move onto its own disk"
-has_its_disk b web
-fine "only its own disk will do"
+fine "the move is refused"

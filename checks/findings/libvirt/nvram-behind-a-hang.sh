@@ -14,7 +14,7 @@ echo "web's keys" | dd of="$W/b$vars" bs=1k seek=200 conv=notrunc status=none; b
 fleet a b; [ "$1" = control ] || touch "$W/image.hang-all"
 if [ "$1" = proxy ]; then
     daemon a proxy decant proxy --config "$W/a/agent.toml"; await 120 grep -q ' is up' "$W/a-proxy.log" || fail "the proxy is not up"
-    on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p "${PASSED_ON[@]}" old qemu+tcp://b/system
+    on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p old qemu+tcp://b/system
 else
     migrate old b
 fi

@@ -21,7 +21,6 @@ fi
 if [ "$1" = control ]; then
     await 120 runs b old || bug "a domain with variables of its own does not move"
 else
-    cause='belongs to .web.'; [ ${#PASSED_ON[@]} = 0 ] || cause+='|could lose its UEFI variables'
-    grep -Eq "$cause" "$W/outcome" || bug "nothing says why it cannot move"
+    grep -q 'belongs to .web.' "$W/outcome" || bug "nothing says why it cannot move"
 fi
 fine "web has its variables"

@@ -13,10 +13,9 @@ v a dumpxml --migratable web | sed "s,$old,$([ -n "$own" ] || echo $new)," >"$W/
 [ "$1" != control ] || more=(--persistent-xml "$W/there.xml")
 start_agent a; start_agent b; daemon a proxy decant proxy --config "$W/a/agent.toml"
 for it in a-agent b-agent a-proxy; do await 120 grep -q ' is up' "$W/$it.log" || fail "$it is not up"; done
-on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p "${PASSED_ON[@]}" --persistent --undefinesource \
+on a timeout 180 virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p --persistent --undefinesource \
     --xml "$W/there.xml" "${more[@]}" web qemu+tcp://b/system 2>&1 | tee "$W/outcome"
-cause=persistent-xml; [ ${#PASSED_ON[@]} = 0 ] || cause+='|could lose its UEFI variables'
-runs b web || { [ "$1" != control ] && grep -Eq "$cause" "$W/outcome" && fine "it is refused"; fail "it stayed for another reason"; }
+runs b web || { [ "$1" != control ] && grep -q persistent-xml "$W/outcome" && fine "it is refused"; fail "it stayed for another reason"; }
 await 60 grep -q "web's keys" "$W/b$new" || fail "the variables have not arrived"
 v b destroy web >/dev/null && v b start web >/dev/null || fail "its next start"
 grep -q "web's keys" "$W/b$(v b dumpxml web | sed -n 's,.*>\(.*\)</nvram>,\1,p')" || bug "at its next start the guest has blank UEFI variables"

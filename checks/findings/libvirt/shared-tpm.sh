@@ -4,12 +4,10 @@
 #   source killed  as that, but a refused resume has loaded a bitmap on storage that shares no locks
 #   proxy        b's libvirtd dies in precopy, where b has a proxy and virsh orders the move
 #   proxy late   no fault, but b's agent is slow, and Finish defines the domain first. That definition must stay
-#   proxy unseen as `proxy`, for a call that a's proxy would pass on, and b's agent dies just before Prepare
 export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # The overlays of `killed` share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
-[ "$2" != unseen ] || TABLE="socket = '$W/a.sock'"$'\n'$PROXY
 host a; TABLE="socket = '$W/b.sock'"
 [ "$1" != proxy ] || TABLE+=$'\n'"proxy_socket = '/run/proxy.sock'"
 host b
@@ -28,7 +26,6 @@ if [ "$2" = killed ]; then
     on a qemu-img bitmap --add "$image" one; truncate -s 32M "$image"
     disk="<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
 fi
-[ "$2" != unseen ] || { python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" append "<devices>$TPM</devices>" & }
 FILL=100 boot a web "$disk" "<iothreads>1</iothreads>$BY_LIBVIRT"; v a undefine web >/dev/null || fail undefine
 fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$2" = late ]; then
@@ -37,18 +34,6 @@ if [ "$2" = late ]; then
     await 60 eval 'rm -f "$W/asked"; listed web "b .*running" && [ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || bug "b never clears up"
     grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || bug "the domain has lost its definition"
     fine "it has kept its definition"
-elif [ "$2" = unseen ]; then
-    loser=b winner=a; touch "$W/ready"
-    nsenter -t "${INIT[b]}" -n python3 "$LIB/relay.py" 10.9.0.3:16510 127.0.0.1:16509 run 303 "$W/ready" "kill -9 ${AGENT[b]}" &
-    daemon a proxy decant proxy --config "$W/a/agent.toml"
-    await 60 bash -c ': </dev/tcp/10.9.0.3/16510' && await 120 grep -q ' is up' "$W/a-proxy.log" || fail "no relay, or no proxy"
-    on a virsh -q -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate web --live --p2p --listen-address 0.0.0.0 --bandwidth 1 \
-        qemu+tcp://b:16510/system tcp://b >"$W/outcome" 2>&1 &
-    await 120 eval '[ -s "$W/outcome" ] || [ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
-    if [ -s "$W/outcome" ]; then
-        await 10 grep -q 'could lose the state of its TPM' "$W/outcome" && runs a web || fail "it stayed for another reason: $(cat "$W/outcome")"
-        fine "it is refused before b has a QEMU"
-    fi
 elif [ "$1" = source ]; then
     loser=a winner=b
     decant vm migrate web --to b --no-wait && await 120 test -e "$W/struck" || fail "no commit"

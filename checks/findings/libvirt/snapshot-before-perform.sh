@@ -1,19 +1,19 @@
 #!/bin/bash
-# The proxy passes on a peer-to-peer call with no XML of the caller's. A disk snapshot, as a
-# backup takes, gets libvirt's job just before that call does. The guest then writes. Wherever it runs afterwards, it must read that write.
+# The proxy's caller moves a domain by QEMU's stream. A disk snapshot, as a backup takes, is asked for just before the move's first Begin.
+# The guest then writes. Wherever it runs afterwards, it must read that write.
 # shellcheck disable=SC1091
 . "$(dirname "$0")/lib/hosts.sh"
 TABLE="$PROXY
 socket = '$W/relay.sock'" host a; TABLE=$PROXY host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
-boot a web "$(disk /srv/vms/web.qcow2)"
+boot a web "$(disk /srv/vms/web.qcow2)" "$BY_LIBVIRT"
 io='qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend'
 cat >"$W/backup" <<END
 virsh -q snapshot-create-as web --disk-only --no-metadata --diskspec vda,file=/srv/vms/top.qcow2 &&
     virsh -q qemu-monitor-command --hmp web '$io "write -f -P 0x55 0 1M"' && touch $W/written
 END
-echo "305: nsenter -t ${INIT[a]} -m sh $W/backup" >"$W/steps"
-by_proxy web --listen-address 0.0.0.0
+echo "302: nsenter -t ${INIT[a]} -m sh $W/backup" >"$W/steps"
+by_proxy web
 [ -e "$W/written" ] || fail "no snapshot"
 now=a; ! runs b web || now=b
 await 60 runs $now web || fail "it runs nowhere"

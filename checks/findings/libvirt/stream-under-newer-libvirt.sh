@@ -1,5 +1,5 @@
 #!/bin/bash
-# stream-under-newer-libvirt.sh drain|proxy [passed-on]: QEMU's stream, under a libvirt whose Begin activates every block node.
+# stream-under-newer-libvirt.sh drain|proxy: QEMU's stream, under a libvirt whose Begin activates every block node.
 export SUITE=forky
 export TRUST=1
 # shellcheck source=/dev/null

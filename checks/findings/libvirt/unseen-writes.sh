@@ -1,27 +1,19 @@
 #!/bin/bash
-# unseen-writes.sh [carried] [by-stream|passed-on]: b takes a shared disk that has a checkpoint, and loses power once that has been written to.
+# unseen-writes.sh [carried] [by-stream]: b takes a shared disk that has a checkpoint, and loses power once that has been written to.
 # An operator resumes a's held copy. A backup from the checkpoint must be possible, and must have that write.
 # With `carried` it runs libvirt 12, whose stream carries the bitmap.
 [ "$1" != carried ] || export SUITE=forky
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
-[ ${#PASSED_ON[@]} = 0 ] || COMMON=$PROXY
 host a; TABLE="socket = '$W/b.sock'" host b; image=/srv/vms/web.qcow2
 python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" hold 28 "$W/resumed" 2>/dev/null & disown
 boot a web "$(disk $image)"
 v a checkpoint-create-as web monday >/dev/null || fail "the checkpoint"
-if [ ${#PASSED_ON[@]} = 0 ]; then
-    fleet a b; resolve=(decant vm resolve web --resume)
-    { await 60 listed web && await 30 decant vm migrate web --to b --postcopy never --no-wait; } || fail "no move"
-else
-    python3 "$LIB/relay.py" 10.9.0.1:16509 "${ADDRESS[b]}:16509" hold 306 "$W/resumed" 2>/dev/null & relay=$!; disown
-    start_proxy; resolve=(on a decant vm resolve web --resume "--local=$W/a/agent.toml")
-    await 60 v a -c qemu+tcp://10.9.0.1/system list || fail "no relay"
-    v a -c 'qemu+unix:///system?socket=/run/proxy.sock' migrate --live --p2p "${PASSED_ON[@]}" --migrateuri tcp://b web qemu+tcp://10.9.0.1/system &
-fi
+fleet a b; resolve=(decant vm resolve web --resume)
+{ await 60 listed web && await 30 decant vm migrate web --to b --postcopy never --no-wait; } || fail "no move"
 await 60 test -e "$W/resumed" || fail "it does not run on b"
 v b qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write -f 8M 1M"' >/dev/null || fail "the write"
-power_off b; [ -z "$relay" ] || end "$relay"; power_on b; on a ip neighbour flush all; ip neighbour flush all; start_agent b
+power_off b; power_on b; on a ip neighbour flush all; ip neighbour flush all; start_agent b
 { await 90 "${resolve[@]}" && await 60 runs a web; } || fail "it does not run on a again"
 await 30 eval "v a qemu-monitor-command web query-named-block-nodes >$W/nodes && ! grep -q decant- $W/nodes" || bug "it keeps a bitmap or a node of decant's"
 v a destroy --graceful web >/dev/null || fail "the stop"

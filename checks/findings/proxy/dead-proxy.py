@@ -1,26 +1,27 @@
 #!/usr/bin/env -S python3 -B
 """The proxy dies for good after the commit, and Nova must record the destination all the same.
 
-First with a poll under way, and an agent that was restarted during the move. Then in a move that is left to libvirt.
-In a last one of those, libvirtd is restarted instead. With `both`, the agent is down when the proxy dies.
+First with a poll under way, and an agent that was restarted during the move. With `both`, the agent is down when the proxy dies.
 With `child`, the proxy's stand-by has died before it. With `all`, both hold.
-With `stream`, QEMU's stream makes the last two moves. With `twice`, whoever has taken the proxy's place answers the open poll, and then dies too."""
+With `stream`, QEMU's stream makes two moves, and in the second libvirtd is restarted instead.
+With `twice`, whoever has taken the proxy's place answers the open poll, and then dies too."""
 from rig import *
 
 BOTH, CHILD = ({"all", it} & set(sys.argv) for it in ("both", "child"))
 TWICE = "twice" in sys.argv
 
 def test():
-    a, b, wrong = Host("a", mbit=100), Host("b"), []
+    a, b, wrong = Host("a", mbit=100), Host("b", agent=False), []
+    finish = b.gate_finish()
     for vm, disk_more in ("one", ""), ("two", "<shareable/>"), ("three", "<shareable/>"):
-        if vm != "one" and (BOTH or CHILD or TWICE) or vm == "one" and WAY == "stream":
+        if (vm == "one") == (WAY == "stream"):
             continue
         a.boot_guest(vm, mib=64, disk_more=disk_more)
-        nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"), **PASSING_ON if vm != "one" and WAY != "stream" else {})
+        nova = Nova(a.connect().domain(vm), "b", NOVA | POSTCOPY * (vm == "one"))
         if vm != "one":
             nova.await_precopy()
-            b.signal("libvirtd", signal.SIGSTOP)
-            WAY == "stream" and wait(lambda: a.phase(vm).startswith("postcopy"), 25, "the commit")
+            finish.clear()
+            wait(lambda: a.phase(vm).startswith("postcopy"), 25, "the commit")
             wait(lambda: "postmigrate" in a.virsh(f"qemu-monitor-command {vm} query-status"), 25, "Finish")
         else:
             nova.await_postcopy(b, vm)
@@ -45,7 +46,7 @@ def test():
             os.kill(server, signal.SIGKILL)
             a.signal("libvirtd", signal.SIGCONT)
             server == a.daemons["agent"].pid and (a.kill("agent"), a.start("agent"))
-        [it.signal("libvirtd", signal.SIGCONT) for it in (a, b)]
+        a.signal("libvirtd", signal.SIGCONT), finish.set()
         a.slow(100)
         wait(lambda: nova.said and nova.record and a.state(vm) == "undefined", 90)
         say(vm, nova, "| on b:", b.state(vm))

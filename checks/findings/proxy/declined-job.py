@@ -1,12 +1,12 @@
 #!/usr/bin/env -S python3 -B
 """libvirtd never notices that a client has hung up. A move that the engine declines must still be made, by QEMU's stream.
-With `libvirt` the stream is declined too, after its Begin, and libvirt must make the move.
+With `both` the stream is declined too, after its Begin. The call must fail, and leave the domain no job.
 
 This is `fallback-fails.py` without the luck: a relay between the agent and libvirtd keeps each connection open.
 """
 from rig import *
 
-def passed_on(a: Host, b: Host) -> list[str]:
+def both(a: Host, b: Host) -> list[str]:
     """b once got the domain from a host whose clock is ahead, so it takes a's attempts for old ones."""
     b.start("agent")
     c = Host("c", agent=False, proxy=False)
@@ -24,8 +24,8 @@ def passed_on(a: Host, b: Host) -> list[str]:
     a.virsh("start web")
     said = a.virsh(move, proxied=True, check=False)
     say(a.log("proxy"))
-    assert wait(lambda: re.search("leaving a migration to libvirt.*b refuses", a.log("proxy")), 30), f"b did not decline the stream: {said}"
-    return [] if b.state().startswith("running") else [f"web did not move: {said}"]
+    assert "b refuses" in said and "trying QEMU's own stream" in a.log("agent"), f"b did not decline both: {said}"
+    return [] if a.state().startswith("running") and "None" in a.virsh("domjobinfo web") else ["the domain is not as it was"]
 
 def test():
     a = Host("a", agent=False, proxy=False, libvirtd_conf="auth_unix_rw = 'none'\nkeepalive_interval = -1\n")
@@ -33,8 +33,8 @@ def test():
     a.relay(lambda _, send, ends: send(), passes_hang_ups=False)
     a.start("agent")
     a.start("proxy")
-    if WAY == "libvirt":
-        return passed_on(a, b)
+    if "both" in sys.argv:
+        return both(a, b)
     a.allow_postcopy(), b.allow_postcopy()
     # Only an agent can prove the disks. This one refuses the engine, and its cloud overcommits it.
     text = open(f"{b.dir}/agent.toml").read()
@@ -49,6 +49,6 @@ def test():
         b.state(vm).startswith("running") or wrong.append(f"{vm} did not move: {said}")
     say(a.log("proxy"))
     assert wait(lambda: a.log("agent").count("trying QEMU's own stream") == 2, 30), "the engine did not decline both"
-    return wrong + ["a move was passed on, and so is in no report"] * ("leaving a migration to libvirt" in a.log("proxy"))
+    return wrong
 
 main(test)

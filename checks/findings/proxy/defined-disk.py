@@ -13,7 +13,7 @@ def test():
     b.sh(f"mount -n --bind {W}/copy {W}/shared/data")
     open(f"{W}/there.xml", "w").write(a.virsh("dumpxml --migratable web"))
     xml = f"--xml {W}/there.xml" * ("xml" in sys.argv)
-    migrate = lambda: a.virsh(f"migrate --live --p2p {WAY_OPTION} --persistent --undefinesource {xml} web qemu+tcp://b/system", proxied=True, check=False)
+    migrate = lambda: a.virsh(f"migrate --live --p2p --persistent --undefinesource {xml} web qemu+tcp://b/system", proxied=True, check=False)
     say(answer := migrate())
     if not a.state().startswith("running"):
         return ["it has moved, and its next start would open another file"]

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A cloud has chosen b before that was drained. b may be rebooted at any moment, so no call may bring it a guest."""
 
-from rig import PASSED_ON, Host, main, say, wait
+from rig import Host, main, say, wait
 
 RECORD = "/var/lib/libvirt/decant-drained"
 
@@ -11,7 +11,7 @@ def test():
     # What a drain leaves, even after a reboot, and on a host without the package's hook.
     b.sh(f"touch {RECORD}"), b.start("agent")
     a.boot_guest(mib=32)
-    for manner in "--p2p", f"--p2p {PASSED_ON}", "":
+    for manner in "--p2p", "--p2p --postcopy":
         said = a.virsh(f"migrate --live {manner} web qemu+tcp://b/system", proxied=True, check=False)
         say(f"`{manner}`: {said or 'success'}")
         if "has drained this host" not in said or not a.state().startswith("running"):

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""The destination's QEMU dies in the pause of a call that is passed on, and copies two disks. The call must fail, and the guest run on.
+"""The destination's QEMU dies in the pause of QEMU's stream, which copies two disks. The call must fail, and the guest run on.
 
 libvirt misses the end of the first disk's copy if that comes while it sees to the failure of the second's.
 A relay before the source's monitor delays the two events so that they come in that order."""
@@ -13,7 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from rig import PASSED_ON, Host, Mailbox, main, wait
+from rig import BY_STREAM, Host, Mailbox, main, wait
 
 FIRST, SECOND = "drive-virtio-disk1", "drive-virtio-disk2"
 
@@ -77,7 +77,7 @@ def test() -> list[str]:
     for host in a, b:
         host.sh("truncate -s 1M /var/vdb.raw /var/vdc.raw")
     disks = [f"</disk><disk type='file'><driver type='raw'/><source file='/var/{it}.raw'/><target dev='{it}' bus='virtio'/>" for it in ("vdb", "vdc")]
-    a.boot_guest(mib=32, disk_more="".join(disks))
+    a.boot_guest(mib=32, more=BY_STREAM, disk_more="".join(disks))
 
     def kill_destination() -> None:
         os.kill(b.qemu(), signal.SIGKILL)
@@ -89,7 +89,7 @@ def test() -> list[str]:
     a.virsh("qemu-monitor-command web query-status")
     a.start("proxy")
     said: list[str] = []
-    command = f"migrate --live --p2p {PASSED_ON} --copy-storage-all --migrate-disks vdb,vdc web qemu+tcp://b/system"
+    command = "migrate --live --p2p --copy-storage-all --migrate-disks vdb,vdc web qemu+tcp://b/system"
     threading.Thread(target=lambda: said.append(a.virsh(command, proxied=True, check=False)), daemon=True).start()
     wait(lambda: monitor.has_raced or said, 120, "the copies to end")
     assert monitor.has_raced, said

@@ -7,12 +7,13 @@ The source loses its destination just after the commit, for longer than the time
 from rig import *
 
 def test():
-    a, b = Host("a", mbit=5), Host("b")
+    a, b = Host("a", mbit=5), Host("b", agent=False)
+    finish = b.gate_finish()
     a.boot_guest(mib=64)
     a.virsh("migrate-setmaxdowntime web 8000")
     nova = Nova(a.connect().domain(), "b", downtime_ms=8000)
     nova.await_precopy()
-    b.signal("libvirtd", signal.SIGSTOP)  # Only to hold the moment after the commit open.
+    finish.clear()
     a.slow(None)
     wait(lambda: b.phase().startswith("postcopy"), 120, "the commit")
     of_source, of_destination = (it.report()["migrations"][0]["parameters"]["postcopy_timeout_ms"] for it in (a, b))
@@ -21,7 +22,7 @@ def test():
         b.power_off()
     else:
         a.kill("agent")
-        b.signal("libvirtd", signal.SIGCONT)
+        finish.set()
         wait(lambda: b.phase() == "completed", 60, "the guest to arrive")
         b.cut()
         a.start("agent")

@@ -1,7 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""last-poll.py engine|stream|libvirt DAEMON...: those daemons restart after Migrate has succeeded, and before Nova's next poll.
-
-With `libvirt` the proxy leaves the move to libvirt."""
+"""last-poll.py engine|stream DAEMON...: those daemons restart after Migrate has succeeded, and before Nova's next poll."""
 from rig import *
 
 def test():
@@ -14,7 +12,7 @@ def test():
         polls.append(Domain.job(domain))
         return polls[-1]
     domain.job, polls = poll, []
-    nova = Nova(domain, "b", **WAY_PARAMETERS)
+    nova = Nova(domain, "b")
     wait(is_held.is_set, 60, "a poll of the move")
     a.slow(None)
     assert wait(lambda: nova.said, 90) == "success", nova

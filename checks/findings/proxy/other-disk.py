@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""The destination has a copy of the disk at its path. Neither the engine nor libvirt may take the guest there.
+"""The destination has a copy of the disk at its path. Neither the engine nor QEMU's stream may take the guest there.
 
 It takes a way."""
 from rig import *
@@ -9,7 +9,7 @@ def test():
     a, b = Host("a"), Host("b")
     a.boot_guest(mib=32, disk_more=WAY_DISK)
     b.sh(f"cp -a {W}/shared {W}/copy && mount -n --bind {W}/copy {W}/shared")
-    migrate = lambda: a.virsh(f"migrate --live --p2p {WAY_OPTION} web qemu+tcp://b/system", proxied=True, check=False)
+    migrate = lambda: a.virsh(f"migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
     say(migrate())
     if not a.state().startswith("running"):
         return [f"the guest left for another disk; on b it is {b.state()}"]

@@ -2,7 +2,6 @@
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
 It takes a way. With `kept`, the caller has asked to keep the definition. With `copied`, it has a local disk copied.
-With `only`, the destination has lost its definition meanwhile, so the source's must stay.
 With `destination`, that host loses power as it resumes the guest, and the source's copy is resumed."""
 from rig import *
 
@@ -19,10 +18,10 @@ def drop_from(*last):
     return on_message
 
 def test():
-    by_libvirt, is_kept = "libvirt" in sys.argv, "kept" in sys.argv
+    is_kept = "kept" in sys.argv
     a, b = Host("a", agent=False), Host("b")
     config = open(f"{a.dir}/agent.toml").read()
-    b.relay_peers(drop_from(FINISH, REPLY)) if by_libvirt else a.relay(drop_from(CONFIRM, CALL))
+    a.relay(drop_from(CONFIRM, CALL))
     a.start("agent")
     a.boot_guest(mib=32, disk_more=WAY_DISK)
     a.virsh("autostart web")
@@ -32,17 +31,12 @@ def test():
             host.sh("truncate -s 16M /var/local.raw")
         a.virsh("attach-disk web /var/local.raw vdb --subdriver raw --live --config")
         flags, copies = flags | NON_SHARED_DISK, {"migrate_disks": "vdb"}
-    nova = Nova(a.connect().domain(), RELAY if by_libvirt else "b", flags, migrate_uri="tcp://b", **WAY_PARAMETERS, **copies)
+    nova = Nova(a.connect().domain(), "b", flags, migrate_uri="tcp://b", **copies)
     wait(lambda: reached or nova.said, 60, "the last step")
-    assert reached and wait(lambda: ("leaving a migration" in a.log("proxy")) == by_libvirt, 30), nova
+    assert reached, nova
     wait(lambda: b.state().startswith("running"), 30, "the guest to run on b")
     a.power_off()
     open(f"{a.dir}/agent.toml", "w").write(config)
-    if "only" in sys.argv:
-        b.virsh("undefine web")
-        a.boot()
-        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 30, "the passage's end")
-        return ["the only definition is gone"] * (a.state() == "undefined")
     a.boot()
     if is_kept:
         wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-leaving"), 30, "the agent to ask")

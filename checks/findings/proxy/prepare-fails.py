@@ -25,7 +25,7 @@ def test():
     say(a.log("proxy"))
     assert len(failed) == 2, "not both carriers were tried"
     if "has stayed" not in said or b.qemu() or not a.state().startswith("running"):
-        return [f"the call was passed on after an error of an unknown cause: {said}"]
+        return [f"the call has not failed cleanly: {said}"]
     said = a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False)
     return [] if b.state("web").startswith("running") else [f"web did not move: {said}"]
 

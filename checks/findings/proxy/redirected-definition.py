@@ -14,7 +14,7 @@ def test():
     b.sh(f"mount -n --bind {W}/shared {W}/b/own/there && mount -n --rbind {W}/b/own {W}/shared")
     open(f"{W}/there.xml", "w").write(a.virsh("dumpxml --migratable web").replace(old, new))
     xml = f"--xml {W}/there.xml" + f" --persistent-xml {W}/there.xml" * ("control" in sys.argv)
-    say(answer := a.virsh(f"migrate --live --p2p {WAY_OPTION} --persistent --undefinesource {xml} web qemu+tcp://b/system", proxied=True, check=False))
+    say(answer := a.virsh(f"migrate --live --p2p --persistent --undefinesource {xml} web qemu+tcp://b/system", proxied=True, check=False))
     if a.state().startswith("running"):
         assert "definition" in answer, "it stayed for another reason"
         return ["it does not move with a definition of the caller's either"] if "control" in sys.argv else []

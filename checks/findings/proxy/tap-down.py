@@ -9,7 +9,7 @@ def test():
     is_up = lambda tap: int(b.sh(f"cat /sys/class/net/{tap}/flags"), 16) & 1
     nova = Nova(a.connect().domain(), "b", bandwidth=1)
     nova.await_precopy()
-    assert is_up("tap0") and "leaving a migration" not in a.log("proxy"), a.log("proxy")
+    assert is_up("tap0"), a.log("proxy")
     b.sh("ip link set tap0 down")
     nova.domain.MigrateSetMaxSpeed(C.c_ulong(1000), 0)
     wait(lambda: nova.said, 90, "the end")

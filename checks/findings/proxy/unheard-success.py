@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""unheard-success.py CASE: a move that was left to libvirt succeeds, and the proxy dies before it has read that reply.
+"""unheard-success.py CASE: a move by QEMU's stream succeeds, and the proxy dies before it has heard that.
 
   forgotten    an agent has seen the move through, and has died before it could tell anyone
   unreachable  the destination's libvirtd is down when the agent asks it
@@ -18,7 +18,7 @@ def test():
         polls.append(Domain.job(domain))
         return polls[-1]
     domain.job, polls = poll, []
-    nova = Nova(domain, "b", **PASSING_ON)
+    nova = Nova(domain, "b")
     wait(is_held.is_set, 90, "a poll of the move")
     wait(lambda: any(b"\0stand-by\0" in sh(f"cat /proc/{it}/cmdline", check=False).encode() for it in a.processes()), 60, "the stand-by")
     a.signal("proxy", signal.SIGSTOP)
@@ -33,10 +33,8 @@ def test():
         wait(lambda: nova.said, 90, "the call's end")
         return ["the guest has ended, and its caller hears of a success"] * (nova.said == "success")
     a.slow(None)
-    wait(lambda: a.state() == "shut off (migrated)", 120, "the move's end")
+    wait(lambda: a.phase() == "completed" and not a.qemu(), 120, "the move's end")
     if sys.argv[1] == "forgotten":
-        a.kill("agent"), a.start("agent")
-        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant-escorted"), 90, "the escort's end")
         a.kill("agent"), a.start("agent")
     else:
         b.kill("libvirtd")

@@ -248,9 +248,9 @@ fn virsh_follows_and_steers_decants_moves() {
         let defined = |host| rig.virsh(host, "list --all --persistent --name");
         assert_eq!([defined("a")?, defined("b")?], [NAME, ""]);
 
-        // libvirt makes a move that the engine does not serve.
+        // A caller's own suspend only forces its move through.
         let it = Move { from: "b", to: "a", ..site.next_move() };
-        let manner = "--live --p2p --listen-address 0.0.0.0 --timeout 1 --timeout-suspend";
+        let manner = "--live --p2p --bandwidth 1 --timeout 1 --timeout-suspend";
         it.virsh(&format!("migrate {manner} {NAME} qemu+tcp://a/system"))?;
         assert_eq!(rig.virsh("a", &format!("domstate --reason {NAME}"))?, "running (migrated)");
         site.guest.expect_on("a")

@@ -31,8 +31,8 @@ impl NetworkPlan {
 pub(crate) fn copy_refused(target: &str) -> String {
     format!(
         "its disk {target} would be copied to an image on the network, which another guest may \
-         use; copy it to a file or a device, or if both hosts share it, name the other disks in \
-         `--migrate-disks`; `virsh blockcopy` moves a disk to other storage"
+         use; if both hosts share it, name the other disks in `--migrate-disks`; \
+         `virsh blockcopy` moves a disk to other storage"
     )
 }
 

@@ -150,15 +150,11 @@ fn the_proxys_caller_cannot_move_a_guest_onto_another_target() {
         connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
         let other = StorageServer::start(&rig.testbed, ("other", SECOND), None)?;
         rig.storage()?.serve(Iscsi, "spare", MIB)?;
-        // decant serves no call with that option, so the proxy passes it on.
-        let passed_on = "--listen-address 0.0.0.0";
-        for (name, carrier, option) in
-            [("web", Decant, ""), ("db", Libvirt, ""), ("mail", Decant, passed_on)]
-        {
+        for (name, carrier) in [("web", Decant), ("db", Libvirt)] {
             let mut guest = boot(rig, name, Iscsi, carrier)?;
             other.serve(Iscsi, name, MIB)?;
             let own = rig.virsh("a", &format!("dumpxml --migratable {name}"))?;
-            let migrate = |xml| call_proxy(rig, name, option, xml);
+            let migrate = |xml| call_proxy(rig, name, "", xml);
             for (xml, words) in [
                 (own.replace("'san'", &format!("'{SECOND}'")), "here, and from"),
                 (own.replace(&format!(":{name}/1"), ":spare/1"), "on the source would be"),
@@ -177,12 +173,12 @@ fn the_proxys_caller_cannot_move_a_guest_onto_another_target() {
 }
 
 #[test]
-fn the_proxys_caller_has_a_disk_copied_only_to_a_blank_lun_or_rbd_image() {
+fn no_disk_is_copied_to_a_lun_or_an_rbd_image() {
     in_sandbox(|options| {
         let rig = &Rig::start_proxied(2, 10.0, options)?;
         connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
         for (name, protocol) in [("lun", Iscsi), ("image", Rbd)] {
-            let mut guest = boot(rig, &format!("own-{name}"), protocol, Decant)?;
+            let guest = boot(rig, &format!("own-{name}"), protocol, Decant)?;
             let other = boot(rig, &format!("used-{name}"), protocol, Decant)?;
             other.check_at_rest(rig)?;
             rig.storage()?.serve(protocol, &format!("blank-{name}"), MIB)?;
@@ -192,18 +188,10 @@ fn the_proxys_caller_has_a_disk_copied_only_to_a_blank_lun_or_rbd_image() {
                 let xml = xml.replace(":own-lun/", &format!(":{place}-lun/"));
                 call_proxy(rig, &guest.name, "--copy-storage-all", xml)
             };
-            let said = format!("{:?}", copy_to("used"));
-            ensure!(said.contains("uses it"), "{name}: {said}");
-            let gone = boot(rig, &format!("left-{name}"), protocol, Decant)?;
-            gone.check_at_rest(rig)?;
-            for command in ["destroy", "undefine"] {
-                rig.virsh("a", &format!("{command} {}", gone.name))?;
+            for place in ["used", "blank"] {
+                let said = format!("{:?}", copy_to(place));
+                ensure!(said.contains("an image on the network"), "{name}: {said}");
             }
-            let said = format!("{:?}", copy_to("left"));
-            ensure!(said.contains("holds data"), "{name}: {said}");
-            copy_to("blank")?;
-            rig.virsh("b", &format!("autostart {}", guest.name))?;
-            guest.home = "b";
             guest.check_at_rest(rig).and(other.check_at_rest(rig))?;
         }
         Ok(())
@@ -398,16 +386,16 @@ fn a_disk_that_has_taken_the_name_or_the_address_of_the_guests_is_not_resumed_on
 }
 
 #[test]
-fn a_call_is_not_passed_on_if_another_disk_has_taken_the_address_of_the_guests() {
+fn a_call_fails_if_another_disk_has_taken_the_address_of_the_guests() {
     in_sandbox(|options| {
         let rig = &Rig::start_proxied(2, 10.0, options)?;
         connect(rig).and(rig.testbed.start_agents()).and(Guest::build())?;
         StorageServer::start(&rig.testbed, ("other", SECOND), None)?.serve(Iscsi, "db", MIB)?;
         let [_, guest] = boot_with_doubles(rig, Decant)?;
         let xml = rig.virsh("a", "dumpxml --migratable db")?;
-        let called = call_proxy(rig, "db", "--listen-address 0.0.0.0", xml);
+        let called = call_proxy(rig, "db", "", xml);
         let refusal = format!("{:#}", called.err().context("it has moved")?);
-        ensure!(refusal.contains("holds other data on the destination"), "{refusal}");
+        ensure!(refusal.contains("holds other data here"), "{refusal}");
         guest.check_at_rest(rig)
     });
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""The source's agent gets SIGTERM in the precopy of a move that the proxy has left to libvirt, and stays away.
+"""The source's agent gets SIGTERM in the precopy of QEMU's stream, and stays away.
 
-The move must end, and leave a guest that has its autostart and can be paused and resumed. With `stream` the move is decant's own."""
+The move must end, and leave a guest that has its autostart and can be paused and resumed."""
 from rig import *
 
 def test():
@@ -9,7 +9,7 @@ def test():
     a.boot_guest(mib=64, disk_more="<shareable/>")
     a.virsh("autostart web")
     a.slow(1)
-    migrate = f"migrate --live --p2p {PASSED_ON * (WAY != 'stream')} web qemu+tcp://b/system || echo FAILED"
+    migrate = "migrate --live --p2p web qemu+tcp://b/system || echo FAILED"
     threading.Thread(target=lambda: said.append(a.virsh(migrate, proxied=True, check=False)), daemon=True).start()
     wait(lambda: said or '"active"' in a.virsh("qemu-monitor-command web query-migrate"), 90, "precopy")
     assert not said, said
