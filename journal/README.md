@@ -86,6 +86,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Past results](past-results.md): every commit that was timed up to 39a7c91.
 - [A host that lies](lying-hosts.md), and [saying only what is known](final-answers.md): `unknown` VMs, final outcomes, true causes.
 - [A drop-in under OpenStack and virsh](proxy.md): a proxy on libvirt's socket that tells only the truth.
+- [One way to move](one-way.md): the proxy refuses what it used to pass on to libvirt.
 - [The proxy's calls that the engine does not serve](passthrough.md): QEMU's stream for most, and one rule for those that are passed on.
 - [A real OpenStack in the lab](openstack-lab.md): how it is installed and judged, and a tap that stayed down.
 - [Drains through Nova](nova-drains.md): the compute service follows the cordon, and Nova's records are the only state.
@@ -277,6 +278,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [FL7](bug-fl7-domain-leaves-for-a-silent-host.md). A domain that `virsh` moves to a silent host is not listed.
 - [GD1](bug-gd1-data-file-in-a-later-header.md). A data file in a later header gives a guest a file of its destination.
 - [GD2](bug-gd2-neighbours-shared-file.md). An arriving domain can empty another domain's shared file.
+- [FR1](bug-fr1-own-name-passed-on.md). A call that repeated the domain's name was left to libvirt.
 - [GD3](bug-gd3-entity-in-the-log.md). A password that looks like an entity reaches the proxy's log.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
 - [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.

@@ -15,3 +15,5 @@ The agent does not cut a connection by its own reading of `TCP_INFO`: one that w
 **Not covered,** by reading: a QEMU whose every byte has been acknowledged, and that only awaits its destination's answer. No run has hit that moment.
 
 **Test.** `proxy/passed-on-host-lost.py destination dark`, also with `agent`.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

@@ -15,11 +15,11 @@ Saving a device's contents first would take as much space again, and longer than
 
 The same rule keeps the definition of a lost VM from letting a later move overwrite its encrypted disk. A volume command during a copy finds the file under another name, or fails the move (`libvirt/volume-commands-in-a-copy.sh`).
 
-**Still open.** A blank network image that only a third host's domain names (`libvirt/copy-places.sh third-host`). Only the proxy's caller can name such a place, and agents under the proxy know no third host.
+**A copy to the network is refused.** What had stayed open was a blank network image that only a third host's domain names. Only the proxy's caller can name such a place, and agents under the proxy know no third host.
 The server cannot tell either: NBD and iSCSI do not list their clients, RBD's watchers need Ceph's tools, and a domain that is shut off has no connection.
 An attempt to find a sign failed: an export's listing, flags, size and map, as `qemu-nbd -L` and `qemu-img` gave them, were the same to the byte with no such domain, with one defined on a third host, and with that one running.
-So no check on the two hosts can tell these apart. Only refusing every copy to the network would end it, and the image holds no data when it is taken.
+So no check on the two hosts can tell these apart. So the source refuses every such copy, and so does a destination, for an older source. Nova copies only local disks.
 
 **Cost.** A device that holds an old copy must be zeroed before the domain comes back to it.
 
-**Test.** `libvirt/copy-over-data.sh`, `libvirt/copy-places.sh slow-export`, `an_unfinished_read_proves_nothing_…`, and `an_image_that_no_agent_can_make_…` in `lab/tests/lab/disks/kept.rs`.
+**Test.** `libvirt/copy-over-data.sh`, `libvirt/copy-places.sh`, `an_unfinished_read_proves_nothing_…`, and `an_image_that_no_agent_can_make_…` in `lab/tests/lab/disks/kept.rs`.

@@ -105,3 +105,5 @@ QEMU activates the guest's disks before any node that belongs to no device, so n
 
 **A race in asking for the destination's state.** That takes two runs of `virsh`, and a transient domain whose QEMU ended between them gave an error. The escort took that for a destination out of reach, and held a source that could have resumed.
 A second list now decides (`l1_a_domain_that_goes_between_two_runs_of_virsh_is_absent`). It was found by reading.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

@@ -62,3 +62,5 @@ The cost is that a domain whose source lost power in such a move must be started
 
 So it proves only an orderly end. An empty file proves nothing, since QEMU ignores a failed write, and it syncs none before a power cut. It would also take QEMU's log from libvirt for the guest's life, and needs a build that traces to its log.
 It was not adopted, and `unwitnessed` stays open.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

@@ -17,7 +17,7 @@ With an earlier release there was no proof at all. Now a domain does not move th
 **Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `libvirt/unproven.sh engine` and `host/l6-old-peer.sh`; `vmm/tests/qemu/disks.rs`; `no_domain_moves_to_or_from_an_earlier_release`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
 
 **Where the proxy leaves a move to libvirt** there was no proof. The proxy now asks its agent first, and fails the call unless the destination proves each image that libvirt will not copy
-([docs/openstack.md](../docs/openstack.md#calls-that-are-passed-on)). The engine's move through the proxy fails if the destination is of a release that would ignore the proof.
+([docs/openstack.md](../docs/openstack.md#calls-that-are-refused)). The engine's move through the proxy fails if the destination is of a release that would ignore the proof.
 That costs two runs of `virsh` before the move, four new routes, and such moves now need the source's agent, and the destination's unless every disk is on the network.
 `proxy/other-disk.py libvirt` and `proxy/uncopied-disks.py` show it. `proxy/declined-job.py` had a destination with no agent, and now has one that refuses the engine.
 
@@ -118,3 +118,5 @@ The list has the last 256 and does not outlive a reboot, so the gap remains if a
 | **QEMU opens its own descriptor again** | Taken. The proxy adds decant's library to the destination's XML, or [libvirt's hook does](bug-im1-passed-on-stale-xml.md). Until the guest runs, that reopens a displaced image by `/proc/self/fd`, and refuses a first open of any other file than the agent has listed (`preload/images.c`). |
 
 It costs such a domain the `LD_PRELOAD` in its live XML that the engine's have too. It needs this release on both hosts, and under SELinux decant's module; otherwise the agent's looks remain. `admission.py late` failed before, and `libvirt/mounted-over-unhooked.sh` is expected to fail.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

@@ -10,3 +10,5 @@
 In that minute a caller without `--p2p` can still be refused, since it has libvirt prepare before any agent hears of it.
 
 **Test.** `proxy/proof-left-behind.py moved` and `aborted`.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

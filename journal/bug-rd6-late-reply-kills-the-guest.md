@@ -10,3 +10,5 @@
 That needs a running agent, which must be quicker than libvirtd's start.
 
 **Test.** `proxy/libvirtd-restarts.py command`. It rests on that race, so only `make findings` runs it.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

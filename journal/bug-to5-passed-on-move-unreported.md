@@ -28,3 +28,5 @@ So `rebalance back` leaves such a move out. It has no figures but its time.
 With a view from the destination the move would no longer be hearsay, and the controller would order repairs that a passage cannot carry out. That was not built.
 
 **A forced stream whose pause would last over 30 s fails,** with the guest running on its source. QEMU gives no figures in its pause, so that passes for a stall. A tester found it, and no fix was tried.
+
+**Since [one way to move](one-way.md),** no call is passed on, so what was left of this in such a call is gone, with its tests.

@@ -1,5 +1,7 @@
 # No postcopy in a call that is passed on
 
+No call is passed on any more: see [one way to move](one-way.md).
+
 **The problem.** Five bugs had one cause: libvirt's own postcopy, which no agent can steer. They are [RD1](bug-rd1-postcopy-with-no-finish.md), [RQ6](bug-rq6-postcopy-that-libvirt-missed.md),
 [RQ7](bug-rq7-call-fails-in-a-live-postcopy.md), [RQ8](bug-rq8-passed-on-postcopy-loses-a-host.md) and [LA1](bug-la1-libvirtd-down-in-postcopy.md).
 The source's copy cannot run again once QEMU has switched, whether or not the destination ever runs the guest. And libvirt's states do not say whether a page is missing.

@@ -1,5 +1,7 @@
 # The proxy's calls that the engine does not serve
 
+No call is passed on any more: see [one way to move](one-way.md).
+
 **Problem.** Every call that the engine declined went to libvirt, with an *escort*: 1,200 lines that worked out afterwards what libvirt had done, from polls, a thread's memory on the destination, and a log that the guest's QEMU can write to.
 Seven known issues were its own, and under libvirt 12.8 each such move failed. Most real domains went that way.
 

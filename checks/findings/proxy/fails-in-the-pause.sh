@@ -13,7 +13,7 @@ send() { v a -c "qemu+unix:///system?socket=$socket" migrate --live --p2p web qe
 # QEMU keeps its lock in the pause. The guest's state would not show that of a paused guest.
 is_in_pause() { [ -e "$W/b/run/libvirt/qemu/web.pid" ] && ! on a timeout 1 virsh qemu-monitor-command web query-status; }
 is_sending() { [ "$(on a cat /sys/class/net/eth0/statistics/tx_bytes)" -gt $((sent + (16 << 20))) ]; }
-is_over() { [ -z "$(v b list --name)" ] && [ -z "$(jobs -rp | grep -x "$caller")" ]; }
+is_over() { [ -z "$(v b list --name)" ] && ! kill -0 "$caller" 2>/dev/null; }
 throttle a 100mbit; v a migrate-setmaxdowntime web 60000
 for its_agent in up down; do
     [ "$1" != paused ] || v a suspend web

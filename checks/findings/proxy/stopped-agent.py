@@ -2,10 +2,15 @@
 """The source's agent gets SIGTERM in the precopy of QEMU's stream, and stays away.
 
 The move must end, and leave a guest that has its autostart and can be paused and resumed."""
-from rig import *
+import signal
+import threading
+
+from rig import Host, main, wait
+
+
 
 def test():
-    a, b, said = Host("a"), Host("b"), []
+    a, _, said = Host("a"), Host("b"), []
     a.boot_guest(mib=64, disk_more="<shareable/>")
     a.virsh("autostart web")
     a.slow(1)
@@ -21,5 +26,6 @@ def test():
     wrong = ["the guest can never be resumed from a pause"] * bool(a.virsh("resume web", check=False))
     wrong += ["the caller hears of no failure"] * (not wrong and "FAILED" not in str(wait(lambda: said, 90)))
     return wrong + ["it has lost its autostart"] * ("web" not in a.virsh("list --autostart --name"))
+
 
 main(test)
