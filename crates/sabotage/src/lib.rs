@@ -76,6 +76,10 @@ pub enum Sabotage {
     RetransmitsOnUrgent,
     /// Two copies: a new agent believes a record that was rolled back under a live guest.
     OldRecordTrusted,
+    /// DS1: a destination takes a QEMU that libvirt is ending for one whose guest has run.
+    StateProvesRun,
+    /// SO7: a destination in doubt lets anyone start the domain.
+    DoubtAllowsStarts,
     /// The guest of `make page-soak` has its pages read while its disk may still be writing them.
     DiskReadsIgnored,
 }
