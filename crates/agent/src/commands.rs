@@ -9,6 +9,7 @@ mod proxied;
 mod rehearsal;
 mod resolve;
 mod stop;
+mod verdicts;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -56,6 +57,7 @@ pub struct Agent {
     leftovers: Mutex<Vec<(MigrationId, String)>>,
     /// See [`Report::never_ran`]. Each is with its source.
     never_ran: Mutex<Vec<(MigrationId, String)>>,
+    verdicts: Mutex<verdicts::Listed>,
     /// Lock it last.
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
@@ -113,6 +115,7 @@ impl Agent {
             disks: Default::default(),
             leftovers: Default::default(),
             never_ran: Default::default(),
+            verdicts: Default::default(),
             engines,
             scanned_us: Default::default(),
             cloud: cloud.into(),
@@ -201,6 +204,7 @@ impl Agent {
         if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {
             facts.definitions.get_or_insert_default().drain_blocker.get_or_insert(why);
         }
+        let verdicts::Listed { doubts, verdicts } = self.verdicts.lock().clone();
         Report {
             host: self.config.name.clone(),
             version: Some(env!("CARGO_PKG_VERSION").into()),
@@ -231,6 +235,8 @@ impl Agent {
             scanned_us,
             migrations,
             never_ran: self.never_ran.lock().iter().map(|(id, _)| *id).collect(),
+            doubts,
+            verdicts,
             untidy: self.untidy(&host.inventory),
             memory_stats: self.memory_stats.lock().clone(),
         }

@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
+use axum::{Extension, Router};
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, FailedCheck, GrantedDisks, IncomingDisks, IncomingDomain,
     Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
@@ -16,7 +16,7 @@ use decant_api::disks::{Finding, Image};
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
 use decant_http::{
-    Caller, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited,
+    Caller, CallerAddress, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited,
     certificate_expiry, lines, probe_port, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
@@ -217,12 +217,13 @@ async fn incoming_domain(access: Access, Json(it): Json<IncomingDomain>) -> Repl
 /// This and the next two are a host's commands. Their authority is the [grant](crate::grant).
 async fn incoming_granted(
     caller: Caller,
+    Extension(CallerAddress(address)): Extension<CallerAddress>,
     access: Access,
     audit: Audit,
     Json(it): Json<IncomingDomain>,
 ) -> Reply<Accepted> {
     caller.require(|who| matches!(who, Principal::Host(name) if *name == it.attempt.source))?;
-    access.run(move |agent| agent.incoming_granted(&it, &audit)).await
+    access.run(move |agent| agent.incoming_granted(&it, address, &audit)).await
 }
 
 async fn granted_disks(

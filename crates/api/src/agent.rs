@@ -11,6 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::disks::Image;
 use crate::traits::{DomainNeeds, FreeDisk, Traits};
+pub use crate::verdict::{Doubt, Verdict};
 use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
 
 /// No clock is this far ahead of another: 557 years, while Linux's clock ends in 2262.
@@ -120,6 +121,12 @@ pub struct Report {
     /// Moves to this host that it no longer lists, and whose guests it knows never to have run here.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub never_ran: Vec<MigrationId>,
+    /// Moves to this host whose domains it refuses to start, until it is [told](Tidy) their verdicts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
+    /// What became of the copies that the latest moves from this host left held.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub verdicts: Vec<Verdict>,
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
@@ -217,6 +224,8 @@ impl Delta {
             migrations,
             untidy: new.untidy.clone(),
             never_ran: new.never_ran.clone(),
+            doubts: new.doubts.clone(),
+            verdicts: new.verdicts.clone(),
             memory_stats: new.memory_stats.clone(),
             ..*new
         };
@@ -461,7 +470,7 @@ pub struct IncomingDomain {
 /// Tells a host on which a domain's QEMU ended in mid-move how the other host fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tidy {
-    /// True removes its definition. False gives it its autostart back.
+    /// True removes its definition. False gives it its autostart back, or lets a destination start it.
     pub is_elsewhere: bool,
 }
 
@@ -496,6 +505,8 @@ pub enum Arrival {
     Completed,
     /// The guest never ran here, and never will.
     NeverRan,
+    /// A source says so if its copy will never run again, or the move has ended before its handover.
+    Ceded,
     /// The VM was lost, or this host has no record of the move.
     Unknown,
 }

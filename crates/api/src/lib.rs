@@ -20,6 +20,7 @@ pub mod rules;
 pub mod stored;
 pub mod stream;
 pub mod traits;
+mod verdict;
 mod vm;
 
 pub use bandwidth::Bandwidth;

@@ -17,6 +17,7 @@ mod copy;
 pub mod definition;
 mod destination;
 mod disks;
+pub mod doubt;
 mod interfaces;
 mod job;
 mod leases;

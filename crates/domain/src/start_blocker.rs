@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use decant_libvirt::{Connection, Domain, Error};
 
-const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+pub(crate) const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 
 pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
     Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
@@ -38,7 +38,7 @@ pub(crate) fn raise_synced(domain: &Domain) -> io::Result<()> {
     }
 }
 
-/// Says whether the blocker was up.
+/// Says whether the blocker has come down. It stays up while it has the note of a [doubt](crate::doubt).
 pub(crate) fn lower(domain: &Domain) -> bool {
     fs::remove_dir(managed_save_of(domain)).is_ok()
 }
@@ -57,6 +57,7 @@ pub(crate) fn clear_flag(connection: &mut Connection, domain: &Domain) {
 
 /// Removes the domain's definition, which libvirt refuses while the blocker is up.
 pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    crate::doubt::forget(domain);
     let was_up = lower(domain);
     clear_flag(connection, domain);
     connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))

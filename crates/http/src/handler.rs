@@ -62,6 +62,10 @@ pub(crate) struct PeerCertificate {
     pub identity: Identity,
 }
 
+/// The address from which a request has come. Every request has it as an extension.
+#[derive(Clone, Copy, Debug)]
+pub struct CallerAddress(pub std::net::IpAddr);
+
 impl Caller {
     /// The name on the caller's certificate. It is empty if there is none.
     pub fn name(&self) -> &str {

@@ -179,6 +179,7 @@ async fn serve_connection(
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         is_established.store(may_establish, Ordering::Relaxed);
         request.extensions_mut().insert(caller.clone());
+        request.extensions_mut().insert(crate::CallerAddress(from));
         if let Some(peer) = &peer {
             request.extensions_mut().insert(peer.clone());
         }

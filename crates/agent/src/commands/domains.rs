@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing, Resolve};
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::definition::Stamp;
+use decant_domain::doubt::Doubt;
 use decant_domain::{
     Arrival, Chooser, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy,
     resume_old_copy, suspended, unfinished, workarounds::interrupts,
@@ -32,7 +33,10 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) enum Placer {
     Controller,
     /// The proxy's, which may overcommit a host, and knows nothing of drains.
-    Caller,
+    Caller {
+        /// The address from which the source's agent has called.
+        source: std::net::IpAddr,
+    },
 }
 
 impl Agent {
@@ -61,6 +65,7 @@ impl Agent {
             agent.start_lock.refresh();
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
+                agent.review_doubts(libvirt);
                 libvirt.tidy_disks();
                 if let Err(error) = grants.sweep(libvirt, Instant::now()) {
                     tracing::warn!(%error, "cannot remove the grants that other hosts have left");
@@ -223,8 +228,12 @@ impl Agent {
         if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
-        let disks = self.take_disks(attempt, images, chooser)?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
+        // Another host offers the guest, which is the verdict on any earlier move to this one.
+        self.settle_doubt(|doubt| doubt.uuid == domain.uuid.to_string(), true)?;
+        let disks = self.take_disks(attempt, images, chooser)?;
+        let source = if let Placer::Caller { source } = placer { Some(source) } else { None };
+        let doubt = Doubt::of(&domain, incoming, &disks, source).map_err(internal)?;
         let size_mib = match offer.stream {
             // libvirt allocates that RAM as the domain's XML says.
             Some(_) => None,
@@ -237,7 +246,8 @@ impl Agent {
             if let Err(error) = unfinished::note(&domain, incoming, &disks) {
                 tracing::warn!(vm = name, %error, "a power cut would leave its move in doubt");
             }
-            let arrival = Arrival::prepare(libvirt, (&domain, *memory_mib), offer, disks, file);
+            let arrival =
+                Arrival::prepare(libvirt, (&domain, *memory_mib), offer, (disks, &doubt), file);
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
@@ -265,7 +275,7 @@ impl Agent {
         let mut host = self.fresh_host();
         let space_mib = size_mib.map(|it| it.saturating_sub(host.inventory.domains_mib()));
         let entry = match (placer, space_mib) {
-            (Placer::Caller, None) => host.inventory.admit_placed(attempt, Kind::Libvirt),
+            (Placer::Caller { .. }, None) => host.inventory.admit_placed(attempt, Kind::Libvirt),
             _ => {
                 host.inventory.admit_incoming(attempt, Kind::Libvirt, space_mib.unwrap_or(u64::MAX))
             }
@@ -289,7 +299,7 @@ impl Agent {
                 Ok(())
             }
             // After the entry, so that a drain either sees that or is seen here.
-            Placer::Caller => self.start_lock.check_open(),
+            Placer::Caller { .. } => self.start_lock.check_open(),
         };
         let started = opened.and(saved).map_err(StartError::from).and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
@@ -381,6 +391,9 @@ impl Agent {
 
     /// Sees to the definition that a move left behind when its QEMU ended here, if it left one.
     pub fn tidy(&self, id: MigrationId, is_elsewhere: bool) -> Result<(), Problem> {
+        if self.settle_doubt(|doubt| doubt.id == id, is_elsewhere)? {
+            return Ok(());
+        }
         self.libvirt().map(|libvirt| leftover::tidy(libvirt.clone(), id, is_elsewhere))
     }
 

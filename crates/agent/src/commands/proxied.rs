@@ -44,17 +44,10 @@ impl Agent {
         {
             return Arrival::NeverRan;
         }
-        let migration = self.find(id).map(|it| it.migration());
-        let is_sent = |it: &&Migration| it.source == self.config.name && is_caller(&it.destination);
-        if let Some(sent) = migration.as_ref().filter(is_sent) {
-            let state =
-                self.fresh_host().inventory.entries.get(&sent.vm).map(|it| it.state.clone());
-            return match state {
-                _ if sent.phase.is_over() && !sent.has_failed_in_handover() => Arrival::Unknown,
-                Some(CopyState::Running) if sent.phase.is_over() => Arrival::Completed,
-                _ => Arrival::Pending,
-            };
+        if let Some(verdict) = self.verdict_for(id, is_caller) {
+            return verdict;
         }
+        let migration = self.find(id).map(|it| it.migration());
         let is_known = |it: &Migration| it.destination == self.config.name && is_caller(&it.source);
         let Some(Migration { phase, failure, .. }) = migration.filter(is_known) else {
             return Arrival::Unknown;
@@ -74,6 +67,7 @@ impl Agent {
             let Ok(libvirt) = agent.libvirt().cloned() else { return };
             let untidy = agent.untidy(&agent.host.lock().inventory);
             let unused = agent.unused_arrivals();
+            agent.ask_for_verdicts(peers);
             drop(agent);
             unused.difference(&noted).cloned().for_each(unused_arrivals::note);
             noted = unused;
@@ -85,7 +79,7 @@ impl Agent {
                 match peers.arrival(&it.destination, &it.host, id) {
                     Ok(Arrival::Completed) => leftover::tidy(libvirt.clone(), id, true),
                     Ok(Arrival::NeverRan) => leftover::tidy(libvirt.clone(), id, false),
-                    Ok(Arrival::Unknown) => _ = unknown.insert(id),
+                    Ok(Arrival::Unknown | Arrival::Ceded) => _ = unknown.insert(id),
                     Ok(Arrival::Pending) | Err(_) => {}
                 }
             }
@@ -156,6 +150,12 @@ impl Agent {
     /// Resolves a held copy with no controller, unless its last destination says that this is wrong.
     pub fn resolve_proxied(&self, name: &str, resume: bool) -> Result<(), Problem> {
         let entry = self.fresh_host().inventory.entries.get(name).cloned();
+        // On the move's destination, the operator says what was done with the source's copy.
+        if entry.as_ref().is_none_or(Entry::has_failed)
+            && self.settle_doubt(|doubt| doubt.name == name, resume)?
+        {
+            return Ok(());
+        }
         let entry = entry.ok_or_else(|| RequestError::Unknown(name.into()))?;
         if !matches!(entry.state, CopyState::Held(_) | CopyState::Resuming) {
             return Err(RequestError::NotHeld(name.into()).into());

@@ -44,6 +44,9 @@ impl Agent {
         if entry.kind == Kind::Libvirt && !entry.has_failed() {
             self.resolve_domain(&entry, resolve)?;
         }
+        if entry.kind == Kind::Libvirt && !entry.has_failed() && !resolve.is_elsewhere {
+            entry.attempt.into_iter().for_each(|id| self.keep_verdict(id, false));
+        }
         // A held copy is paused, so it does no harm until it is killed in the background.
         self.fresh_host().discard(name);
         Ok(())
@@ -95,6 +98,7 @@ impl Agent {
             Some(guest) if !is_domain => guest.vmm.resume().map_err(internal)?,
             _ => self.resolve_domain(entry, resolve)?,
         }
+        entry.attempt.into_iter().filter(|_| is_domain).for_each(|id| self.keep_verdict(id, true));
         self.fresh_host().resumed(name);
         Ok(())
     }

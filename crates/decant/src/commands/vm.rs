@@ -77,6 +77,10 @@ pub enum Command {
         if_failed: bool,
     },
     /// Resolve a held copy, which may or may not have run on its last destination
+    ///
+    /// A destination in doubt refuses to start the domain until it hears this verdict. If the source's copy
+    /// is gone, this tells the destination alone: --discard lets it start the domain, and --resume makes it
+    /// set its definition aside.
     #[command(group = clap::ArgGroup::new("resolution").required(true))]
     #[command(
         after_help = "Examples:\n  decant vm resolve web --discard\n  sudo decant vm resolve web --resume --local"

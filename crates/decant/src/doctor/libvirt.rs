@@ -89,6 +89,16 @@ fn proxy(socket: &Path) -> Outcome {
     }
 }
 
+fn moves_in_doubt() -> impl Iterator<Item = Outcome> {
+    decant_domain::doubt::all().into_iter().filter(|doubt| !doubt.has_qemu()).map(|doubt| {
+        warning(format!(
+            "`{0}` cannot start here until this host knows what became of its copy on `{1}`; see \
+             `decant vm resolve --help`",
+            doubt.name, doubt.source
+        ))
+    })
+}
+
 /// decant removes no file that holds data, so an operator must.
 fn old_files() -> Vec<Outcome> {
     let in_doubt = decant_domain::files_in_doubt();
@@ -104,7 +114,7 @@ fn old_files() -> Vec<Outcome> {
         warning(format!("an old file takes {size}; once nobody needs it, run: rm '{path}'"))
     };
     match set_aside_files() {
-        Ok(files) => files.into_iter().map(describe).collect(),
+        Ok(files) => files.into_iter().map(describe).chain(moves_in_doubt()).collect(),
         Err(error) => vec![warning(format!("cannot list them: {error}"))],
     }
 }

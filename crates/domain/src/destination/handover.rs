@@ -23,7 +23,7 @@ use crate::disks::activation;
 use crate::record::Record;
 use crate::survey::{has_long_job, is_incoming};
 use crate::workarounds::{interrupts, tpm_placeholder};
-use crate::{DomainQemu, read_status, start_blocker};
+use crate::{DomainQemu, doubt, read_status, start_blocker};
 
 type Trouble = Box<dyn std::error::Error>;
 
@@ -126,7 +126,6 @@ impl Arrival {
         let admitted = admitted.map_err(|why| self.give_back(why));
         self.is_loading.store(false, Ordering::Relaxed);
         let connection = admitted?;
-        start_blocker::lower(&self.copy.domain);
         self.set_may_have_run(true).map(|()| connection)
     }
 
@@ -148,10 +147,6 @@ impl Arrival {
         if let Some(definition) = self.definer.before_finish(job)? {
             cookie = with_definition(&cookie, domain, definition)?;
             flags |= flags::PERSIST_DEST;
-            // The file of its UEFI variables can only be written after Finish.
-            if !self.flash()?.is_empty() {
-                start_blocker::raise(domain)?;
-            }
         }
         // If this agent dies, libvirt must not end the QEMU as `virsh destroy` would.
         if let Err(error @ Disconnected(_)) = job.keep_open(domain, &[]) {
@@ -265,7 +260,14 @@ impl Arrival {
     }
 
     fn note_resumed(&self) -> Result<(), Error> {
+        self.allow_starts();
         self.copy.change(|record| Record { has_resumed: true, ..record })
+    }
+
+    /// The guest is this host's, whatever becomes of the move.
+    pub(super) fn allow_starts(&self) {
+        doubt::forget(&self.copy.domain);
+        start_blocker::lower(&self.copy.domain);
     }
 
     fn evidence(&self) -> Evidence {
@@ -310,7 +312,7 @@ impl Arrival {
         let evidence = self.evidence();
         match evidence.verdict() {
             Use::Never => self.copy.change(|record| Record { log_at_finish: None, ..record }),
-            Use::Seen => self.set_may_have_run(true),
+            Use::Seen => self.set_may_have_run(true).and_then(|()| self.note_resumed()),
             Use::Unknown => {
                 tracing::warn!(?evidence, "nothing tells whether the guest has run here");
                 Ok(())

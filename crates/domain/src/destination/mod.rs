@@ -45,7 +45,7 @@ use crate::disks::unwritten_variables;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
-use crate::{End, Libvirt, Mover, start_blocker, suspension};
+use crate::{End, Libvirt, Mover, doubt, start_blocker, suspension};
 
 /// How long a paused guest waits for a sign of life from libvirtd, before it stays on its source.
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -261,6 +261,7 @@ impl Vmm for Arrival {
     /// Autostart comes only now, or a reboot in postcopy could boot a second copy.
     fn define(&self) -> Result<Option<String>, Error> {
         let mut connection = self.copy.connect("be defined")?;
+        self.allow_starts();
         // Whoever has moved it on may have taken no definition along, so the source keeps its own.
         if self.ending() == Some(Ending::Migrated) {
             self.definer.withdraw(&mut connection)?;
@@ -272,6 +273,8 @@ impl Vmm for Arrival {
         }
         let end_job = || Protection::end(&self.protection, &self.copy);
         let refusal = self.definer.keep(&mut connection, end_job)?;
+        // A blocker that came back at a power cut would bar the domain's autostart.
+        _ = doubt::sync(&self.copy.domain);
         end_job()?;
         if refusal.is_none() {
             self.copy.set_autostart(true)?;
@@ -355,6 +358,9 @@ impl Mover for Arrival {
             self.copy.await_cleanup()?;
         }
         let may_be_newest = self.may_have_run() || self.is_untraced();
+        if end == End::Runs {
+            self.allow_starts();
+        }
         if let Some(proven) = self.copy.record().proven {
             proven.conclude(&self.copy.libvirt, end == End::Runs || may_be_newest);
         }
@@ -376,6 +382,7 @@ impl Mover for Arrival {
             _ => {
                 self.definer.withdraw(&mut connection)?;
                 unwritten_variables::forget(self.copy.domain.uuid);
+                doubt::forget(&self.copy.domain);
             }
         }
         unwritten_variables::settle(&mut connection, &self.copy.domain)

@@ -22,6 +22,7 @@ use crate::disks::local_files::LocalFiles;
 use crate::disks::mirror::exports;
 use crate::disks::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::disks::proven_files::ProvenFiles;
+use crate::doubt::Doubt;
 use crate::metadata::Belongings;
 use crate::offer::Accepted;
 use crate::record::{Record, Side};
@@ -53,7 +54,7 @@ impl Arrival {
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,
-        mut disks: ArrivingDisks,
+        (mut disks, doubt): (ArrivingDisks, &Doubt),
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let check = |stream| qemu::check_stream(stream, libvirt.trusts_sources());
@@ -162,6 +163,7 @@ impl Arrival {
         let belongings = Belongings { definition, checkpoints, prepared_xml: Some(live) };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
+        doubt.raise().map_err(|error| failed(format!("cannot keep it from starting: {error}")))?;
         OwnersBeforePrepare::forget(domain);
         *this.disks.lock() = Some(disks);
         *this.waiting.lock() =

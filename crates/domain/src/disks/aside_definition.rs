@@ -36,6 +36,16 @@ pub(super) fn remove(libvirt: &mut Connection, domain: &Domain, saved: &Path) ->
         .map_err(io::Error::other)
 }
 
+/// Saves and removes the definition of a domain that must not start. One that libvirt keeps gets `title`.
+pub(crate) fn retire(libvirt: &mut Connection, domain: &Domain, title: &str) -> io::Result<()> {
+    let Some((saved, _)) = save(libvirt, domain)? else { return Ok(()) };
+    // The blocker is down while libvirt undefines it, and libvirt keeps one that has snapshots.
+    let unstartable = definition::unstartable(domain, &format!("<title>{title}</title>"));
+    libvirt.define(&unstartable).map_err(io::Error::other)?;
+    definition::sync().map_err(io::Error::other)?;
+    remove(libvirt, domain, &saved)
+}
+
 /// Gives libvirt what [`save`] has kept, but for what an operator has seen to. It may be repeated.
 pub(super) fn put_back(
     libvirt: &mut Connection,

@@ -7,7 +7,7 @@
 
 pub(crate) mod activation;
 pub(crate) mod arriving;
-mod aside_definition;
+pub(crate) mod aside_definition;
 pub(crate) mod bases;
 pub(crate) mod bitmap_storage;
 pub(crate) mod bitmaps;

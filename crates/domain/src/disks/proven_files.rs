@@ -151,7 +151,8 @@ impl ProvenFiles {
                 _ = libvirt.connect().and_then(|mut it| it.refresh_pool(pool));
             }
         }
-        if !self.copies.is_empty() {
+        // The copies of a move in doubt may turn out stale, and must then make way for the next.
+        if !(self.copies.is_empty() || may_have_run && crate::doubt::is_noted(Uuid(self.uuid))) {
             forget_arrival(Uuid(self.uuid));
         }
         Booking::release(Uuid(self.uuid));

@@ -13,7 +13,7 @@ use crate::destination::fleeting::is_claimed;
 use crate::disks::aside_definition;
 use crate::disks::guest_state::GuestState;
 use crate::disks::records::{all_records, find, read, record, write};
-use crate::{Libvirt, definition, start_blocker};
+use crate::{Libvirt, start_blocker};
 
 const UNWRITTEN: &str = "unwritten";
 
@@ -43,13 +43,11 @@ pub(crate) fn settle(libvirt: &mut Connection, domain: &Domain) -> io::Result<()
         if libvirt.is_active(domain).map_err(io::Error::other)? {
             return Ok(());
         }
-        if let Some((saved, _)) = aside_definition::save(libvirt, domain)? {
-            // The blocker is down while libvirt undefines it, and libvirt keeps one that has snapshots.
-            let notes = "<title>Its UEFI variables are not here; see `decant doctor`</title>";
-            libvirt.define(&definition::unstartable(domain, notes)).map_err(io::Error::other)?;
-            definition::sync().map_err(io::Error::other)?;
-            aside_definition::remove(libvirt, domain, &saved)?;
-        }
+        aside_definition::retire(
+            libvirt,
+            domain,
+            "Its UEFI variables are not here; see `decant doctor`",
+        )?;
     }
     fs::remove_file(record)
 }

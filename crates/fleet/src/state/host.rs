@@ -226,6 +226,8 @@ impl HostRecord {
             || report.watermark.busy != last.watermark.busy
             || report.untidy != last.untidy
             || report.never_ran != last.never_ran
+            || report.doubts != last.doubts
+            || report.verdicts != last.verdicts
             || report.engine_refusals != last.engine_refusals
             || report.refuses_starts != last.refuses_starts
             || report.was_drained != last.was_drained

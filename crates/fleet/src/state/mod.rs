@@ -81,6 +81,7 @@ mod tests;
 mod transfers;
 mod validation;
 mod vanished;
+mod verdicts;
 mod views;
 mod vm_index;
 mod vm_list;

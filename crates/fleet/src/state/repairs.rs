@@ -75,7 +75,9 @@ impl Fleet {
         }
         let mut orders = Vec::new();
         let unfinished = orphans.chain(redirected).chain(waiting);
-        for (host, repair) in unfinished.chain(held).chain(asked).chain(locks) {
+        for (host, repair) in
+            unfinished.chain(held).chain(asked).chain(self.due_verdicts()).chain(locks)
+        {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;

@@ -95,6 +95,8 @@ impl Script {
             scanned_us: None,
             untidy: Vec::new(),
             never_ran: Vec::new(),
+            doubts: Vec::new(),
+            verdicts: Vec::new(),
             host: host.into(),
             boot_id: "first".into(),
             watermark: Watermark::default(),

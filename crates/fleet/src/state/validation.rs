@@ -86,11 +86,16 @@ pub(super) fn validate(
         free_disk,
         untidy,
         never_ran,
+        doubts,
+        verdicts,
         engine_refusals,
         ..
     } = &mut delta.report;
     untidy.truncate(MAX_VMS);
     never_ran.truncate(MAX_MIGRATIONS);
+    doubts.truncate(MAX_VMS);
+    verdicts.truncate(MAX_VMS);
+    check_names(doubts.iter().flat_map(|doubt| [&doubt.vm, &doubt.source]))?;
     engine_refusals.truncate(MAX_ITEMS);
     engine_refusals.iter_mut().for_each(|refusal| make_printable(&mut refusal.why));
     check_names(engine_refusals.iter().flat_map(|refusal| &refusal.vm))?;

@@ -21,6 +21,7 @@ impl Agent {
     pub fn incoming_granted(
         &self,
         incoming: &IncomingDomain,
+        source: std::net::IpAddr,
         audit: &AuditEntry,
     ) -> Result<Accepted, Problem> {
         let (attempt, libvirt) = (&incoming.attempt, self.proxied_libvirt()?);
@@ -36,7 +37,7 @@ impl Agent {
             self.prepare_domain(
                 incoming,
                 if is_callers { Chooser::Caller } else { Chooser::Decant },
-                Placer::Caller,
+                Placer::Caller { source },
             )
             .map_err(StartError::into_answer)?;
         } else {

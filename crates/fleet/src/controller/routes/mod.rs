@@ -313,8 +313,18 @@ async fn resolve_vm(
     Path(name): Path<String>,
     Json(request): Json<ResolveVm>,
 ) -> Result<(), ErrorResponse> {
+    if let Some((host, id, tidy)) =
+        leader.read(|fleet| fleet.resolve_doubt(&name, request.resume))?
+    {
+        return Ok(leader.command(&host, async |agent| agent.tidy(id, &tidy).await).await?);
+    }
     let (Vm { spec, host, .. }, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
-    Ok(leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?)
+    leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?;
+    // A destination that does not hear the verdict now is told again.
+    for (host, id, tidy) in leader.read(|fleet| fleet.verdicts_on(&spec.name)) {
+        _ = leader.command(&host, async |agent| agent.tidy(id, &tidy).await).await;
+    }
+    Ok(())
 }
 
 async fn migration(Leading(leader): Leading, Path(id): Path<MigrationId>) -> Reply<Migration> {
