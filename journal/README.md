@@ -536,7 +536,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SO4](bug-so4-aborted-copy-hangs.md). An aborted call that was passed on could hang for good.
 - [SO5](bug-so5-passed-on-keeps-its-definition.md). A passed-on call with `--undefinesource` can leave the source's definition.
 - [SO6](bug-so6-failed-copy-hangs.md). A passed-on copy can hang in the pause when the destination's QEMU dies.
-- [SO7](bug-so7-resumed-source-leaves-a-copy.md). A destination can start its older copy after the source's was resumed.
+- [SO7](bug-so7-resumed-source-leaves-a-copy.md). A destination could start its older copy after the source's was resumed.
 - [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
 - [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
 - [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
