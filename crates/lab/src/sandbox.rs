@@ -27,6 +27,9 @@ use crate::cgroups;
 /// The lab's working directory: a tmpfs that only the sandbox sees.
 pub const DIRECTORY: &str = "/run/decant-lab";
 
+/// Where a test [holds](decant_hold) the moves of its sandbox.
+pub const HOLDS: &str = "/run/decant-lab/holds";
+
 /// Set inside a sandbox, to the number that its process 1 has outside.
 const VARIABLE: &str = "DECANT_LAB_SANDBOX";
 

@@ -35,6 +35,10 @@ impl DomainMove {
         let followed = this.clone();
         decant_threads::BACKGROUND.run("conclude", move || {
             if let Some(end) = followed.await_end() {
+                if is_source && end == End::Gone {
+                    decant_hold::Point::BeforeConfirm
+                        .wait(&followed.engine.migration().vm, || false);
+                }
                 Self::conclude(&*followed.mover, end);
                 if is_source && end != End::Dead {
                     leftover::forget_move(followed.id());

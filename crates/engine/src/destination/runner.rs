@@ -11,6 +11,7 @@ use decant_core::destination::{Action, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
 use decant_core::{Carrier, Cause, Status};
+use decant_hold::Point;
 use decant_protocol::handover::destination::Found;
 use decant_protocol::message::ToSource;
 use decant_threads::{NoThread, Queue, Reserved};
@@ -160,8 +161,10 @@ impl Runner {
             Action::LoadGuest(state) => {
                 self.arrival.iter().for_each(|arrival| arrival.on_paused());
                 let progress = self.begin_load();
+                let this = self.this.clone();
                 let load = self.answering(move |guest| {
                     guest.vmm.load(&state)?;
+                    Point::BeforeCommit.wait(&this.attempt().vm.name, || !guest.vmm.is_alive());
                     let stands = progress.lock().succeeds();
                     Ok(if stands { Input::Loaded } else { Input::Failed(Cause::GuestExited) })
                 });
@@ -177,6 +180,7 @@ impl Runner {
                 let this = self.this.clone();
                 let progress = self.begin_load();
                 let resume = self.answering(move |guest| {
+                    Point::BeforeResume.wait(&this.attempt().vm.name, || !guest.vmm.is_alive());
                     let resumed = this.resume(guest);
                     // An exit that it does not report is found with the next readings.
                     *progress.lock() = Load::Idle;

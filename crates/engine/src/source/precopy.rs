@@ -9,6 +9,7 @@
 use std::time::{Duration, Instant};
 
 use decant_api::{BrownoutMiss, Postcopy};
+use decant_hold::Point;
 use decant_protocol::cast::{floor, micros, narrow};
 use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
@@ -20,7 +21,7 @@ use super::deltas::Encoder;
 use super::dialer::Dialer;
 use super::dirty_log::{Advice, DirtyLog};
 use super::mirror::Mirror;
-use super::outbox::{DirtySnapshot, Outbox, Totals};
+use super::outbox::{DirtySnapshot, Outbox, Progress, Totals};
 use super::policy::{Costs, Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
 use super::sampler::Sampler;
@@ -167,6 +168,7 @@ pub fn run(
     deltas: Option<&Encoder>,
     (suspension, mirror): (Suspension<'_>, Option<&Mirror>),
 ) -> Result<String, Error> {
+    Point::SetUp.wait(&this.attempt().vm.name, || outbox.is_closed());
     mirror.iter().try_for_each(|it| it.catch_up(outbox, outbox.all().bytes().len() as u64))?;
     let holes = outbox.reader.holes()?;
     let data: Vec<_> = holes.gaps(outbox.all()).collect();
@@ -184,6 +186,7 @@ pub fn run(
         // The other workers send.
         outbox.allow_comparing(key, narrow(worker::count(this) * 3 / 4));
     }
+    outbox.withhold(|pages| pages.precopy = Point::Precopy.is_set(&this.attempt().vm.name));
     outbox.start(holes, plan);
 
     let began = Instant::now();
@@ -214,6 +217,9 @@ pub fn run(
     let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
     let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
     precopy.end_round();
+    if reason.is_ok() {
+        Point::BeforePause.wait(&this.attempt().vm.name, || outbox.is_closed());
+    }
     let reason = reason.and_then(|it| outbox.dirty_log().disks.check_before_pause().map(|()| it));
     let checked_at = Instant::now();
     // Wait for running scans even after a failure: one could clear a dirty bit that the next
@@ -256,6 +262,7 @@ impl Precopy<'_> {
         let longest_gap = FIRST_GAP.max(u64::from(self.outbox.all().len()) / PEEKS_PER_PASS);
         let (mut due, mut due_at) = (FIRST_GAP, Instant::now() + LONGEST_WAIT);
         loop {
+            let turn_began = Instant::now();
             self.flow.set_cap(self.this.parameters().bandwidth);
             self.suspension.has_come();
             self.mirror.map(Mirror::is_in_step).transpose()?;
@@ -268,6 +275,10 @@ impl Precopy<'_> {
             if self.this.is_postcopy_requested() {
                 self.this.stats(|stats| stats.brownout_miss = Some(BrownoutMiss::Forced));
                 return Ok("an operator asked for postcopy".into());
+            }
+            if self.is_held(&progress) {
+                self.began += turn_began.elapsed();
+                continue;
             }
             self.count_costs(progress.sent);
             let is_due = progress.is_drained || has_rolled_over || progress.sent >= due;
@@ -482,6 +493,20 @@ impl Precopy<'_> {
         !self.this.is_supervised()
             || self.suspension.has_come()
             || self.ration.allows_next(self.round, self.this.parameters(), rested)
+    }
+
+    /// Lets a tick pass if a test holds precopy. The policy is not asked meanwhile.
+    fn is_held(&mut self, progress: &Progress) -> bool {
+        let vm = &self.this.attempt().vm.name;
+        let has_sent = progress.sent > 0 || progress.is_drained;
+        let is_held = Point::Precopy.is_set(vm)
+            && !self.suspension.has_come()
+            && (!has_sent || Point::Precopy.stops(vm));
+        self.outbox.withhold(|pages| pages.precopy = is_held);
+        if is_held {
+            std::thread::sleep(TICK);
+        }
+        is_held
     }
 
     fn rest(&mut self) {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_core::Carrier;
+use decant_hold::Point;
 use decant_protocol::cast::narrow;
 use decant_protocol::frame::HEADER_BYTES;
 use decant_protocol::handshake::Lane;
@@ -20,6 +21,9 @@ use crate::relay::Pacing;
 
 /// Shorter frames would cost more in system calls than they save other moves in latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
+
+/// A test holds QEMU's own stream once this much has arrived, which is more than its set-up.
+const HELD_AFTER_BYTES: u64 = 256 << 10;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -133,6 +137,8 @@ impl Pacing for Scheduled {
         // QEMU counts the bytes of its own stream.
         if self.dialer.this.carrier() == Carrier::Engine {
             self.dialer.this.count_disk_bytes(bytes);
+        } else if self.dialer.acknowledged_bytes() > HELD_AFTER_BYTES {
+            Point::Precopy.wait(&self.dialer.this.attempt().vm.name, || sender.is_closed());
         }
         // QEMU takes what it has written for sent, so whatever waits here lengthens its pause.
         sender.limit_unsent(self.frame_bytes().next_multiple_of(MIN_FRAME_BYTES));

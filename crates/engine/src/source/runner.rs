@@ -7,11 +7,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use decant_api::{Milestone, Postcopy, VmOutcome, WarningKind};
+use decant_api::{Milestone, Phase, Postcopy, VmOutcome, WarningKind};
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, Readings};
 use decant_core::timeout::TICK;
 use decant_core::{Carrier, Cause};
+use decant_hold::Point;
 use decant_protocol::handover::source::Step as Source;
 use decant_protocol::handshake::Lane;
 use decant_protocol::{StreamId, delta};
@@ -150,6 +151,7 @@ impl Runner {
             }
             if Instant::now() >= next_readings {
                 self.take_readings();
+                self.mind_postcopy_hold();
                 self.queue.retry();
                 next_readings = Instant::now() + TICK;
             }
@@ -182,6 +184,18 @@ impl Runner {
             return;
         };
         self.machine.lock().source.handle(Input::Failed(cause), Instant::now());
+    }
+
+    fn mind_postcopy_hold(&self) {
+        let Some(outbox) = self.outbox.as_ref().filter(|_| decant_hold::is_in_use()) else {
+            return;
+        };
+        let vm = &self.dialer.this.attempt().vm.name;
+        let is_held = match self.machine.lock().source.status().phase {
+            Phase::PostcopyActive => Point::Postcopy.stops(vm),
+            _ => Point::Postcopy.is_set(vm),
+        };
+        outbox.withhold(|pages| pages.postcopy = is_held);
     }
 
     /// Postcopy cannot bring a poisoned page, and to look for one would lengthen the pause.

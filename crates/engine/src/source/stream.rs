@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
 use decant_api::{Milestone, Stats};
+use decant_hold::Point;
 use decant_vmm::{Invitation, StreamFigures, StreamSender};
 use parking_lot::Mutex;
 
@@ -64,6 +65,10 @@ pub fn run(
     progress: &Arc<Progress>,
 ) -> Result<Duration, Error> {
     let Dialer { this, flow, .. } = &**dialer;
+    Point::SetUp.wait(&this.attempt().vm.name, || dialer.relayed.is_closed());
+    if dialer.relayed.is_closed() {
+        return Err(Error::Ended);
+    }
     // The VMM itself keeps to the move's bandwidth, which libvirt's callers may change.
     flow.set_cap(None);
     let (done, outcome) = crossbeam_channel::bounded::<()>(0);

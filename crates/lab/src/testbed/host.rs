@@ -22,7 +22,7 @@ use super::link::{Heal, Link, STREAM_PORT};
 use super::{Daemon, Options, Trust};
 use crate::clock;
 use crate::history::{Harm, Log, Outage};
-use crate::sandbox::DIRECTORY;
+use crate::sandbox::{DIRECTORY, HOLDS};
 use crate::workload;
 
 const API_PORT: u16 = 7400;
@@ -138,6 +138,7 @@ impl Host {
         trust.configure(&mut config, &decant_trust::Principal::Host(name.clone()))?;
         let (config, log_file) = ((directory.join("agent.toml"), config), options.log_file(&name));
         let agent = Daemon::new(&options.decant, "agent", config, log_file)?;
+        agent.set_variable(decant_hold::VARIABLE, HOLDS);
         // A limit, not an allocation. It is generous, so that only `capacity_mib` turns VMs away.
         let tmpfs_bytes = (spec.capacity_mib.min(1 << 40) * 8 + 64) << 20;
         let busy = Mutex::default();

@@ -28,6 +28,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::{AddHost, MigrateVm, StartVm};
 use decant_api::{MigrationId, Parameters, Problem, ProblemKind, VmSpec};
+use decant_hold::Holds;
 use decant_http::Error::{Refused, Unanswered};
 use decant_http::{AgentClient, ControllerClient};
 use tokio::runtime::Runtime;
@@ -202,6 +203,11 @@ impl Testbed {
                 history.running(&guest.vm).is_none_or(|copy| copy.events.iter().any(checked))
             });
         }
+    }
+
+    /// The points at which this fleet's moves wait for the test. Only a debug build of `decant` obeys.
+    pub fn holds(&self) -> Result<Holds> {
+        Ok(Holds::new(sandbox::HOLDS.as_ref())?)
     }
 
     /// The host of that name.
