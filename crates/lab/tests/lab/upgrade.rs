@@ -30,7 +30,10 @@ fn a_fleet_of_the_last_release_is_upgraded_and_loses_nothing() {
 }
 
 fn upgrade() -> Result<()> {
-    let rig = &Rig::start(4, 10.0, released()?)?;
+    let rig = &Rig::start_with(4, 10.0, released()?, |table| {
+        table.remove("trust_peers");
+        table.extend(toml::toml!(fallback_uri = "qemu+tcp://{host}/system"));
+    })?;
     let testbed = &rig.testbed;
     testbed.start_agents()?;
     cli(rig, "rollout start c d --max-unavailable 1 --max-failures 0 --no-wait")?;
@@ -55,16 +58,13 @@ fn upgrade() -> Result<()> {
 
     let boot_b = hold_on_a(rig, &by_engine, &by_libvirt)?;
 
-    let mut before = Listing::of(rig)?;
-    for name in [&by_engine, &by_libvirt] {
-        before.vms.insert(name.clone(), ("a".into(), VmState::Held));
-    }
+    let before = Listing::of(rig)?;
     assert!(matches!(before.rollout_state, State::Paused { .. }), "{before:?}");
     let assert_unchanged = || {
         rig.retry("the fleet to be as it was", || {
             let after = Listing::of(rig)?;
             ensure!(after == before, "it was {before:#?}, and is {after:#?}");
-            Ok(())
+            check_held_on_a(rig, [&by_engine, &by_libvirt])
         })?;
         for name in [&by_engine, &by_libvirt] {
             assert_eq!(rig.virsh("a", &format!("domstate {name}"))?, "paused");
@@ -164,7 +164,14 @@ fn released() -> Result<Options> {
     let released = target.join("released/decant");
     ensure!(released.exists(), "{} is missing: run `make released`", released.display());
     let decant = Path::new(DIRECTORY).join("decant");
-    let script = format!("#!/bin/sh\nexec \"${{{PROGRAM}:-{}}}\" \"$@\"\n", released.display());
+    // As the package does, an upgrade mends the agent's file first.
+    let mend = target.join("../packaging/upgrade-config");
+    let script = format!(
+        "#!/bin/sh\n[ -z \"${PROGRAM}\" ] || [ \"$1\" != agent ] || {} \"$3\" >&2\n\
+         exec \"${{{PROGRAM}:-{}}}\" \"$@\"\n",
+        mend.display(),
+        released.display()
+    );
     fs::write(&decant, script)?;
     fs::set_permissions(&decant, fs::Permissions::from_mode(0o755))?;
     let launcher = qemu::table(&target.join("guests"), &[]);
@@ -234,13 +241,10 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
 
     rig.retry("both copies to be held", || {
         let hosts = Listing::of(rig)?.hosts;
-        let vms = &testbed.log.read().reports["a"].vms;
-        let is_held = |name| vms.iter().any(|it| it.spec.name == name && it.state == VmState::Held);
-        ensure!(is_held(by_engine) && is_held(by_libvirt), "{vms:?}");
+        check_held_on_a(rig, [by_engine, by_libvirt])?;
         ensure!(hosts.contains(&("b".into(), false)), "{hosts:?}");
         Ok(())
     })?;
-    // That release stores its count of a loss first, and that it has counted it only with the move's event.
     rig.retry("both ends to be stored", || {
         let events = testbed.insist(async |api| api.events().await)?;
         let ends = Vec::from_iter(events.iter().filter_map(|it| it.kind.as_end()));
@@ -249,6 +253,13 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
         Ok(())
     })?;
     Ok(boot)
+}
+
+fn check_held_on_a(rig: &Rig, names: [&str; 2]) -> Result<()> {
+    let vms = &rig.testbed.log.read().reports["a"].vms;
+    let is_held = |name| vms.iter().any(|vm| vm.spec.name == name && vm.state == VmState::Held);
+    ensure!(names.into_iter().all(is_held), "{vms:?}");
+    Ok(())
 }
 
 fn await_commit(rig: &Rig, name: &str, id: MigrationId) -> Result<()> {
