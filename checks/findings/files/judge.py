@@ -122,8 +122,8 @@ class Effect:
     # The hosts that have a QEMU of the guest, from whichever boot.
     alive_on: list[str]
     said_success: bool
-    # A `virsh destroy` of the source's copy after the guest's pause may be too late for a guest that has left.
-    may_have_left: bool = False
+    # In the handover both hosts have a paused copy. If one is destroyed, the guest may go on from the other, which this names.
+    other_copy: str = ""
 
 
 def judge_effect(event: str, effect: Effect) -> str:
@@ -136,7 +136,7 @@ def judge_effect(event: str, effect: Effect) -> str:
         if effect.is_due_to_run:
             raise Violation(f"after {event} the guest is off, and with no move it would run")
         return "died"
-    if not effect.is_due_to_run and not (effect.may_have_left and effect.alive_on == ["destination"]):
+    if not effect.is_due_to_run and effect.alive_on != [effect.other_copy]:
         raise Violation(f"after {event} the guest runs, and with no move it would be off")
     if effect.said_success and effect.alive_on == ["source"]:
         raise Violation("the caller heard of success, and the guest is on its source")

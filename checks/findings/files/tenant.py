@@ -54,7 +54,9 @@ class TenantMove(Move):
     def on_call(self, procedure: int) -> None:
         with self.lock:
             begins = "the pause" if self.step == "Prepare" and self.is_paused_on(self.source) else self.step
-            step = max(STARTS.get(procedure, self.step), begins, key=STEPS.index)
+            # Before Finish, a Confirm only ends the job of an earlier Begin.
+            is_start = procedure in STARTS and (procedure != CALLS["Confirm"] or CALLS["Finish"] in self.calls_seen)
+            step = max(STARTS[procedure] if is_start else self.step, begins, key=STEPS.index)
             if step != self.step and not self.reached.is_set():
                 LENGTHS[self.plan.way, self.step] = self.calls[self.step]
             # The first call of a later step is the last chance to act in a step that was shorter than foreseen.
@@ -156,15 +158,15 @@ class TenantMove(Move):
             self.deliver_order()
         due_boots = int("start" in self.accepted or (has_order and self.event != "power-off"))
         is_due_to_run = bool(due_boots) or not (is_destroyed or has_order)
-        may_have_left = is_destroyed and self.host is self.source and self.was_paused
+        other_copy = ("destination" if self.host is self.source else "source") * (is_destroyed and self.was_paused)
         if is_destroyed and not due_boots and self.plan.moment in ("the order", "Begin", "the copy") and not self.was_paused and self.step != "the pause":
             raise Violation("a domain that was destroyed long before its pause cannot be started again")
         if self.outcome.was_held and not (is_destroyed and self.host is self.destination):
             raise Violation("the source's copy is held, though the destination can say whether the guest ran")
         wait(lambda: domain.read_console().boots >= self.boots + due_boots or not self.alive_on(), 60)
-        if not is_due_to_run and not may_have_left:
+        if not is_due_to_run and not other_copy:
             wait(lambda: not self.alive_on(), 40)
-        effect = Effect(due_boots, is_due_to_run, domain.read_console().boots - self.boots, self.alive_on(), self.outcome.said_success, may_have_left)
+        effect = Effect(due_boots, is_due_to_run, domain.read_console().boots - self.boots, self.alive_on(), self.outcome.said_success, other_copy)
         ending = judge_effect(f"the {self.event}", effect)
         if ending != "died":
             domain.host = self.hosts[effect.alive_on[0]]

@@ -101,7 +101,7 @@ class Events(unittest.TestCase):
             ("moved", Effect(1, True, 1, ["destination"], True)),
             ("stayed", Effect(1, True, 1, ["source"], False)),
             ("died", Effect(0, False, 0, [], True)),
-            ("moved", Effect(0, False, 0, ["destination"], True, may_have_left=True)),
+            ("moved", Effect(0, False, 0, ["destination"], True, other_copy="destination")),
         ]:
             self.assertEqual(judge_effect("it", effect), ending)
 
@@ -112,7 +112,7 @@ class Events(unittest.TestCase):
             ("booted 2 times", Effect(1, True, 2, ["source"], False)),
             ("is off", Effect(1, True, 1, [], False)),
             ("would be off", Effect(0, False, 0, ["destination"], True)),
-            ("would be off", Effect(0, False, 0, ["source"], False, may_have_left=True)),
+            ("would be off", Effect(0, False, 0, ["source"], False, other_copy="destination")),
             ("heard of success", Effect(1, True, 1, ["source"], True)),
         ]:
             with self.assertRaisesRegex(Violation, words):
