@@ -164,7 +164,12 @@ impl DomainCopy {
         self.shutdown.has_seen_resume(&self.domain)
     }
 
-    /// Whether the guest has powered itself off.
+    /// Once it [has shut down](Self::has_shut_down): whether that was by `virsh destroy`.
+    pub fn was_destroyed(&self) -> bool {
+        self.shutdown.was_destroyed()
+    }
+
+    /// Whether the guest has powered itself off, or someone has destroyed it.
     pub fn has_shut_down(&self) -> bool {
         self.shutdown.has_seen(&self.libvirt, &self.domain, self.is_alive())
     }

@@ -14,6 +14,7 @@ use decant_vmm::{Process, job_label};
 use rustix::net::{SocketAddrUnix, bind};
 use serde_json::json;
 
+use crate::guest_events::watch::Watch;
 use crate::workarounds::tpm_placeholder;
 use crate::{DiskOwner, Libvirt, definition, find_qemu, resume_blocker, start_blocker, suspension};
 
@@ -33,6 +34,8 @@ pub struct Job {
     cancels: Option<(Domain, Arc<Process>)>,
     /// Whether Begin was called on this connection.
     has_begun: bool,
+    /// Hangs the job up if libvirt needs it for [an event of the guest's](crate::guest_events).
+    watch: Option<Arc<Watch>>,
 }
 
 impl Job {
@@ -46,7 +49,10 @@ impl Job {
     ) -> Result<(Self, Begun), Error> {
         let mut connection = connect(libvirt, domain)?;
         let begun = connection.begin_with(domain, parameters, JOB | flags)?;
-        Ok((Self { connection, cancels: Some((domain.clone(), qemu)), has_begun: true }, begun))
+        let cancels = Some((domain.clone(), qemu));
+        let mut this = Self { connection, cancels, has_begun: true, watch: None };
+        this.watch = Some(Watch::of_source(libvirt, domain, &this)?);
+        Ok((this, begun))
     }
 
     /// Opens a job on a running domain that is not leaving, only to keep changes out. As an offline
@@ -55,7 +61,8 @@ impl Job {
         let offline = flags::OFFLINE | flags::PERSIST_DEST | flags::UNSAFE;
         let mut connection = connect(libvirt, domain)?;
         connection.begin(domain, flags::CHANGE_PROTECTION | offline)?;
-        Ok(Self { connection, cancels: None, has_begun: true })
+        let watch = Some(Watch::of_destination(libvirt, domain, &connection)?);
+        Ok(Self { connection, cancels: None, has_begun: true, watch })
     }
 
     /// Takes the place of a connection that was lost. It opens no job, but can end the one that
@@ -65,12 +72,17 @@ impl Job {
     pub fn begin_again(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
         let mut connection = connect(libvirt, domain)?;
         connection.qmp(domain, "query-status", json!({}))?;
-        Ok(Self { connection, cancels: None, has_begun: false })
+        Ok(Self { connection, cancels: None, has_begun: false, watch: None })
     }
 
     /// Whether libvirt is sure to keep others from resuming the domain.
     pub fn is_open(&self) -> bool {
         self.has_begun && !self.connection.is_closed()
+    }
+
+    /// What watches the guest under this job. Its verdict outlives the job.
+    pub fn watch(&self) -> Option<&Arc<Watch>> {
+        self.watch.as_ref()
     }
 
     /// Hangs up with no cancel, since libvirt has ended the job by itself.
@@ -80,6 +92,7 @@ impl Job {
 
     /// From now on the job outlives the agent, and dropping it leaves a paused guest paused.
     pub fn keep_paused(&mut self) {
+        self.watch.iter().for_each(|watch| watch.spare_job());
         if let Some((domain, _)) = self.cancels.take()
             && let Err(error) = self.connection.keep_open(&domain, &[])
         {
@@ -179,10 +192,12 @@ impl Drop for Job {
         if let Some((domain, qemu)) = self.cancels.take()
             && qemu.is_alive()
             && !self.connection.is_closed()
+            && !self.watch.as_ref().is_some_and(|watch| watch.has_stopped_itself())
             && let Err(error) = cancel(&mut self.connection, &domain)
         {
             tracing::warn!(vm = domain.name, %error, "cannot cancel a migration's job");
         }
+        self.watch.iter().for_each(|watch| watch.stop());
         // libvirtd may hold this end of the connection too, so closing it is not enough.
         self.connection.hang_up();
     }

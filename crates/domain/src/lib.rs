@@ -18,6 +18,7 @@ pub mod definition;
 mod destination;
 mod disks;
 pub mod doubt;
+mod guest_events;
 mod interfaces;
 mod job;
 mod leases;

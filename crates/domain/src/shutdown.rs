@@ -1,6 +1,7 @@
-//! Tells a guest that has powered itself off from a QEMU that has died.
+//! Tells a guest that has powered itself off, or that its owner has destroyed, from a QEMU that has died.
 
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, Lifecycle};
 use parking_lot::Mutex;
@@ -12,12 +13,16 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Follows a moving domain's events, since libvirt forgets a transient domain as soon as it stops.
 #[derive(Default)]
-pub struct ShutdownWatch(Mutex<Option<Connection>>);
+pub struct ShutdownWatch {
+    events: Mutex<Option<Connection>>,
+    /// Until when libvirt's word on an ended QEMU is waited for.
+    deadline: OnceLock<Instant>,
+}
 
 impl ShutdownWatch {
     /// A failure costs only the word for a transient domain's shutdown.
     pub fn start(&self, libvirt: &Libvirt, domain: &Domain) {
-        if self.0.lock().as_ref().is_some_and(|it| !it.is_closed()) {
+        if self.events.lock().as_ref().is_some_and(|it| !it.is_closed()) {
             return;
         }
         let subscribed = libvirt.connect().and_then(|mut connection| {
@@ -25,15 +30,14 @@ impl ShutdownWatch {
             connection.set_timeout(Some(TIMEOUT))?;
             connection.subscribe().map(|()| connection)
         });
-        *self.0.lock() = subscribed.ok();
+        *self.events.lock() = subscribed.ok();
     }
 
     /// `None` if the subscription has ended before the domain did.
     pub fn has_seen_resume(&self, domain: &Domain) -> Option<bool> {
-        let mut events = self.0.lock();
+        let mut events = self.events.lock();
         let events = events.as_mut()?;
-        // libvirtd's main loop sends the events that it has before it reads the second call.
-        (0..2).for_each(|_| _ = events.state(domain));
+        _ = events.catch_up(domain);
         let has = |event| events.history().contains(&event);
         let (has_seen, has_ended) =
             (has(Lifecycle::Resumed) || has(Lifecycle::Started), has(Lifecycle::Ended));
@@ -42,13 +46,13 @@ impl ShutdownWatch {
 
     /// While QEMU `is_alive`, this waits for nothing.
     pub fn has_seen(&self, libvirt: &Libvirt, domain: &Domain, is_alive: bool) -> bool {
-        if let Some(events) = &mut *self.0.lock() {
-            if !is_alive {
-                // libvirt sends the events that it has before this reply.
-                _ = events.state(domain);
-            }
+        if let Some(events) = &mut *self.events.lock() {
             while matches!(events.wait_for_event(Duration::ZERO), Ok(true)) {}
-            let has_seen = events.history().contains(&Lifecycle::PoweredOff);
+            if !is_alive {
+                await_end(events, *self.deadline.get_or_init(|| Instant::now() + TIMEOUT));
+            }
+            let has_seen =
+                events.history().contains(&Lifecycle::PoweredOff) || events.was_destroyed();
             if has_seen || !events.is_closed() {
                 return has_seen;
             }
@@ -56,4 +60,18 @@ impl ShutdownWatch {
         // The events were lost with an earlier agent or libvirtd. A defined domain keeps the reason.
         !is_alive && libvirt.connect().and_then(|mut it| it.was_shut_down(domain)).unwrap_or(false)
     }
+
+    /// Whether the events that [`Self::has_seen`] has read show a `virsh destroy`.
+    pub fn was_destroyed(&self) -> bool {
+        self.events.lock().as_ref().is_some_and(Connection::was_destroyed)
+    }
+}
+
+/// libvirt ends QEMU first, and only then queues the event that says why.
+fn await_end(events: &mut Connection, deadline: Instant) {
+    let is_end = |event: &Lifecycle| matches!(event, Lifecycle::PoweredOff | Lifecycle::Ended);
+    while !events.history().iter().any(is_end)
+        && let Some(left) = deadline.checked_duration_since(Instant::now())
+        && events.wait_for_event(left).is_ok()
+    {}
 }

@@ -5,6 +5,7 @@
 //! guest from being resumed.
 
 mod begin;
+mod events;
 mod mirror;
 mod stream;
 mod unaided;
@@ -36,6 +37,8 @@ use crate::disks::network::samples::{self, Sampler};
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::unlocked::has_reloaded_bitmaps;
+use crate::guest_events::reboot;
+use crate::guest_events::watch::Watch;
 use crate::job::{JOB, Job};
 use crate::record::{Pause, Record, Side};
 use crate::steps::{RUN_AGAIN, SENT, STOP, Step};
@@ -45,7 +48,9 @@ use crate::{End, Libvirt, Mover, read_status};
 use crate::{resume_blocker, start_blocker, suspension};
 use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
-use decant_vmm::{Attachment, DiskMirror, Error, Relay, StreamSender, Throttle, Vmm, Whereabouts};
+use decant_vmm::{
+    Attachment, DiskMirror, Error, Interruption, Relay, StreamSender, Throttle, Vmm, Whereabouts,
+};
 
 /// How often a paused source checks that it still has its job.
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
@@ -57,6 +62,10 @@ pub struct Departure {
     copy: DomainCopy,
     /// One whose connection is closed has ended.
     job: Mutex<Option<Job>>,
+    /// That of the first job. `None` in a later agent.
+    watch: Option<Arc<Watch>>,
+    /// Whether the pause has found a reboot pending.
+    carries_reboot: AtomicBool,
     /// For calls during precopy, which may wait for a disk and must not hold up the job's.
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
@@ -137,11 +146,14 @@ impl Departure {
         let xml = xml.map_err(|it| Error::failed("be guarded", it))?;
         let sending = offer.and_then(|offer| offer.stream.clone()).zip(xml);
         let sending = sending.map(|(stream, xml)| Sending::new(stream, xml.writable_flash()));
+        let watch = job.as_ref().and_then(Job::watch).cloned();
         let (job, monitor, saver) = (job.into(), None.into(), saver.into());
         let (on_stamp, relay) = Default::default();
         let this = Self {
             copy,
             job,
+            watch,
+            carries_reboot: false.into(),
             monitor,
             saver,
             sending,
@@ -336,6 +348,24 @@ impl Departure {
     fn cancel_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
         let domain = &self.copy.domain;
         self.prepare_for_waiting_calls(job)?;
+        match self.has_stopped_itself() {
+            true => self.leave_to_libvirt(job),
+            false => self.confirm_and_resume(job),
+        }?;
+        if let Some(limit) = self.copy.record().max_downtime_ms {
+            job.qmp(domain, "migrate-set-parameters", json!({ "downtime-limit": limit }))?;
+        }
+        interrupts::repeat(job, domain)?;
+        spares::use_up(job, domain)?;
+        start_blocker::clear_flag(job, domain);
+        match self.copy.is_streamed() {
+            true => qemu::reset_throttling(job, domain).and_then(|()| store_again(job, domain)),
+            false => Ok(()),
+        }
+    }
+
+    fn confirm_and_resume(&self, job: &mut Job) -> Result<(), decant_libvirt::Error> {
+        let domain = &self.copy.domain;
         self.prepare_to_renew_leases(job)?;
         self.copy.watch(job.confirm(domain, JOB, true))?;
         // That resumes only a guest that ran when the job began, and keeps quiet if it cannot.
@@ -352,16 +382,7 @@ impl Departure {
         if is_suspended {
             self.copy.watch(job.suspend(domain))?;
         }
-        if let Some(limit) = self.copy.record().max_downtime_ms {
-            job.qmp(domain, "migrate-set-parameters", json!({ "downtime-limit": limit }))?;
-        }
-        interrupts::repeat(job, domain)?;
-        spares::use_up(job, domain)?;
-        start_blocker::clear_flag(job, domain);
-        match self.copy.is_streamed() {
-            true => qemu::reset_throttling(job, domain).and_then(|()| store_again(job, domain)),
-            false => Ok(()),
-        }
+        Ok(())
     }
 
     fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
@@ -398,7 +419,10 @@ impl Departure {
 
     /// Someone has suspended the guest under the move's job.
     fn note_suspend(&self) -> Result<(), Error> {
-        if self.copy.record().is_suspended || suspension::is_forced(&self.copy.domain) {
+        if self.copy.record().is_suspended
+            || self.has_stopped_itself()
+            || suspension::is_forced(&self.copy.domain)
+        {
             return Ok(());
         }
         tracing::info!(
@@ -461,6 +485,7 @@ impl Vmm for Departure {
         }
         job.keep_paused();
         self.take_steps("pause", job, if self.copy.is_streamed() { &SENT } else { &STOP })?;
+        self.carries_reboot.store(self.check_events()?, Ordering::Relaxed);
         let after = job.state(domain).map_err(|it| failed(&it))?;
         if is_paused_for_us(after) { Ok(()) } else { Err(stopped()) }
     }
@@ -492,7 +517,9 @@ impl Vmm for Departure {
             self.copy.record().is_suspended || self.arrives_paused.load(Ordering::Relaxed);
         let is_streamed = self.copy.is_streamed();
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
-        Ok(note.map(|it| samples::with_note(&state, &it, is_streamed)).unwrap_or(state))
+        let reboot = self.carries_reboot.load(Ordering::Relaxed).then_some(reboot::NOTE);
+        let notes = String::from_iter(reboot.into_iter().chain(note.as_deref()));
+        Ok(if notes.is_empty() { state } else { samples::with_note(&state, &notes, is_streamed) })
     }
 
     fn load(&self, _: &[u8]) -> Result<(), Error> {
@@ -581,15 +608,26 @@ impl Vmm for Departure {
 
     /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
     fn is_suspended(&self) -> bool {
-        suspension::is_paused_under_job(&self.copy.domain)
+        suspension::is_paused_under_job(&self.copy.domain) && !self.is_left_to_libvirt()
+    }
+
+    fn interruption(&self) -> Option<Interruption> {
+        // Under Perform, `StreamSender::poll` gives way.
+        let is_performing = self.sending.as_ref().is_some_and(Sending::is_performing);
+        self.reason_to_give_way().filter(|_| !is_performing).map(Self::as_interruption)
     }
 
     fn keep_definition(&self) -> Result<(), Error> {
         self.copy.change(|record| Record { keeps_definition: true, ..record })
     }
 
+    /// A guest's `on_crash` may end it.
     fn has_shut_down(&self) -> bool {
-        self.copy.has_shut_down()
+        self.copy.has_shut_down() || self.is_left_to_libvirt() && !self.copy.is_alive()
+    }
+
+    fn was_destroyed(&self) -> bool {
+        self.copy.was_destroyed()
     }
 
     fn has_run_since_pause(&self) -> bool {

@@ -5,6 +5,9 @@
 //! postcopy keeps its job to the end, but Finish has ended ours. So this opens another, as if the
 //! domain were about to leave. libvirtd itself keeps that job's connection open, so it outlives the agent.
 //!
+//! The job [gives way](crate::guest_events) to the guest's panic or reboot, and the guest's watchdog is
+//! held for as long as the job is wanted.
+//!
 //! No job can be open round the resume, or outlive libvirtd. A device that gets in then waits
 //! in `preload/devices.c`, and holds up QEMU's other devices meanwhile.
 
@@ -15,6 +18,7 @@ use decant_libvirt::{Connection, Error, PauseReason, State};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::copy::DomainCopy;
+use crate::guest_events::{self, watchdog::Watchdog};
 use crate::job::{JOB, Job};
 use crate::record::Side;
 
@@ -51,13 +55,16 @@ pub struct Protection {
     /// Whether the domain may have the job of an earlier agent.
     is_inherited: bool,
     is_over: bool,
+    watchdog: Option<Arc<Mutex<Watchdog>>>,
 }
 
 impl Protection {
     /// Opens the job once the guest runs. That is on a thread, since Begin asks QEMU, which may be
     /// waiting for a page.
     pub fn start(copy: &Arc<DomainCopy>) -> std::io::Result<Arc<Mutex<Self>>> {
-        let this = Self { is_inherited: may_have_run(copy), ..Self::default() };
+        let is_inherited = may_have_run(copy);
+        let watchdog = Some(Watchdog::start(copy, is_inherited)?);
+        let this = Self { is_inherited, watchdog, ..Self::default() };
         let this = Arc::new(Mutex::new(this));
         let (kept, copy) = (Arc::downgrade(&this), Arc::downgrade(copy));
         let thread = std::thread::Builder::new().name("protect-domain".into());
@@ -84,10 +91,15 @@ impl Protection {
         this
     }
 
-    /// Ends the job for good. It fails while libvirtd hangs, since a job must not be left behind.
+    /// Ends the job for good, and gives the watchdog its action back. It fails while libvirtd hangs, since a job must not be left behind.
     pub fn end(this: &Mutex<Self>, copy: &DomainCopy) -> Result<(), decant_vmm::Error> {
         let mut this = Self::lift(this, copy);
         this.is_over = true;
+        if let Some(Err(error)) = this.watchdog.as_ref().map(|dog| dog.lock().release(copy))
+            && copy.is_alive()
+        {
+            return Err(decant_vmm::Error::failed("have its watchdog back", error));
+        }
         match this.is_inherited {
             true => {
                 Err(decant_vmm::Error::failed("have its job ended", "libvirtd does not answer"))
@@ -103,6 +115,14 @@ impl Protection {
         if !may_have_run(&copy) || this.job.as_ref().is_some_and(|job| !job.is_closed()) {
             return Some(INTERVAL);
         }
+        // The thread of libvirt's that it has given way to must get the next turn.
+        if this
+            .job
+            .take()
+            .is_some_and(|job| job.watch().is_some_and(|watch| watch.reason().is_some()))
+        {
+            return Some(RETRY_INTERVAL);
+        }
         let is_inherited = this.is_inherited;
         let is_wanted = copy.libvirt.connect().and_then(|mut it| {
             // Begin would only wait for the job that is there.
@@ -116,7 +136,10 @@ impl Protection {
         }
         let begin = || Job::hold(&copy.libvirt, &copy.domain).ok();
         this.job = matches!(is_wanted, Ok(true)).then(begin).flatten();
-        if let Some(job) = &this.job {
+        // With no agent to give way, a job that libvirtd keeps would turn the guest's reboot into its end.
+        if this.job.is_some() && guest_events::restarts_at_power_off(&copy.domain) {
+            (this.keeper, this.is_inherited) = (None, false);
+        } else if let Some(job) = &this.job {
             let keeper = Keeper::of(&copy, &[job]).inspect_err(|error| {
                 tracing::warn!(vm = copy.domain.name, %error, "its job would end with this agent");
             });
@@ -140,6 +163,9 @@ impl Protection {
     /// A cancelled Confirm would resume a guest that someone has suspended under the job. The end of the
     /// job's connection does not.
     fn cancel(job: &mut Job, copy: &DomainCopy) -> Result<(), Error> {
+        if job.watch().is_some_and(|watch| watch.has_stopped_itself()) {
+            return Ok(());
+        }
         if job.state(&copy.domain)? != State::Paused(PauseReason::Migration) {
             return job.confirm(&copy.domain, JOB, true);
         }
@@ -159,8 +185,9 @@ fn keep_suspended(connection: &mut Connection, copy: &DomainCopy) -> Result<(), 
     if !is_suspended(connection)? {
         return Ok(());
     }
-    connection.qmp(domain, "query-status", serde_json::json!({}))?;
-    if is_suspended(connection)? {
+    // A guest that has panicked is not `paused` to QEMU.
+    let status = connection.qmp(domain, "query-status", serde_json::json!({}))?;
+    if status["status"] == "paused" && is_suspended(connection)? {
         connection.resume(domain).and_then(|()| connection.suspend(domain))?;
     }
     Ok(())

@@ -20,6 +20,7 @@ use super::{Arrival, Carrier, Waiting, ending, fleeting, seal};
 use crate::carrier::flash;
 use crate::carrier::protection::Protection;
 use crate::disks::activation;
+use crate::guest_events::arrival;
 use crate::record::Record;
 use crate::survey::{has_long_job, is_incoming};
 use crate::workarounds::{interrupts, tpm_placeholder};
@@ -102,6 +103,8 @@ impl Arrival {
                     );
                 if has_run || self.evidence().verdict() == Use::Seen {
                     self.set_may_have_run(true)?;
+                    // Someone else has resumed the guest, which nothing may now hold up.
+                    _ = arrival::before_resume(&self.copy, &mut it);
                     if state == State::Running {
                         self.on_running(&mut it)
                     } else {
@@ -207,6 +210,7 @@ impl Arrival {
         } else {
             activation::forestall_abort(connection, domain)?;
         }
+        arrival::before_resume(&self.copy, connection)?;
         flash::store(connection, &self.copy, &self.flash()?)
     }
 

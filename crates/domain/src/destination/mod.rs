@@ -42,6 +42,7 @@ use crate::disks::network::destination::while_probing;
 use crate::disks::network::samples::samples_in;
 use crate::disks::proven_files::ProvenFiles;
 use crate::disks::unwritten_variables;
+use crate::guest_events::arrival;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::workarounds::{taps, tpm_placeholder};
@@ -202,6 +203,7 @@ impl Vmm for Arrival {
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
+        arrival::note_state(&self.copy, state)?;
         if suspension::is_marked(state, self.copy.is_streamed()) {
             self.copy.change(|record| Record { stays_paused: true, ..record })?;
         }
@@ -298,6 +300,10 @@ impl Vmm for Arrival {
 
     fn has_shut_down(&self) -> bool {
         self.may_have_run() && (self.was_taken_whole() || self.copy.has_shut_down())
+    }
+
+    fn was_destroyed(&self) -> bool {
+        self.copy.was_destroyed()
     }
 
     fn why_ended(&self) -> Option<String> {

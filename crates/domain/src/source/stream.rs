@@ -53,6 +53,11 @@ impl Sending {
         qemu::connections(&self.options)
     }
 
+    /// It never blocks.
+    pub fn is_performing(&self) -> bool {
+        self.watches.try_lock().is_none_or(|watches| watches.is_some())
+    }
+
     pub fn take_state(&self) -> Option<Vec<u8>> {
         self.state.lock().take()
     }
@@ -161,6 +166,7 @@ impl StreamSender for Departure {
         *sending.watches.lock() = Some((ImageWatch::start(&self.copy.libvirt, domain), servers));
         // QEMU pauses the guest when it likes, and no waiting call may get in then.
         job.keep_paused();
+        self.watch.iter().for_each(|watch| watch.ignore_aborts(true));
         let began = Instant::now();
         let performed = qemu::perform(job, domain, (&sending.options, &sockets), invitation);
         sending.watches.lock().take();
@@ -172,6 +178,7 @@ impl StreamSender for Departure {
                 return Err(self.copy.blame(ACTION, error));
             }
         };
+        self.watch.iter().for_each(|watch| watch.ignore_aborts(false));
         self.take_steps(ACTION, job, steps.after)?;
         with_bitmaps.check_stored(job, domain).map_err(|error| self.copy.blame(ACTION, error))?;
         let flash = flash.map(|it| it.finish(job, &self.copy)).transpose();
@@ -188,6 +195,16 @@ impl StreamSender for Departure {
     }
 
     fn poll(&self) -> Result<Option<StreamFigures>, Error> {
+        if let Some(reason) = self.reason_to_give_way() {
+            // libvirt ends the job with Perform, and kills a QEMU that it then cannot restart. No pause
+            // will pass from now on, so nothing is committed without the blocker.
+            if reason.is_guests() && self.sending()?.is_performing() {
+                _ = self.with_monitor(|monitor| {
+                    resume_blocker::allow_resume(monitor, &self.copy.domain)
+                });
+            }
+            return Err(Error::failed("be sent", reason));
+        }
         if let Some((images, servers)) = &*self.sending()?.watches.lock()
             && let Some(refusal) = images.refusal().or_else(|| servers.refusal())
         {

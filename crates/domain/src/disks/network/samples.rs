@@ -229,6 +229,13 @@ fn end_of_note(state: &[u8], is_streamed: bool) -> usize {
     at.unwrap_or(state.len())
 }
 
+/// The state up to its samples, or to where they would be. Any other note ends there.
+pub(crate) fn before_samples(state: &[u8], is_streamed: bool) -> &[u8] {
+    let (text, [start, end]) = (&state[..end_of_note(state, is_streamed)], NOTE.map(str::as_bytes));
+    let find_start = || text.windows(start.len()).rposition(|window| window == start);
+    &text[..text.ends_with(end).then(find_start).flatten().unwrap_or(text.len())]
+}
+
 /// The samples that have come with a guest's state. The last release sends none.
 pub(crate) fn samples_in(state: &[u8], is_streamed: bool) -> io::Result<Vec<Sample>> {
     let [start, end] = NOTE.map(str::as_bytes);
