@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use decant_api::MigrationEngine;
 use decant_api::agent::Offer;
-use decant_libvirt::files::{LOG_DIRECTORY, NamedFile};
+use decant_libvirt::files::{LOG_DIRECTORY, NamedFile, Role};
 use decant_libvirt::{Connection, Domain, DomainXml, Uuid, XmlView, rewrite_cookie};
 use parking_lot::Mutex;
 
@@ -198,10 +198,11 @@ impl Wanted<'_> {
             file.is_device || directories.iter().any(|it| file.path.starts_with(it))
         };
         let log = [(own_log(self.domain), own_log(self.domain).path)];
-        let mut theirs = other.files.iter().filter(|it| other.is_active || !is_shared(it));
-        let file = theirs.find(|theirs| {
+        let is_image = |file: &NamedFile| matches!(file.role, Role::Image { .. });
+        let file = other.files.iter().find(|theirs| {
             self.files.iter().flat_map(|it| &it.files).chain(&log).any(|(ours, real)| {
-                (ours.is_written || theirs.is_written)
+                (other.is_active || !is_shared(theirs) || is_image(ours) != is_image(theirs))
+                    && (ours.is_written || theirs.is_written)
                     && !(ours.is_shareable && theirs.is_shareable)
                     && [&ours.path, real].iter().any(|it| is_same_or_rotated(it, &theirs.path))
             })
@@ -290,6 +291,8 @@ mod tests {
         assert!(takes(read, "<disk><source pool='vms' volume='disk'/></disk>", true));
         let shared = "<disk><source file='@/disk'/><shareable/></disk>";
         assert!(!takes(shared, shared, true) && takes(shared, written, true));
+        let socket = "<channel type='unix'><source mode='bind' path='@/socket'/></channel>";
+        assert!(takes(socket, "<disk><source file='@/socket'/></disk>", false));
         assert!(!takes(read, read, true) && !takes(written, written, false));
     }
 }

@@ -284,9 +284,9 @@ fn refusal(body: &[u8]) -> Result<Error, Error> {
     let (code, _module, has_message) = (error.i32()?, error.i32()?, error.u32()? != 0);
     let message = if has_message { error.bytes()? } else { b"an unknown error" };
     let message = String::from_utf8_lossy(message);
-    // After its first line, a `VIR_ERR_XML_DETAIL` quotes the XML, which may have a password.
-    let first_line = message.lines().next().filter(|_| code == 35);
-    Ok(Error::Refused { code, message: first_line.unwrap_or(&message).into() })
+    // A `VIR_ERR_XML_DETAIL` quotes the XML after its first line.
+    let first_line = message.lines().next().filter(|_| code == 35).map(crate::xml::without_quotes);
+    Ok(Error::Refused { code, message: first_line.unwrap_or_else(|| message.into_owned()) })
 }
 
 #[cfg(test)]
@@ -324,5 +324,17 @@ mod tests {
         let head = [35, 20, 1, text.len() as u32].map(u32::to_be_bytes);
         let error = refusal(&[head.as_flattened(), text].concat()).unwrap();
         assert_eq!(error.to_string(), "libvirt says: (domain):7: no name");
+    }
+
+    #[test]
+    fn an_unknown_entity_is_not_named() {
+        let text = b"(domain):7: Entity 'secret' not defined";
+        let head = [35, 20, 1, text.len() as u32].map(u32::to_be_bytes);
+        let libvirts = refusal(&[head.as_flattened(), text, b"\0"].concat()).unwrap();
+        let xml = "<domain><graphics passwd='&secret;'/></domain>";
+        for error in [libvirts, crate::DomainXml::parse(xml).err().unwrap()] {
+            let said = error.to_string();
+            assert!(said.to_lowercase().contains("entity") && !said.contains("secret"), "{said}");
+        }
     }
 }

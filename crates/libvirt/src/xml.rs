@@ -286,11 +286,19 @@ impl<'a> DomainXml<'a> {
     }
 }
 
+/// A parser's error, less what it quotes of the document. That may be part of a password.
+pub(crate) fn without_quotes(error: &str) -> String {
+    match error.split_once('\'').zip(error.rsplit_once('\'')) {
+        Some(((before, _), (_, after))) => format!("{before}'...'{after}"),
+        None => error.into(),
+    }
+}
+
 /// Parses a document whose root must be `<root>`, and which is fit to be walked recursively.
 pub(crate) fn parse_document<'a>(text: &'a str, root: &str) -> Result<Document<'a>, Error> {
     let options = ParsingOptions { nodes_limit: MAX_NODES, ..ParsingOptions::default() };
     let document = Document::parse_with_options(text, options);
-    let document = document.map_err(|error| Error::Xml(error.to_string()))?;
+    let document = document.map_err(|error| Error::Xml(without_quotes(&error.to_string())))?;
     let is_excessive = |it: Node<'_, '_>| {
         it.ancestors().nth(MAX_DEPTH).is_some() || it.namespaces().len() > MAX_NAMESPACES
     };
