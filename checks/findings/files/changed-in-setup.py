@@ -9,6 +9,7 @@ template   in Prepare, `qemu-img commit` on the destination's base, which must b
 copied     in Prepare, a copy in place onto that base, which ignores locks and leaves its time as it was
 late       the same, as the guest is about to be paused
 source     the same, onto the source's base
+place      in Prepare, a write to the blank overlay that awaits the copy, which must be kept
 touched    in Prepare and again before the pause, both bases are touched, as by Nova. The move must complete
 """
 
@@ -31,7 +32,8 @@ IS_PROXIED, IS_STREAMED = WAY.startswith("proxy"), WAY.endswith("stream")
 SUSPEND, BEGIN = 34, 302
 BASE = f"{IMAGES}/base.qcow2"
 WRITTEN = "was written to after it had been compared"
-CAUSES = {"restart": "restarted", "commit": "restarted", "snapshot": "internal snapshots", "copied": WRITTEN, "late": WRITTEN, "source": WRITTEN}
+CAUSES = {"restart": "restarted", "commit": "restarted", "snapshot": "internal snapshots", "copied": WRITTEN, "late": WRITTEN, "source": WRITTEN,
+          "place": "someone wrote to it"}
 
 
 class Gate:
@@ -114,6 +116,7 @@ def disturb(web, a, b, in_prepare):
         "snapshot": lambda: take_snapshot(web),
         "template": lambda: update_template(b),
         "copied": lambda: copy_in_place(b),
+        "place": lambda: b.sh(f"qemu-io -c 'write -P 0x11 16M 1M' {web.disks['vdc']}"),
         "touched": touch,
     }.get(CASE, lambda: None))
     if late := {"late": lambda: copy_in_place(b), "source": lambda: copy_in_place(a), "touched": touch}.get(CASE):
@@ -152,6 +155,8 @@ def test():
         return [str(violation)]
     if CASE == "snapshot" and "kept" not in a.sh(f"qemu-img snapshot -U -l {web.disks['vda']}"):
         return ["its snapshot is gone"]
+    if CASE == "place" and not b.sh(f"qemu-io -r -c 'read -P 0x11 16M 1M' {web.disks['vdc']}", check=False).startswith("read "):
+        return ["what was written there is gone"]
     # Its own base has been spoiled, so it would find other contents.
     if CASE == "source":
         return []

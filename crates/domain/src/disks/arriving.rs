@@ -368,6 +368,11 @@ impl ArrivingDisks {
     ) -> Result<ProvenFiles, DiskError> {
         let storage = Storage::spawn()?;
         let mut proven = self.account_for_open_files(&storage, connection, pid)?;
+        for target in &self.targets {
+            target
+                .check_still_blank(&storage)
+                .map_err(DiskError::of_target(&target.wanted.path))?;
+        }
         for copy in &self.hashed {
             copy.confirm()?;
             copy.hold_for(pid)?;

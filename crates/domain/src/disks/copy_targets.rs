@@ -16,6 +16,7 @@ use decant_vmm::storage::{Stat, Storage};
 
 use crate::Libvirt;
 use crate::disks::left_behind::is_stranded;
+use crate::disks::long_reads::write_stamp;
 use crate::disks::occupant::Occupant;
 use crate::disks::own_files::OwnFiles;
 use crate::disks::qcow2::Header;
@@ -78,6 +79,8 @@ pub(crate) struct Target {
     pub place: Place,
     /// The file or device, once there is one.
     pub found: Option<Stat>,
+    /// Its [`write_stamp`] when it was last known to be blank.
+    blank_at: Option<String>,
     has_bitmaps: bool,
     obstacle: Option<Obstacle>,
     /// Whether it is an overlay that has nothing of its own.
@@ -126,6 +129,7 @@ impl Target {
                     .into(),
             );
         }
+        let blank_at = Some(write_stamp(&real)?);
         let (start, is_device) = (&read_header(storage, file)?, stat.is_device());
         let occupant = Occupant {
             medium: Medium::local(path, is_device),
@@ -192,6 +196,7 @@ impl Target {
             real,
             place,
             found: Some(stat),
+            blank_at,
             has_bitmaps,
             obstacle: None,
             is_empty_overlay,
@@ -205,6 +210,7 @@ impl Target {
             real,
             place,
             found: None,
+            blank_at: None,
             has_bitmaps: false,
             obstacle,
             is_empty_overlay: false,
@@ -273,6 +279,7 @@ impl Target {
                 fchown(&new, Some(old.uid()), Some(old.gid()))?;
                 new.set_permissions(fs::Permissions::from_mode(old.mode() & 0o666))?;
             }
+            self.blank_at = Some(write_stamp(&self.real)?);
             self.is_empty_overlay = backing.is_some();
             self.found = Some(find_image(storage, path)?.1);
             pool.iter().try_for_each(|it| libvirt.refresh_pool(it)).map_err(io::Error::other)?;
@@ -282,6 +289,28 @@ impl Target {
             Alone::new(path, format, stat.is_device()).remove_bitmaps().map_err(failed)?;
         }
         Ok(())
+    }
+
+    /// Fails if someone has put data there since it was found blank: the copy would overwrite that, or let
+    /// it show through. Call it after Prepare, when QEMU's locks keep others out, and before the copy.
+    pub fn check_still_blank(&self, storage: &Storage) -> io::Result<()> {
+        let Wanted { path, format, is_encrypted, .. } = &self.wanted;
+        let (file, stat) = find_image(storage, path)?;
+        let is_untouched = match &self.blank_at {
+            Some(then) => *then == write_stamp(&self.real)?,
+            // libvirt has just made it, and a new volume has whatever its extents last held.
+            None => stat.is_device(),
+        };
+        if is_untouched {
+            return Ok(());
+        }
+        let (medium, start) = (Medium::local(path, stat.is_device()), &read_header(storage, file)?);
+        let occupant =
+            Occupant { medium, format, is_encrypted: *is_encrypted, may_be_open: true, start };
+        match occupant.is_plainly_blank() {
+            true => Ok(()),
+            false => Err(io::Error::other("someone wrote to it while the move was being set up")),
+        }
     }
 
     /// Adds that many bytes to a raw file, if [`Self::claim`] has made it.

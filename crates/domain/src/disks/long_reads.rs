@@ -88,6 +88,15 @@ pub(crate) fn stamp(path: &Path) -> io::Result<String> {
     Ok(format!("{:?}", (&device, file.ino(), read("diskseq").ok(), size, written)))
 }
 
+/// As [`stamp`], but a new owner or label, which libvirt gives a file in Prepare, does not change it.
+pub(crate) fn write_stamp(path: &Path) -> io::Result<String> {
+    let file = fs::metadata(path)?;
+    match file.file_type().is_block_device() {
+        true => stamp(path),
+        false => Ok(format!("{:?}", (file.len(), file.modified()?))),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
