@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md); [older ones](older-qemus.md).
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
 - [One move, two carriers](one-move.md): QEMU's stream under the same handover as the engine.
+- [Lock first, then look](lock-first-then-look.md): all that a move relies on, what holds each, and how a writer that ignores locks is noticed.
 - [A relay for QEMU's streams](relay.md). QEMU's stream and NBD go through the agents, and what made that stream slow.
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.
@@ -251,6 +252,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DK2](bug-dk2-spare-lacks-writes.md). After `resolve --resume`, an incremental backup was short, or refused.
 - [DK3](bug-dk3-starts-on-the-templates-variables.md). A guest that was destroyed as it arrived could start on the template's UEFI variables.
 - [DS1](bug-ds1-frozen-destination.md). A libvirtd that froze on the destination killed the guest on both hosts.
+- [SS1](bug-ss1-restart-in-the-set-up.md). A restart in a move's set-up went unnoticed.
+- [SS2](bug-ss2-base-changes-after-its-hash.md). A local base that changed after its hash became the guest's.
+- [SS3](bug-ss3-snapshot-in-the-set-up.md). An internal snapshot that was taken in the set-up was lost.
 - [E9](bug-e9-dead-vm-listed-from-an-old-store.md). After the store was put back, a dead VM was listed as `running`.
 - [E10](bug-e10-end-without-an-event.md). A move that ended while nobody led gave no event.
 - [E15](bug-e15-cordon-does-not-bind-virsh.md). `virsh` could start a domain on a drained host.
