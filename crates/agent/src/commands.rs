@@ -62,6 +62,8 @@ pub struct Agent {
     engines: Mutex<Engines>,
     /// See [`Report::scanned_us`].
     scanned_us: Mutex<Option<u64>>,
+    /// See [`Report::soft_reboots`]. Each one ends the agent, so it asks only once.
+    soft_reboots: Option<u32>,
     /// See [`Report::cloud`].
     cloud: Mutex<Option<String>>,
     facts: Mutex<HostFacts>,
@@ -118,6 +120,7 @@ impl Agent {
             verdicts: Default::default(),
             engines,
             scanned_us: Default::default(),
+            soft_reboots: crate::shutdown::soft_reboots(),
             cloud: cloud.into(),
             is_primed: false.into(),
             vm_locks,
@@ -210,6 +213,7 @@ impl Agent {
             version: Some(env!("CARGO_PKG_VERSION").into()),
             kernel: Some(rustix::system::uname().release().to_string_lossy().into()),
             boot_id: host.files.boot.clone(),
+            soft_reboots: self.soft_reboots,
             watermark,
             capacity_mib: self.config.capacity_mib,
             stream_port: self.engine.port(),

@@ -46,6 +46,10 @@ pub struct Report {
     /// Changes when the host loses its records, as in a reboot, but not when its agent restarts.
     /// If it is known not to have rebooted, the part before any `.` stays.
     pub boot_id: String,
+    /// How often systemd has soft-rebooted the host in this boot of its kernel. Before version 256 it
+    /// keeps no count, which gives 0. Absent if systemd does not run the host, or did not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub soft_reboots: Option<u32>,
     /// Taken before anything else in the report was read.
     pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.

@@ -161,6 +161,9 @@ pub struct Turn {
     pub kernel_after: Option<String>,
     /// Whether it was taken out as a canary.
     pub is_canary: bool,
+    /// The VMs that were on it, if it was patched and then crashed, rebooted or fell silent.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub vms_at_failure: Vec<String>,
 }
 
 impl Default for Policy {

@@ -95,6 +95,8 @@ struct StoredTurn {
     kernel_before: Option<String>,
     kernel_after: Option<String>,
     is_canary: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    vms_at_failure: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

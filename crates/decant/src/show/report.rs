@@ -31,6 +31,11 @@ pub fn summary(report: &NightReport) -> String {
     lines.extend(report.hosts.iter().filter_map(|ReportedHost { name, stage, reason, .. }| {
         Some(printable(&format!("Host {name}, {stage}: {}", reason.as_ref()?)))
     }));
+    let stricken = report.hosts.iter().filter(|host| !host.turn.vms_at_failure.is_empty());
+    lines.extend(stricken.map(|ReportedHost { name, turn, .. }| {
+        let vms = turn.vms_at_failure.join(", ");
+        printable(&format!("VMs that were on host {name} when it failed: {vms}"))
+    }));
     lines.join("\n")
 }
 

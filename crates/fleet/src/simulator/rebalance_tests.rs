@@ -374,3 +374,34 @@ fn a_consolidation_counts_a_host_as_emptied_only_if_its_vms_live() {
         assert_eq!(host.emptied_by, Some(plan.id.unwrap()).filter(|_| !loses_a_vm));
     }
 }
+
+#[test]
+fn back_undoes_a_night_and_its_retries() {
+    const DAY_MS: u64 = 24 * 60 * 60_000;
+    // The second rollout follows at once; retries `b` days later; or is another night's.
+    for (second, later_ms, is_same_night) in
+        [("a", 0, true), ("b", DAY_MS, true), ("a", DAY_MS, false)]
+    {
+        let mut simulator = at_rest(fleet(&[(9, &[3, 3]), (9, &[1]), (9, &[])]));
+        let at_dusk = simulator.places();
+        simulator
+            .fleet
+            .set_vm_rules("b0", SetVmRules { pinned: Some(true), ..Default::default() })
+            .unwrap();
+        simulator.fleet.start_rollout(StartRollout::default(), simulator.now_ms).unwrap();
+        (0..5).for_each(|_| simulator.settle());
+        simulator.fleet.abort_rollout(simulator.now_ms).unwrap();
+        simulator
+            .fleet
+            .set_vm_rules("b0", SetVmRules { pinned: Some(false), ..Default::default() })
+            .unwrap();
+        let at_dawn = simulator.places();
+        assert_ne!(at_dawn, at_dusk);
+
+        let retry = StartRollout { hosts: vec![second.into()], ..StartRollout::default() };
+        simulator.fleet.start_rollout(retry, simulator.now_ms + later_ms).unwrap();
+        (0..5).for_each(|_| simulator.settle());
+        simulator.rebalance(&BACK, |_| ());
+        assert_eq!(simulator.places(), if is_same_night { at_dusk } else { at_dawn });
+    }
+}

@@ -9,7 +9,7 @@ use decant_api::agent::boot_of;
 use decant_api::rules::POOL_LABEL;
 
 use super::host::Probation;
-use super::{Fleet, HostRecord, Order, RolloutStep, make_printable};
+use super::{BootMark, Fleet, HostRecord, Order, RolloutStep, make_printable};
 use crate::planner::Service;
 
 /// The longest time between two runs of a host's checks.
@@ -115,7 +115,9 @@ impl Fleet {
             return;
         }
         let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
+        let boot_mark = host.report.as_ref().map(BootMark::of);
         self.amend(name, |it| {
+            it.boot_mark = boot_mark;
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
             it.has_bad_patch = false;
             (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);

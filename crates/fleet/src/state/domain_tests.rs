@@ -524,3 +524,13 @@ fn a_domain_that_libvirt_pauses_in_its_ordered_move_is_leaving() {
     let (_, mobility) = script.fleet.hosts["a"].occupant("web").unwrap();
     assert_eq!(mobility, crate::planner::Mobility::Leaving);
 }
+
+#[test]
+fn an_owners_suspend_is_no_alarm() {
+    for (is_by_owner, alarms) in [(true, 0), (false, 1)] {
+        let mut script = Script::without_the_vm();
+        let paused = domain("a", "1", Some(MigrationEngine::Decant), VmState::Paused);
+        lists(&mut script, "a", vec![Vm { spec: paused.spec.with_pause(is_by_owner), ..paused }]);
+        assert_eq!(script.fleet.overview(0).unhealthy_vms.len(), alarms);
+    }
+}

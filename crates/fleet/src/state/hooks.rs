@@ -4,7 +4,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::intent::RolloutStep;
-use super::{Error, Fleet};
+use super::{BootMark, Error, Fleet};
 
 /// The status of ssh itself, which says nothing of the command that it ran.
 const SSH_FAILED: u8 = 255;
@@ -114,8 +114,13 @@ impl Fleet {
                 self.patch_failed(host, reason.into());
             }
             HookEnd::Exited(status) => {
-                let awaits_reboot =
-                    status == 0 && self.policy().reboot && self.hosts[host].is_patching();
+                let record = &self.hosts[host];
+                // The mark is stored, so this holds under a leader that has not heard the host.
+                let can_soft_reboot =
+                    record.intent.boot_mark.as_ref().is_some_and(BootMark::is_of_systemd);
+                let awaits_reboot = status == 0
+                    && (self.policy().reboot || can_soft_reboot)
+                    && record.is_patching();
                 self.amend(host, |it| {
                     it.may_reboot_again |= it.unfinished_hook.take().is_some() && awaits_reboot;
                 });

@@ -94,7 +94,8 @@ impl Fleet {
         use VmState::*;
         let best = self.best_copies(names.iter().copied());
         let is_unhealthy = |vm: &&Vm| {
-            matches!(vm.state, Paused | Held | Failed | Unknown)
+            matches!(vm.state, Held | Failed | Unknown)
+                || vm.state == Paused && !vm.spec.is_paused()
                 || names::runs_twice(&best, vm)
                     && self.certainty_of_rivals(vm) != Certainty::AwaitsScan
         };

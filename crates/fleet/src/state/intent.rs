@@ -15,6 +15,7 @@ use decant_api::{
 use serde::{Deserialize, Serialize};
 
 use super::last_words::{Silence, Testimony};
+use super::{BootMark, Night};
 
 /// The whole content of the store.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -424,6 +425,9 @@ pub struct HostIntent {
     /// a reboot may have been something else's, and the hook's be yet to come.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_reboot_again: bool,
+    /// The boot in which the host was handed over; once it is patched, the one in which it passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_mark: Option<BootMark>,
     /// The handover is recorded, and the host has yet to be checked again. Nobody has been told of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handover_unchecked: bool,
@@ -461,6 +465,10 @@ pub struct HostIntent {
     pub turn: Turn,
 }
 
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
 fn is_unstarted(turn: &Turn) -> bool {
     *turn == Turn::default()
 }
@@ -489,6 +497,7 @@ impl HostIntent {
             unfinished_hook: None,
             hook_run: None,
             may_reboot_again: false,
+            boot_mark: None,
             is_handover_unchecked: false,
             cordoned_by_failure: false,
             has_bad_patch: false,
@@ -575,6 +584,12 @@ pub struct RolloutIntent {
     pub ended_ms: Option<u64>,
     /// Failed hosts and lost VMs, since it started or was last resumed.
     pub failures: usize,
+    /// Those of the failed hosts that had been patched, and did not stay up.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub relapses: usize,
+    /// The earlier rollouts of the same night, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub night: Option<Night>,
     /// Nova's servers whose QEMUs have ended in their moves. Each is a failure, unless Nova says that its
     /// tenant has deleted it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -602,6 +617,10 @@ pub struct RolloutIntent {
 impl RolloutIntent {
     pub(super) fn start(&self) -> Bookmark {
         self.moves_from.clone().unwrap_or(Bookmark::at(self.started_ms))
+    }
+
+    pub(super) fn start_of_night(&self) -> Bookmark {
+        self.night.as_ref().map_or_else(|| self.start(), |night| night.start.clone())
     }
 
     pub(super) fn end(&self) -> Option<Bookmark> {

@@ -38,6 +38,7 @@ mod move_records;
 mod moves;
 mod names;
 mod new_vms;
+mod nights;
 mod nova;
 #[cfg(test)]
 mod nova_tests;
@@ -55,6 +56,9 @@ mod rebalance;
 mod reboot_tests;
 mod reboots;
 mod registry;
+#[cfg(test)]
+mod relapse_tests;
+mod relapses;
 mod repairs;
 mod report;
 mod requests;
@@ -115,10 +119,12 @@ pub use last_words::Silence;
 use move_records::MoveRecords;
 use moves::MoveRecord;
 pub use names::Target;
+pub use nights::Night;
 pub use nova::{LiveMigration, NotMoved, Survey, Switch};
 pub use orders::Order;
 pub(crate) use orders::ordered;
 use pace::Curfew;
+pub use relapses::BootMark;
 pub use repairs::Repair;
 pub use report::{MoveList, MoveSnapshot};
 pub use requests::Error;
@@ -158,6 +164,7 @@ pub struct Fleet {
     hooks: Hooks,
     /// What the rollout's schedule allowed at the last step.
     curfew: Curfew,
+    watch: relapses::Watch,
     /// See [`Self::set_clock_offset`].
     clock_offset_ms: i64,
     /// See [`Self::note_time`].
@@ -214,6 +221,7 @@ impl Fleet {
             has_heeded_repeated_claim: false,
             hooks: Hooks::default(),
             curfew: Curfew::default(),
+            watch: relapses::Watch::default(),
             clock_offset_ms: 0,
             noted_ms: 0,
             due_hooks: Vec::new(),
@@ -306,6 +314,7 @@ impl Fleet {
             self.now_ms.saturating_sub(age_us.saturating_add(rivals::REPORT_AGE_US) / 1000)
         });
         let is_same_boot = self.hosts[&name].last_boot_id() == Some(&report.boot_id);
+        self.check_still_up(&report);
         self.end_silence(&name);
         if is_same_boot {
             self.note_vanished(&name, &vms_gone);
@@ -407,6 +416,7 @@ impl Fleet {
         self.learn_rates(now_ms);
         self.learn_from_outcomes(now_ms);
         self.advance_consolidation();
+        self.watch_patched_hosts(now_ms);
         let handovers = self.advance_rollout(now_ms);
         let shutdowns = self.advance_shutdowns();
         // The plan below covers every change so far. Changes that the plan itself makes set the
@@ -431,7 +441,9 @@ impl Fleet {
     /// Orders a move that the planner chose, or returns `false` if it has to wait.
     fn order_start(&mut self, start: &Start, orders: &mut Vec<Order>) -> bool {
         let Start { vm, source, destination, .. } = start;
-        if self.hosts[source].refusal_quota.is_exceeded(self.now_ms) {
+        if self.hosts[source].refusal_quota.is_exceeded(self.now_ms)
+            || self.withholds_move(source, destination)
+        {
             return false;
         } else if self.nova.is_some() && self.is_moved_by_nova(vm, source) {
             return self.order_live_migration(vm, [source, destination]);

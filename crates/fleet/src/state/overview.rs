@@ -87,7 +87,9 @@ impl Fleet {
 
     pub(super) fn unhealthy_vms(&self) -> Vec<VmSummary> {
         let is_unhealthy = |vm: &&Vm| {
-            matches!(vm.state, VmState::Paused | VmState::Held | VmState::Failed | VmState::Unknown)
+            // A domain that its owner has suspended is as they want it.
+            vm.state == VmState::Paused && !vm.spec.is_paused()
+                || matches!(vm.state, VmState::Held | VmState::Failed | VmState::Unknown)
         };
         let best = self.best_copies(self.suspect_names(HostRecord::has_long_been_silent));
         let is_double = |vm: &Vm| {

@@ -9,7 +9,7 @@ use decant_api::rebalance::{
     Rebalance, RebalanceGoal, RebalancePlan, RebalanceState, StartRebalance, Stranded,
 };
 
-use super::intent::RebalanceIntent;
+use super::intent::{RebalanceIntent, RolloutIntent};
 use super::stranded::Route;
 use super::{Change, Error, Fleet, Order};
 use crate::planner::{self, Goal, MoveQueue, Origins, Refusals, Snapshot};
@@ -122,7 +122,8 @@ impl Fleet {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         self.check_no_rollout()?;
         let history = &self.told_ends.history;
-        let back_to = match (goal, self.start_of_period(host.as_deref(), ago_ms)?) {
+        let start = self.start_of_period(host.as_deref(), ago_ms, RolloutIntent::start_of_night)?;
+        let back_to = match (goal, start) {
             _ if max_concurrent == Some(0) => {
                 return invalid("with a limit of 0, no VM could move");
             }

@@ -57,7 +57,8 @@ impl Fleet {
 
     /// A snapshot of a report's moves. It costs next to nothing, unless its VM is no longer listed.
     pub fn move_snapshot(&self, query: &ReportQuery) -> Result<MoveSnapshot, Error> {
-        let start = self.start_of_period(query.host.as_deref(), query.last_ms)?;
+        let start =
+            self.start_of_period(query.host.as_deref(), query.last_ms, RolloutIntent::start)?;
         let rollout = self.rollout.as_ref().filter(|it| Some(it.start()) == start);
         let end = rollout.filter(|_| query.last_ms.is_none()).and_then(RolloutIntent::end);
         let history = self.told_ends.history.clone();
@@ -69,18 +70,19 @@ impl Fleet {
         Ok(MoveSnapshot { history, query: query.clone(), start, end })
     }
 
-    /// The time `ago_ms` before now. Without that, when the latest rollout began, or the latest drain
-    /// of `host` if that is later.
+    /// The time `ago_ms` before now. Without that, what `of_rollout` gives for the latest rollout, or
+    /// the start of the latest drain of `host` if that is later.
     pub(super) fn start_of_period(
         &self,
         host: Option<&str>,
         ago_ms: Option<u64>,
+        of_rollout: fn(&RolloutIntent) -> Bookmark,
     ) -> Result<Option<Bookmark>, Error> {
         let host = host.map(|name| self.known(name)).transpose()?;
         let of_drain = host.and_then(|it| it.intent.drain_start.clone());
         Ok((ago_ms.map(|ms| Bookmark::at(self.time_of_day_ms().saturating_sub(ms))))
             .or(of_drain)
-            .or(self.rollout.as_ref().map(RolloutIntent::start)))
+            .or(self.rollout.as_ref().map(of_rollout)))
     }
 
     fn reported_hosts(&self, rollout: Rollout, only: Option<&String>) -> Vec<ReportedHost> {

@@ -3,8 +3,9 @@
 //! A new boot ID alone proves nothing: the host may have crashed in mid-patch, with the patch's own
 //! reboot still to come. So the patch step must have ended too. If the host had rebooted by then, the
 //! step either waited for that reboot or has just asked for another, and only staying up tells which.
+//! The same goes for a patch that is said to need no reboot, on a host that can soft-reboot.
 
-use decant_api::agent::boot_of;
+use decant_api::agent::{Report, boot_of};
 use decant_api::rollout::Policy;
 
 use super::{Fleet, HostRecord, Order, RolloutStep};
@@ -30,6 +31,8 @@ pub(super) enum Wait {
     Busy,
     #[error("its reboot may have come before its hook's end, so it must stay up for a while")]
     Settling,
+    #[error("its hook may have asked systemd for a soft-reboot, so it must stay up for a while")]
+    MaySoftReboot,
 }
 
 impl Wait {
@@ -42,7 +45,7 @@ impl Wait {
             Self::Reboot => "it did not reboot in time",
             Self::Shutdown => "it still has a shutdown scheduled",
             Self::Busy => "its agent is back, and cannot vouch for what runs there; see its log",
-            Self::Settling => return None,
+            Self::Settling | Self::MaySoftReboot => return None,
         })
     }
 }
@@ -57,14 +60,19 @@ impl Fleet {
         // A site whose patches are quick has quick reboots too.
         let settle_ms = SETTLE_MS.min(patch_timeout_ms / 3);
         let has_settled = host.hook_ended_ms.is_some_and(|it| self.now_ms >= it + settle_ms);
+        let has_rebooted = |report: &Report| {
+            boot_of(&report.boot_id) != boot_of(boot)
+                || host.intent.boot_mark.as_ref().is_some_and(|mark| mark.has_ended(report))
+        };
+        let settling = if reboot { Wait::Settling } else { Wait::MaySoftReboot };
         match host.report.as_ref().filter(|_| host.reachable) {
             _ if host.intent.unfinished_hook.is_some() => Some(Wait::Hook),
             _ if !done => Some(Wait::Operator),
             None => Some(Wait::Agent),
-            Some(it) if reboot && boot_of(&it.boot_id) == boot_of(boot) => Some(Wait::Reboot),
+            Some(it) if reboot && !has_rebooted(it) => Some(Wait::Reboot),
             Some(it) if it.is_shutdown_scheduled => Some(Wait::Shutdown),
             Some(it) if it.watermark.busy > 0 => Some(Wait::Busy),
-            Some(_) => (host.intent.may_reboot_again && !has_settled).then_some(Wait::Settling),
+            Some(_) => (host.intent.may_reboot_again && !has_settled).then_some(settling),
         }
     }
 

@@ -8,6 +8,7 @@
 //!
 //! `Patching` is stored twice. The first time it is unchecked: the host is asked once more, and any
 //! leader may still take the handover back. [`super::returns`] and [`super::checks`] have the steps to `Patched`.
+//! A host that does not stay up after that [fails too](super::relapses).
 //!
 //! A host whose drain stays blocked, or whose moves keep failing, goes back to waiting, so that it holds up no other.
 
@@ -21,7 +22,7 @@ use super::calendar::Calendar;
 use super::host::{Probation, Setback};
 use super::intent::{RolloutIntent, RolloutStep};
 use super::rollout_view::describe;
-use super::{Change, Error, Fleet, HostRecord, Order, pace};
+use super::{BootMark, Change, Error, Fleet, HostRecord, Order, pace};
 use crate::planner::{Limits, Patch};
 
 /// By default a rollout tolerates so many failures, and one more for so many patched hosts. A bad patch
@@ -53,6 +54,7 @@ impl Fleet {
         };
         let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
+        let night = self.night_so_far(&hosts, now_ms);
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|_| true) {
             self.amend(&name, |it| (it.rollout_step, it.turn, it.drain_start) = Default::default());
@@ -67,6 +69,8 @@ impl Fleet {
             started_ms: now_ms,
             ended_ms: None,
             failures: 0,
+            relapses: 0,
+            night,
             ended_servers: BTreeSet::new(),
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
             patched_and_removed: BTreeSet::new(),
@@ -119,7 +123,9 @@ impl Fleet {
     /// Resumes the rollout, with the count of failures at zero.
     pub fn resume_rollout(&mut self) -> Result<(), Error> {
         self.hosts.values_mut().for_each(|host| host.setback = None);
-        self.amend_rollout(|rollout| (rollout.state, rollout.failures) = (State::Running, 0))
+        self.amend_rollout(|rollout| {
+            (rollout.state, rollout.failures, rollout.relapses) = (State::Running, 0, 0)
+        })
     }
 
     /// Ends the rollout. Hosts that were not yet handed over go back into service.
@@ -221,6 +227,7 @@ impl Fleet {
             let is_ready = || {
                 state == State::Running
                     && !is_called_off
+                    && !self.distrusts_patch()
                     && !self.lacks_install(host)
                     && self.is_drained(&name, host)
             };
@@ -270,8 +277,10 @@ impl Fleet {
         let host = self.host_mut(name);
         (host.patching_ms, host.probation) = (None, Probation::default());
         let boot = host.boot_id().unwrap_or_default().to_owned();
+        let boot_mark = host.report.as_ref().map(BootMark::of);
         self.amend(name, |it| {
             it.rollout_step = Some(RolloutStep::Patching { boot, done: false });
+            it.boot_mark = boot_mark;
             (it.is_handover_unchecked, it.had_vms_since_handover) = (true, false);
             it.turn.drained_ms.get_or_insert(now_ms);
             it.turn.handed_over_ms = Some(now_ms);
@@ -378,7 +387,7 @@ impl Fleet {
     }
 
     fn finish_if_done(&mut self) {
-        if self.is_every_turn_over() {
+        if self.is_rollout_settled() {
             let now_ms = self.time_of_day_ms();
             let _ =
                 self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Finished, Some(now_ms)));
@@ -454,7 +463,9 @@ impl Fleet {
             rollout.failures += 1;
             let earned = FIRST_FAILURES + patched / PATCHED_PER_FAILURE;
             let default = earned.min(rollout.hosts.len() / HOSTS_PER_FAILURE);
-            if has_canaries {
+            if rollout.relapses > 0 && matches!(rollout.state, State::Paused { .. }) {
+                // That pause has the graver cause.
+            } else if has_canaries {
                 rollout.state =
                     State::Paused { reason: "there was a failure in the canary wave".into() };
             } else if rollout.failures > rollout.policy.max_failures.unwrap_or(default) {
@@ -487,8 +498,9 @@ impl Fleet {
         };
         let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } =
             rollout.policy;
+        let is_held = self.curfew.bars_drains || self.distrusts_patch();
         Limits {
-            max_unavailable: if rollout.state == State::Running && !self.curfew.bars_drains {
+            max_unavailable: if rollout.state == State::Running && !is_held {
                 let canaries = Some(self.canaries_left()).filter(|&left| left > 0);
                 max_unavailable.into_iter().chain(canaries).min().unwrap_or(usize::MAX)
             } else {

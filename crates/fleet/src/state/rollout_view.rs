@@ -47,7 +47,8 @@ impl Fleet {
             failures,
             hosts,
             skipped: skipped.map(|(name, blocked_by)| Skipped { name, blocked_by }).collect(),
-            waits_for: curfew.and_then(|it| it.explanation().or_else(canaries)),
+            waits_for: curfew
+                .and_then(|it| self.explain_doubt().or(it.explanation()).or_else(canaries)),
             window: curfew.and_then(|it| it.window),
         })
     }
@@ -65,6 +66,9 @@ impl Fleet {
             }),
             Stage::Draining if self.rollout_state() != Some(&State::Running) && host.is_empty() => {
                 Some("it is empty, and is handed over once the rollout is resumed".into())
+            }
+            Stage::Draining if self.distrusts_patch() => {
+                Some("no VM is sent to a patched host while the patch may be bad".into())
             }
             Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
             _ => None,

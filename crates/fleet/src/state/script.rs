@@ -79,6 +79,7 @@ impl Script {
         Report {
             version: None,
             kernel: None,
+            soft_reboots: None,
             unlisted: None,
             can_fall_back: true,
             refuses_starts: None,
