@@ -23,7 +23,7 @@ use crate::definition::Stamp;
 use crate::destination::fleeting::is_claimed;
 use crate::disks::guest_state::files_of;
 use crate::disks::own_files::sync_directory;
-use crate::disks::{aside_definition, left_behind};
+use crate::disks::{aside_definition, left_behind, state_copies};
 use crate::start_blocker::{self, MANAGED_SAVE_DIR, managed_save_of};
 use crate::{ArrivingDisks, Libvirt, with_room};
 
@@ -151,6 +151,7 @@ impl Libvirt {
         } else if !doubt.is_hosts_own {
             let title = "Its guest runs on another host; see `decant doctor`";
             aside_definition::retire(&mut connection, &domain, title)?;
+            state_copies::conclude_arrival(domain.uuid, false)?;
         }
         tracing::info!(vm = domain.name, is_elsewhere, "a move in doubt has its verdict");
         forget(&domain);

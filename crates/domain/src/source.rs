@@ -30,12 +30,12 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp};
 use crate::disks::activation;
 use crate::disks::bitmap_storage::{spares, store_again};
-use crate::disks::guest_state;
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
 use crate::disks::network::samples::{self, Sampler};
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
+use crate::disks::state_copies;
 use crate::disks::unlocked::has_reloaded_bitmaps;
 use crate::guest_events::reboot;
 use crate::guest_events::watch::Watch;
@@ -242,9 +242,6 @@ impl Departure {
             }
             let undefines =
                 undefines && definition::lock_unchanged(domain, self.copy.record().stamp)?;
-            if undefines {
-                guest_state::keep_tpm(job, domain);
-            }
             let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
             job.confirm(domain, flags, false).map_err(failed)
         });
@@ -506,6 +503,7 @@ impl Vmm for Departure {
         let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, qemu)).transpose();
         let note = note.map_err(|error| self.copy.blame("hand its disks over", error))?;
         self.check_hashed()?;
+        state_copies::stamp(&self.copy.domain, self.copy.is_streamed());
         self.set_pause(Pause::Saved)?;
         // The move's guard ends the job before it reads the record. If it has, the guest may be running
         // here, and this state goes nowhere.

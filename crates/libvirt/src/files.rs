@@ -15,12 +15,12 @@ const PATH_ELEMENTS: [&str; 5] = ["kernel", "initrd", "loader", "nvram", "backen
 pub const LOG_DIRECTORY: &str = "/var/log/libvirt/qemu";
 
 /// Where libvirt keeps the state of each domain's TPM, unless its XML names a place.
-const TPM_DIRECTORY: &str = "/var/lib/libvirt/swtpm";
+pub const TPM_DIRECTORY: &str = "/var/lib/libvirt/swtpm";
 
 /// Where libvirt keeps each domain's UEFI variables, unless its XML names a place.
-const NVRAM_DIRECTORY: &str = "/var/lib/libvirt/qemu/nvram";
+pub const NVRAM_DIRECTORY: &str = "/var/lib/libvirt/qemu/nvram";
 /// The same for those that are [not in flash](DomainXml::variable_store).
-const VARSTORE_DIRECTORY: &str = "/var/lib/libvirt/qemu/varstore";
+pub const VARSTORE_DIRECTORY: &str = "/var/lib/libvirt/qemu/varstore";
 
 /// A file that libvirt or QEMU opens for a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]

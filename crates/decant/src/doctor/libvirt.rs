@@ -25,6 +25,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
             findings.push(ok(format!("it runs {count} domains, at {socket}")).of("libvirtd"));
             let check = |it: &Found| domain(it, is_proxied).of_domain(&it.name);
             findings.extend(found.iter().map(check));
+            findings.extend(ownerless_state(libvirt).map(|outcome| outcome.of("guest state")));
             findings.extend(free_pages(&found).map(|it| it.of("free pages")));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
         }
@@ -95,6 +96,17 @@ fn moves_in_doubt() -> impl Iterator<Item = Outcome> {
             "`{0}` cannot start here until this host knows what became of its copy on `{1}`; see \
              `decant vm resolve --help`",
             doubt.name, doubt.source
+        ))
+    })
+}
+
+/// libvirt gives such variables to the next domain of that name.
+fn ownerless_state(libvirt: &Libvirt) -> impl Iterator<Item = Outcome> {
+    libvirt.ownerless_state().unwrap_or_default().into_iter().map(|path| {
+        warning(format!(
+            "{} has UEFI variables or TPM keys of no domain on this host; if its guest has moved \
+             or is deleted, and no other host shares that directory, remove it",
+            path.display()
         ))
     })
 }

@@ -88,7 +88,7 @@ pub(super) fn make_lasting(domain: &Domain) -> io::Result<()> {
 }
 
 /// Whether the host had no definition before [`expect`], and the move has yet to keep or withdraw its own.
-pub(super) fn is_expected(domain: &Domain) -> bool {
+pub(crate) fn is_expected(domain: &Domain) -> bool {
     directory_of(domain.uuid).exists()
 }
 

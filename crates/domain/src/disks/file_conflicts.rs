@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, Uuid, XmlView};
 use parking_lot::Mutex;
 
 use crate::Libvirt;
@@ -43,6 +43,11 @@ impl Reservation {
         all.push(Arc::downgrade(&owner));
         (Self { _owner: owner }, others)
     }
+}
+
+/// Whether a [`Reservation`] is held for the domain.
+pub(super) fn is_reserved(uuid: Uuid) -> bool {
+    RESERVED.lock().iter().filter_map(Weak::upgrade).any(|owner| owner.domain.uuid == uuid)
 }
 
 /// Where a path leads, and the file there if there is one.

@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::disks::Source;
-use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
+use decant_libvirt::{Domain, DomainXml, XmlView};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
 use rustix::fs::{FileType, OFlags};
@@ -21,6 +21,7 @@ use crate::Libvirt;
 use crate::disks::error::DiskError;
 use crate::disks::own_files::OwnFiles;
 use crate::disks::plan::{Defined, Handling};
+use crate::disks::state_copies;
 use crate::disks::tpm::is_known_as_shared;
 
 /// The largest file of a guest's state, or log, that is read.
@@ -86,6 +87,7 @@ impl Libvirt {
         let mut files = files_of(xml);
         let shared_tpm = self.check_tpm(domain, xml)?.then(|| xml.tpm_state()).flatten();
         files.retain(|it| Some(it) != shared_tpm.as_ref() && !is_within(it, &self.directories));
+        state_copies::note_arrival(self, domain.uuid, xml)?;
         files.iter().try_for_each(|path| {
             let saved = Storage::spawn().and_then(|storage| save_old_contents(&storage, path));
             Ok(saved.map_err(|it| format!("cannot save what `{}` holds: {it}", path.display()))?)
@@ -203,25 +205,6 @@ fn version(storage: &Storage, path: &Path) -> io::Result<Option<Version>> {
 /// `None` if the file is missing, or is no regular file.
 pub(crate) fn fingerprint(storage: &Storage, path: &Path) -> io::Result<Option<Fingerprint>> {
     Ok(read(storage, path)?.map(|(stat, contents)| (stat.modified, xxh3_64(&contents))))
-}
-
-/// On a source: saves the TPM's state that libvirt is about to delete with the domain's definition.
-///
-/// The destination has it by now, and a host whose disk is full must still be drained. So a failure is
-/// only logged.
-pub(crate) fn keep_tpm(connection: &mut Connection, domain: &Domain) {
-    let mut keep = || {
-        let Some(xml) = connection.definition(domain)? else { return Ok(()) };
-        let Some(state) = DomainXml::parse(&xml)?.tpm_state() else { return Ok(()) };
-        let storage = Storage::spawn()?;
-        if !is_known_as_shared(&storage, &state) {
-            save_old_contents(&storage, &state)?;
-        }
-        Ok::<_, Box<dyn std::error::Error>>(())
-    };
-    if let Err(error) = keep() {
-        tracing::warn!(vm = domain.name, %error, "cannot keep a copy of its TPM's state");
-    }
 }
 
 /// Keeps what a file holds, before libvirt overwrites or deletes it. `path` may be a directory of files,

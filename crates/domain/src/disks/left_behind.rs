@@ -24,7 +24,7 @@ use crate::disks::records::{all_records, find, read, record, write};
 use crate::disks::reserve::{self, with_room};
 use crate::disks::space::Booking;
 use crate::disks::users::users;
-use crate::disks::{aside_definition, unwritten_variables};
+use crate::disks::{aside_definition, state_copies, unwritten_variables};
 use crate::{Libvirt, find_qemu, start_blocker};
 
 /// A source has `UUID.leaving` from the start of a move, `UUID.gone` from its handover until the files are
@@ -60,7 +60,7 @@ pub(crate) struct Original {
     #[serde(default)]
     pub qemu: Option<String>,
     /// Whether it has UEFI variables or a TPM's state. libvirt would make such a file anew, and start the
-    /// guest with a blank one. So it stays, and the definition is set aside.
+    /// guest with a blank one. So the definition is set aside, and [`state_copies`] sees to the file.
     #[serde(default)]
     pub is_state: bool,
 }
@@ -164,14 +164,18 @@ pub(crate) fn is_stranded(domain: &Domain, path: &Path, file: &Stat) -> io::Resu
 pub fn files_in_doubt() -> Vec<PathBuf> {
     let asides =
         all_records(ASIDE).chain(all_records(OWED)).flat_map(|it| read::<Aside>(&it.1)).flatten();
-    asides.flat_map(|it| it.checkpoints.into_iter().chain([it.name])).collect()
+    asides
+        .flat_map(|it| it.checkpoints.into_iter().chain([it.name]))
+        .chain(state_copies::in_doubt())
+        .collect()
 }
 
 impl Libvirt {
     /// Call it once a domain has left for good, and its definition is gone. It may be repeated.
     /// What cannot be done now is left to [`Self::tidy_disks`].
     pub fn set_aside_disks(&self, domain: &Domain) {
-        match note_handover(domain, true) {
+        match note_handover(domain, true).and_then(|()| state_copies::note_completion(domain.uuid))
+        {
             Err(error) => tracing::warn!(vm = domain.name, %error, "cannot set its disks aside"),
             Ok(()) => self.tidy_disks(),
         }
@@ -182,6 +186,7 @@ impl Libvirt {
     /// A file that cannot be found now is left to [`Self::tidy_disks`].
     pub fn put_back_disks(&self, domain: &Domain) -> io::Result<()> {
         let _tidying = TIDYING.lock();
+        state_copies::put_back(domain.uuid)?;
         note_handover(domain, false)?;
         let mut libvirt = self.connect().map_err(io::Error::other)?;
         start_blocker::clear_flag(&mut libvirt, domain);
@@ -210,6 +215,7 @@ impl Libvirt {
             .and(self.finish_departures(&own))
             .and(self.find_missing(&own))
             .and(put_back_owed())
+            .and(state_copies::settle_all(self))
             .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {
                 is_claimed(it)
@@ -265,6 +271,7 @@ impl Libvirt {
         }
         if completion(uuid).exists() {
             crate::definition::sync().map_err(io::Error::other)?;
+            state_copies::set_aside(self, uuid)?;
             return fs::remove_file(record).and_then(|()| fs::remove_file(completion(uuid)));
         }
         let note = record.with_extension(ASIDE);
@@ -293,6 +300,7 @@ impl Libvirt {
                 aside_definition::remove(&mut libvirt, domain, &name)?;
             }
         }
+        state_copies::set_aside(self, uuid)?;
         if !missing.is_empty() {
             _ = with_room(|| write(&record.with_extension(MISSING), &missing));
         }

@@ -43,6 +43,7 @@ pub(crate) mod real_paths;
 mod records;
 pub(crate) mod reserve;
 pub(crate) mod space;
+pub(crate) mod state_copies;
 pub(crate) mod tpm;
 pub mod unfinished;
 pub(crate) mod unlocked;

@@ -69,12 +69,24 @@ impl OwnFiles {
     /// Renames a file that holds data, and gives its new name.
     pub fn set_aside(&self, path: &Path) -> io::Result<PathBuf> {
         let name = old_name(path);
-        match self.adopt(path, &name) {
+        self.set_aside_as(path, &name).map(|()| name)
+    }
+
+    /// The same, to a `name` that [`old_name`] has given.
+    pub fn set_aside_as(&self, path: &Path, name: &Path) -> io::Result<()> {
+        match self.adopt(path, name) {
             // A file that is not listed is better than one that a guest can start on.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => rename(path, &name)?,
-            adopted => adopted?,
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => rename(path, name),
+            adopted => adopted,
         }
-        Ok(name)
+    }
+
+    /// Removes a file that is set aside, for good, and its link.
+    pub fn remove(&self, name: &Path) -> io::Result<()> {
+        let _renaming = RENAMING.lock();
+        fs::remove_file(name).and_then(|()| sync_directory(name))?;
+        let mut own = self.links()?.into_iter().filter(|(_, path)| path == name);
+        own.try_for_each(|(link, _)| fs::remove_file(link))
     }
 
     /// Keeps what a small file holds, before libvirt overwrites it. Gives the copy's path.
@@ -171,7 +183,7 @@ pub(crate) fn sync_directory(file: &Path) -> io::Result<()> {
 }
 
 /// As `web.qcow2.decant-old-20270108T111800Z-1f3c`.
-fn old_name(path: &Path) -> PathBuf {
+pub(crate) fn old_name(path: &Path) -> PathBuf {
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let time = time.replace(['-', ':'], "");
     with_ending(path, &format!("{SET_ASIDE}{time}-{:04x}", rand::random::<u16>()))

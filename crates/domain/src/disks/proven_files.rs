@@ -22,6 +22,7 @@ use crate::disks::network::destination::{ProvenNode, check_nodes};
 use crate::disks::network::samples::{self, Sample};
 use crate::disks::own_files::{OwnFiles, rename};
 use crate::disks::space::Booking;
+use crate::disks::state_copies;
 
 /// The files that a destination has accepted for a domain. Keep it in the move's record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ impl ProvenFiles {
     pub fn before_finish(&self) -> Result<(), DiskError> {
         Booking::stop_watch(Uuid(self.uuid));
         super::unfinished::forget(Uuid(self.uuid))?;
+        state_copies::note_finish(Uuid(self.uuid))?;
         // QEMU has flushed each copy, unless its disk has `cache='unsafe'`.
         for path in &self.given {
             fs::File::open(path)
@@ -154,6 +156,9 @@ impl ProvenFiles {
         // The copies of a move in doubt may turn out stale, and must then make way for the next.
         if !(self.copies.is_empty() || may_have_run && crate::doubt::is_noted(Uuid(self.uuid))) {
             forget_arrival(Uuid(self.uuid));
+        }
+        if let Err(error) = state_copies::conclude_arrival(Uuid(self.uuid), may_have_run) {
+            tracing::warn!(%error, "cannot record what has become of a guest's state");
         }
         Booking::release(Uuid(self.uuid));
     }

@@ -34,6 +34,7 @@ use crate::disks::network::samples::Sampler;
 use crate::disks::owners::DiskOwner;
 use crate::disks::plan::{DiskPlan, Order};
 use crate::disks::premises::Premises;
+use crate::disks::state_copies;
 use crate::disks::text;
 use crate::job::Job;
 use crate::record::{Pause, Record, Side};
@@ -157,6 +158,9 @@ impl Departure {
     fn rely_on(&self, premises: Premises) -> Result<(), String> {
         premises.check_qemu(self.copy.process().map_err(text)?)?;
         note_departure(&self.copy.domain, &premises.originals).map_err(text)?;
+        let brings_definition = self.offered_definition.is_some();
+        state_copies::note_departure(&self.copy.libvirt, &self.copy.domain, brings_definition)
+            .map_err(text)?;
         *self.hashed.lock() = Some(premises.hashed);
         Ok(())
     }

@@ -1,0 +1,110 @@
+#!/usr/bin/env -S SUITE=trixie+devices PYTHONPATH=checks/findings/proxy python3 -B
+"""state-copies.py CASE [proxy-stream]: where a guest's UEFI variables and TPM keys are after its moves.
+    back-and-forth  only on its own host, however often it moves. A later domain of its name starts with the template's variables.
+    failed          not on the destination of a move that has failed
+    shared          still there, if the hosts share the variables' directory unknown to decant
+    power-cut       out of another domain's reach while the source is in doubt, and gone once the controller has told it
+    ownerless       the doctor lists those that an earlier release has left
+"""
+
+import signal
+import sys
+import threading
+
+import rig
+from domain import QEMU, SHARED, Domain, prepare_storage
+from hosts import DECANT, Host, start_controller
+from plain import WAY, Pick, migrate, restart, start_hosts
+from rig import CONFIRM, FINISH, W, sh, wait
+
+
+def boot(host):
+    return Domain("web", host, Pick(), by_stream=WAY == "proxy-stream")
+
+
+def move(web, to):
+    for disk in "vda", "vdc":
+        web.create_image(to, disk)
+    return migrate(web, to)
+
+
+def left_on(host, web):
+    wait(lambda: not web.state_files(host), 15)
+    return [f"{host.name} keeps {path}" for path in web.state_files(host)]
+
+
+def count_files(hosts):
+    return sum(int(host.sh("find /var/lib/libvirt/decant /var/lib/libvirt/swtpm /var/lib/libvirt/qemu/nvram -not -lname '*/images/*' | wc -l")) for host in hosts)
+
+
+def back_and_forth():
+    a, b = hosts = start_hosts()
+    web, counts = boot(a), []
+    for source, destination in (a, b), (b, a), (a, b), (b, a), (a, b):
+        assert not move(web, destination)
+        if left := left_on(source, web):
+            return left
+        # The proxy's caller sees to the old disks.
+        source.sh("rm -f /var/lib/libvirt/images/web-*")
+        counts.append(count_files(hosts))
+    wait(lambda: count_files(hosts) <= counts[2], 15)
+    wrong = restart(web) + [f"the files grow in number: {counts}"] * (count_files(hosts) > counts[2])
+    web.remove(hosts)
+    web.console.unlink()
+    flash = next(line for line in boot(a).console.read_text().splitlines() if line.startswith("has flash"))
+    return wrong + ["a new domain has the old one's variables"] * (set(flash.split()[2:]) != {"0"})
+
+
+def failed():
+    a, b = start_hosts()
+    web, calls = boot(a), []
+    # By Finish the destination has loaded the guest's TPM.
+    b.on_call = lambda procedure: calls.append(procedure) or procedure == FINISH and b.sh("kill -9 $(cat /run/libvirt/qemu/web.pid)", check=False)
+    assert move(web, b) and web.host is a and FINISH in calls, "it has not failed at Finish"
+    return left_on(b, web) + restart(web)
+
+
+def shared():
+    a, b = hosts = start_hosts()
+    for host in hosts:
+        host.sh(f"mkdir -p {W}/unlisted {QEMU}/nvram; mount -n --bind {W}/unlisted {QEMU}/nvram")
+    web = boot(a)
+    assert not move(web, b)
+    wait(lambda: not a.sh("ls /var/lib/libvirt/decant/departures"), 30, "the source to clear up")
+    return restart(web)
+
+
+def power_cut():
+    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
+    a, b = hosts = [Host("a"), Host("b")]
+    prepare_storage(hosts)
+    for host in hosts:
+        host.serve()
+    controller, confirms, web = start_controller(hosts), threading.Event(), boot(a)
+    wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    a.sync()
+    a.on_call = lambda procedure: procedure == CONFIRM and (confirms.set(), threading.Event().wait())
+    sh(f"{DECANT} vm migrate web --to b --no-wait")
+    assert confirms.wait(90), "Confirm never came"
+    controller.send_signal(signal.SIGSTOP)
+    a.power_off()
+    a.on_call, web.host = lambda _: None, b
+    a.forget_unsynced()
+    a.boot(agent=False, proxy=False)
+    a.revive()
+    if not wait(lambda: len([path for path in web.state_files(a) if ".decant-old-" in path]) == 2, 30):
+        return [f"in doubt, the source has {web.state_files(a)}"]
+    controller.send_signal(signal.SIGCONT)
+    wait(lambda: not web.state_files(a), 45)
+    return left_on(a, web) + restart(web)
+
+
+def ownerless():
+    a, _ = start_hosts()
+    web = boot(a)
+    a.sh(f"cp {web.variables} {QEMU}/nvram/gone_VARS.fd")
+    said = a.sh(f"{W}/decant doctor --agent-config {a.root}/agent.toml", check=False)
+    return [f"the doctor says: {said}"] * ("gone_VARS" not in said or "web_VARS" in said or str(web.uuid) in said)
+
+
+rig.main(globals()[sys.argv[1].replace("-", "_")])
