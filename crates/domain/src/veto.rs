@@ -7,6 +7,7 @@ use decant_libvirt::files::Role;
 use decant_libvirt::vetting::Verdict;
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 
+use crate::disks::tpm_failure;
 use crate::workarounds::interrupts;
 use crate::{Libvirt, check_no_mapped_file, read_status};
 
@@ -23,7 +24,9 @@ pub fn of_domain(
     if let Some(reason) = interrupts::why_not(domain, xml) {
         return Ok(Some(reason));
     }
-    if let Err(reason) = check_harmless(&DomainXml::parse(xml)?) {
+    let xml = DomainXml::parse(xml)?;
+    if let Some(reason) = check_harmless(&xml).err().or_else(|| tpm_failure::why_not(domain, &xml))
+    {
         return Ok(Some(reason));
     }
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \

@@ -45,6 +45,7 @@ pub(crate) mod reserve;
 pub(crate) mod space;
 pub(crate) mod state_copies;
 pub(crate) mod tpm;
+pub(crate) mod tpm_failure;
 pub mod unfinished;
 pub(crate) mod unlocked;
 pub(crate) mod unwritten_variables;
