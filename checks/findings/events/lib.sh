@@ -23,7 +23,7 @@ set_up() {
         touch "$W/$h.steps"
         python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & disown
     done
-    FILL=48 boot a web "$(disk /srv/vms/web.qcow2)$1" "$2"
+    FILL=48 boot a web "$(disk "${IMAGE:-/srv/vms/web.qcow2}")$1" "$2"
     [ "$BY" = proxy ] || { fleet a b; await 30 listed web || fail "web is not listed"; }
 }
 # Whether host a has sent 3 MB, which only a move does.

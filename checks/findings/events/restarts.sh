@@ -16,6 +16,8 @@ if [ "$EVENT" = panic ]; then order $home p panic; else order $home o off; fi
 # libvirt waits 30 s for its job. Only a precopy and a postcopy go on for longer.
 let_go; await 25 has_said boot 2 || bug "the guest is not restarted; $(where)"
 finish_move
+# In a controller's set-up the source holds no job yet, so that move goes on.
+[ "$STEP" != setup ] || ! runs b web || home=b
 await 30 runs $home web && await 30 advances $home web || bug "the restarted guest does not run; $(where)"
 if [ $home = a ] && [ "$BY" != proxy ]; then migrate web b >/dev/null; home=b; fi
 runs $home web && advances $home web && [ "$(said boot)" = 2 ] && ! has_said BAD || bug "the guest does not run on after its restart; $(where)"

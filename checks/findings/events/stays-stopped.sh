@@ -21,6 +21,6 @@ esac
 let_go; await 25 is_in $home "$wanted" || bug "the guest is not $wanted; $(where)"
 finish_move; sleep 3
 is_in $home "$wanted" && [ "$(said boot)" = 1 ] || bug "the guest does not stay $wanted; $(where)"
-! v $home qemu-monitor-command web --hmp 'info status' 2>&1 | grep -q running || bug "the move has resumed the guest; $(where)"
+! v $home qemu-monitor-command web --hmp 'info status' 2>&1 | grep -q 'status: running' || bug "the move has resumed the guest; $(where)"
 ! grep -q 'VM is dead' "$W/outcome" || bug "the move calls the VM lost; $(where)"
 fine "the guest is $wanted; $(where)"

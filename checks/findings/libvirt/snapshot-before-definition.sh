@@ -29,7 +29,7 @@ restart)
     await 60 test -e "$W/resuming" && v b resume web && snapshot && rm "$W/held" ;;
 esac || fail "no snapshot"
 if [ "$1" = lost ]; then
-    await 30 is_defined; v b destroy web || fail "destroy"
+    await 30 is_defined; kill -9 "$(qemu_pid b web)" || fail "kill"
 fi
 throttle a 10gbit
 await 90 eval 'phase completed || phase failed' || fail "the move does not end"
