@@ -252,6 +252,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DK2](bug-dk2-spare-lacks-writes.md). After `resolve --resume`, an incremental backup was short, or refused.
 - [DK3](bug-dk3-starts-on-the-templates-variables.md). A guest that was destroyed as it arrived could start on the template's UEFI variables.
 - [DS1](bug-ds1-frozen-destination.md). A libvirtd that froze on the destination killed the guest on both hosts.
+- [SS4, SS5](guest-events.md). A move lost a guest's pending reboot, and its panic.
+- [SS6, WD1](bug-ss6-watchdog-in-postcopy.md). A watchdog ended a guest that waited for a page.
+- [SS8](bug-ss8-abort-says-done.md). `virsh domjobabort` succeeded, and the guest moved.
+- [SS9](bug-ss9-hard-reboot-counted-as-lost.md). A tenant's hard reboot counted as a lost VM.
+- [DK1](bug-dk1-zero-write-aborts-qemu.md). A zero write aborted QEMU under a blocking mirror.
 - [SS1](bug-ss1-restart-in-the-set-up.md). A restart in a move's set-up went unnoticed.
 - [SS2](bug-ss2-base-changes-after-its-hash.md). A local base that changed after its hash became the guest's.
 - [SS3](bug-ss3-snapshot-in-the-set-up.md). An internal snapshot that was taken in the set-up was lost.
